@@ -1,0 +1,31 @@
+package dev.leasehold;
+
+/** Turns values into bytes and back. A codec is used from many threads, and never sees null. */
+public interface Codec<V> {
+  /** Returns the value's bytes, in an array that nothing else will change. */
+  byte[] encode(V value);
+
+  /** Returns the value that the bytes hold. It must not change the array, nor expose it. */
+  V decode(byte[] bytes);
+
+  /**
+   * Encodes a value that replaces {@code previous}, keeping whatever a newer build stored there
+   * that this one does not know. It is called only if {@link #keepsUnknownFields()}.
+   */
+  default byte[] encodeOver(V value, byte[] previous) {
+    return encode(value);
+  }
+
+  /** Whether a write must see the bytes that it replaces. */
+  default boolean keepsUnknownFields() {
+    return false;
+  }
+
+  /**
+   * Whether what {@link #decode} returns is deeply immutable. Such a value is decoded once and
+   * shared by all readers. Any other is decoded for each read.
+   */
+  default boolean decodesImmutable() {
+    return false;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.leasehold;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This process's membership of a cluster. Start one for each process, share it between threads, and
+ * close it on shutdown.
+ *
+ * <p>A write ends in one of these ways: it returns (applied and durable), or it throws {@link
+ * RefusedException}, {@link UpdateFailedException}, {@link NotAppliedException} or {@link
+ * OutcomeUnknownException}. Only the last leaves open whether it happened. An argument past one of
+ * the {@link Limits} throws {@link IllegalArgumentException} at once, from asynchronous calls too.
+ */
+public interface Leasehold extends AutoCloseable {
+  /** Returns a builder with safe defaults. Only the coordinators' addresses are required. */
+  static LeaseholdBuilder builder() {
+    return new LeaseholdBuilder();
+  }
+
+  /**
+   * Opens a table. Tables need no creating.
+   *
+   * @throws IllegalArgumentException if this process has opened the table with another codec
+   */
+  <V> Table<V> table(String name, Codec<V> codec);
+
+  /**
+   * Changes two keys, whole or not at all.
+   *
+   * @param id makes a retry safe through any process; null if the caller has none
+   * @throws IllegalArgumentException if both are the same key
+   */
+  <X, Y, A, R> R transact(
+      Transfer<X, Y, A, R> transfer,
+      TableKey<X> first,
+      TableKey<Y> second,
+      A argument,
+      @Nullable RequestId id);
+
+  /** Changes two keys, whole or not at all. */
+  default <X, Y, A, R> R transact(
+      Transfer<X, Y, A, R> transfer, TableKey<X> first, TableKey<Y> second, A argument) {
+    return transact(transfer, first, second, argument, null);
+  }
+
+  /**
+   * Reads or changes up to {@link Limits#MAX_TRANSACTION_KEYS} keys, whole or not at all.
+   *
+   * @param id makes a retry safe through any process; null if the caller has none
+   * @throws IllegalArgumentException if a key is listed twice
+   */
+  <A, R> R transact(
+      Transaction<A, R> transaction,
+      List<? extends TableKey<?>> keys,
+      A argument,
+      @Nullable RequestId id);
+
+  /** Reads or changes several keys, whole or not at all. */
+  default <A, R> R transact(
+      Transaction<A, R> transaction, List<? extends TableKey<?>> keys, A argument) {
+    return transact(transaction, keys, argument, null);
+  }
+
+  /**
+   * The asynchronous form of {@link #transact(Transfer, TableKey, TableKey, Object, RequestId)}.
+   */
+  <X, Y, A, R> CompletableFuture<R> transactAsync(
+      Transfer<X, Y, A, R> transfer,
+      TableKey<X> first,
+      TableKey<Y> second,
+      A argument,
+      @Nullable RequestId id);
+
+  /** The asynchronous form of {@link #transact(Transfer, TableKey, TableKey, Object)}. */
+  default <X, Y, A, R> CompletableFuture<R> transactAsync(
+      Transfer<X, Y, A, R> transfer, TableKey<X> first, TableKey<Y> second, A argument) {
+    return transactAsync(transfer, first, second, argument, null);
+  }
+
+  /** The asynchronous form of {@link #transact(Transaction, List, Object, RequestId)}. */
+  <A, R> CompletableFuture<R> transactAsync(
+      Transaction<A, R> transaction,
+      List<? extends TableKey<?>> keys,
+      A argument,
+      @Nullable RequestId id);
+
+  /** The asynchronous form of {@link #transact(Transaction, List, Object)}. */
+  default <A, R> CompletableFuture<R> transactAsync(
+      Transaction<A, R> transaction, List<? extends TableKey<?>> keys, A argument) {
+    return transactAsync(transaction, keys, argument, null);
+  }
+
+  /**
+   * Whether this process holds a valid lease now. Suits a readiness probe, not a liveness probe.
+   */
+  boolean isReady();
+
+  /** Returns this process's counters. */
+  Stats stats();
+
+  /** Finishes the calls in flight and gives up every key, so that nobody waits for the lease. */
+  @Override
+  void close();
+}

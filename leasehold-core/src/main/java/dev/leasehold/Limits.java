@@ -1,0 +1,21 @@
+package dev.leasehold;
+
+/** The limits on input. A call that passes one is refused at once and changes nothing. */
+public final class Limits {
+  /** The most UTF-8 bytes in a key. */
+  public static final int MAX_KEY_BYTES = 1024;
+
+  /** The most UTF-8 bytes in the name of a table, a procedure or a request id. */
+  public static final int MAX_NAME_BYTES = 128;
+
+  /** The most bytes in an encoded value, argument or result. */
+  public static final int MAX_VALUE_BYTES = 4 << 20;
+
+  /** The most keys in one transaction. */
+  public static final int MAX_TRANSACTION_KEYS = 16;
+
+  /** The most bytes that one transaction's new values and result may hold together. */
+  public static final int MAX_TRANSACTION_BYTES = 16 << 20;
+
+  private Limits() {}
+}

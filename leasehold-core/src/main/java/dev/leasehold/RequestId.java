@@ -1,0 +1,66 @@
+package dev.leasehold;
+
+import dev.leasehold.internal.wire.Text;
+import java.time.Instant;
+
+/**
+ * Names a write, so that it takes effect at most once however often, and through whichever process,
+ * it is retried. An id is scoped to the keys of its call. <b>The time is part of the id</b>: store
+ * it with the order and pass the same one on every retry.
+ *
+ * <p>A caller's id is remembered for 24 hours from that time, by default. The library's own, which
+ * {@link OutcomeUnknownException} carries, is remembered for 10 minutes. A later retry ends in that
+ * exception, and does not run.
+ *
+ * @param name the caller's name for the request; empty in the library's own ids
+ * @param member the member that made one of the library's ids; otherwise 0
+ * @param sequence that member's number for it; otherwise 0
+ */
+public record RequestId(String name, long member, long sequence, long issuedAtMillis) {
+  /** Checks the parts. Callers use {@link #of} or {@link #parse}. */
+  public RequestId {
+    if (member == 0) {
+      Text.check("A request id", name, Limits.MAX_NAME_BYTES);
+    }
+  }
+
+  /**
+   * Returns the id of a request, from a name such as an order number and when the order was made.
+   */
+  public static RequestId of(String name, Instant issuedAt) {
+    return new RequestId(name, 0, 0, issuedAt.toEpochMilli());
+  }
+
+  /** Returns the id of a request, from its number and when it was made. */
+  public static RequestId of(long number, Instant issuedAt) {
+    return of(Long.toString(number), issuedAt);
+  }
+
+  /** Reads what {@link #toString()} wrote, such as {@code order-17@2027-01-05T12:00:00Z}. */
+  public static RequestId parse(String text) {
+    try {
+      int at = text.lastIndexOf('@');
+      String[] tail = text.substring(at + 1).split("/", -1);
+      long millis = Instant.parse(tail[0]).toEpochMilli();
+      return tail.length == 1
+          ? new RequestId(text.substring(0, at), 0, 0, millis)
+          : new RequestId("", Long.parseLong(tail[1]), Long.parseLong(tail[2]), millis);
+    } catch (RuntimeException e) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not a request id; one looks like order-17@2027-01-05T12:00:00Z", e);
+    }
+  }
+
+  /** Whether the library made this id, not a caller. */
+  public boolean generated() {
+    return member != 0;
+  }
+
+  @Override
+  public String toString() {
+    return name
+        + "@"
+        + Instant.ofEpochMilli(issuedAtMillis)
+        + (generated() ? "/" + member + "/" + sequence : "");
+  }
+}

@@ -1,0 +1,105 @@
+package dev.leasehold;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keys and values of one type. Reads are linearizable from every process. A write is durable when
+ * it returns, and takes effect at most once; {@link Leasehold} lists its other outcomes. Null
+ * stands for an absent key. Each call waits for at most the member's timeout.
+ *
+ * <p>Each write takes an optional {@link RequestId}, which makes the caller's own retries safe.
+ */
+public interface Table<V> {
+  /** Returns the table's name. */
+  String name();
+
+  /** Names a key for {@link Leasehold#transact}. */
+  TableKey<V> key(String key);
+
+  /** Returns the same calls in their {@link CompletableFuture} form. */
+  AsyncTable<V> async();
+
+  /**
+   * Returns the key's value, from the heap if this process owns it.
+   *
+   * @throws NotAppliedException if no answer came in time
+   * @throws CodecException if the stored bytes cannot be decoded
+   */
+  @Nullable V get(String key);
+
+  /**
+   * Returns the keys that are present. Each read is linearizable, but they are not one snapshot.
+   */
+  Map<String, V> getAll(Collection<String> keys);
+
+  /** Sets the key's value. */
+  void put(String key, V value, @Nullable RequestId id);
+
+  /** Sets the key's value. */
+  default void put(String key, V value) {
+    put(key, value, null);
+  }
+
+  /** Sets the key's value if it has none, and returns whether it did. */
+  boolean putIfAbsent(String key, V value, @Nullable RequestId id);
+
+  /** Sets the key's value if it has none, and returns whether it did. */
+  default boolean putIfAbsent(String key, V value) {
+    return putIfAbsent(key, value, null);
+  }
+
+  /** Removes the key, if it is present. */
+  void delete(String key, @Nullable RequestId id);
+
+  /** Removes the key, if it is present. */
+  default void delete(String key) {
+    delete(key, null);
+  }
+
+  /**
+   * Replaces the value if it equals {@code expected} (arrays by content); returns whether it did.
+   */
+  boolean compareAndSet(
+      String key, @Nullable V expected, @Nullable V value, @Nullable RequestId id);
+
+  /**
+   * Replaces the value if it equals {@code expected} (arrays by content); returns whether it did.
+   */
+  default boolean compareAndSet(String key, @Nullable V expected, @Nullable V value) {
+    return compareAndSet(key, expected, value, null);
+  }
+
+  /**
+   * Replaces the value with what {@code update} makes of it, and returns the new value. The
+   * function runs in this process. It must be quick and pure, since it may run more than once; one
+   * result takes effect. It may throw {@link RefusedException}.
+   */
+  @Nullable V update(String key, UnaryOperator<@Nullable V> update, @Nullable RequestId id);
+
+  /** See {@link #update(String, UnaryOperator, RequestId)}. */
+  default @Nullable V update(String key, UnaryOperator<@Nullable V> update) {
+    return update(key, update, null);
+  }
+
+  /** Runs a command at the key's owner, and returns its result. */
+  <A, R> R apply(String key, Command<V, A, R> command, A argument, @Nullable RequestId id);
+
+  /** Runs a command at the key's owner, and returns its result. */
+  default <A, R> R apply(String key, Command<V, A, R> command, A argument) {
+    return apply(key, command, argument, null);
+  }
+
+  /** A hint for a login: moves the key to this process, and returns once it is read from here. */
+  void prefer(String key);
+
+  /** A hint for a logout: gives the key up if this process owns it. */
+  void release(String key);
+
+  /** Returns the key's owner, for routing, or nothing if it has none. It may change at any time. */
+  Optional<Owner> owner(String key);
+}

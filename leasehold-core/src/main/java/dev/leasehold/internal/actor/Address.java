@@ -1,0 +1,49 @@
+package dev.leasehold.internal.actor;
+
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Where an actor listens. Port 0 marks one that does not, and is reached only by its own
+ * connection.
+ */
+public record Address(String host, int port) {
+  /** Reads {@code host:port} or {@code [v6]:port}. */
+  public static Address parse(String text) {
+    String trimmed = text.strip();
+    int colon = trimmed.lastIndexOf(':');
+    String host = colon < 0 ? "" : trimmed.substring(0, colon).replaceAll("^\\[(.*)]$", "$1");
+    String port = trimmed.substring(colon + 1);
+    if (!host.matches("[\\w.:%-]+")
+        || !port.matches("\\d{1,5}")
+        || Integer.parseInt(port) > 65535) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not an address; write host:port, such as 127.0.0.1:7400");
+    }
+    return new Address(host, Integer.parseInt(port));
+  }
+
+  /** Reads addresses that commas or white space separate. */
+  public static List<Address> parseList(String text) {
+    return Arrays.stream(text.split("[,\\s]+"))
+        .filter(s -> !s.isEmpty())
+        .map(Address::parse)
+        .toList();
+  }
+
+  public static void put(ByteBuf out, Address address) {
+    Wire.putString(out, address.host);
+    out.writeShort(address.port);
+  }
+
+  public static Address get(ByteBuf in) {
+    return new Address(Wire.getString(in), in.readUnsignedShort());
+  }
+
+  @Override
+  public String toString() {
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+}

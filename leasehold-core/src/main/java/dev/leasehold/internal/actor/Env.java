@@ -1,0 +1,27 @@
+package dev.leasehold.internal.actor;
+
+import dev.leasehold.internal.wire.Message;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that an {@link Actor} knows of the world. Only {@link #execute} may be called by other
+ * threads.
+ */
+public interface Env extends Executor {
+  /** Returns the address that others know this actor by. */
+  Address self();
+
+  Clock clock();
+
+  RandomGenerator random();
+
+  /**
+   * Sends a message at the end of this turn, if it can. It never blocks, and never calls the actor.
+   */
+  void send(Address to, Message message);
+
+  /** Runs a task in one of the actor's turns, in order, and never inside this call. */
+  @Override
+  void execute(Runnable task);
+}

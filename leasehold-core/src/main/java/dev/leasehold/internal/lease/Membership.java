@@ -1,0 +1,21 @@
+package dev.leasehold.internal.lease;
+
+import dev.leasehold.internal.protocol.Layout;
+
+/**
+ * What the lease keeper needs of the rest of a member. It is called on the keeper's thread, which
+ * is not the engine's, so that renewals never wait behind data traffic or user code.
+ */
+public interface Membership {
+  /** The coordinator admitted this process under a new id. Any earlier lease has been ended. */
+  void joined(Lease lease, Layout layout);
+
+  /** A renewal was granted. */
+  void renewed(Lease lease);
+
+  /** The coordinator has expired the lease, which has been ended. The keeper joins again. */
+  void expired(Lease lease);
+
+  /** Whether the engine has run in the last few seconds. One that has not is not renewed. */
+  boolean working();
+}

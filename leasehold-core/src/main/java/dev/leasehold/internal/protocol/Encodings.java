@@ -1,0 +1,71 @@
+package dev.leasehold.internal.protocol;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** How the store's types are written, on the wire and on disk alike. */
+public final class Encodings {
+  private static final List<Receipt.Outcome> OUTCOMES = List.of(Receipt.Outcome.values());
+
+  private Encodings() {}
+
+  public static void putKey(ByteBuf out, Key key) {
+    Wire.putString(out, key.table());
+    Wire.putString(out, key.name());
+  }
+
+  public static Key getKey(ByteBuf in) {
+    return new Key(Wire.getString(in), Wire.getString(in));
+  }
+
+  public static void putRequestId(ByteBuf out, RequestId id) {
+    Wire.putNumber(out, id.issuedAtMillis());
+    Wire.putNumber(out, id.member());
+    if (id.generated()) {
+      Wire.putNumber(out, id.sequence());
+    } else {
+      Wire.putString(out, id.name());
+    }
+  }
+
+  public static RequestId getRequestId(ByteBuf in) {
+    long issuedAtMillis = Wire.getNumber(in);
+    long member = Wire.getNumber(in);
+    return member != 0
+        ? new RequestId("", member, Wire.getNumber(in), issuedAtMillis)
+        : new RequestId(Wire.getString(in), 0, 0, issuedAtMillis);
+  }
+
+  public static void putReceipt(ByteBuf out, Receipt receipt) {
+    putRequestId(out, receipt.id());
+    Wire.putNumber(out, receipt.fingerprint());
+    out.writeByte(receipt.outcome().ordinal());
+    Wire.putOptionalBytes(out, receipt.result());
+  }
+
+  public static Receipt getReceipt(ByteBuf in) {
+    return new Receipt(
+        getRequestId(in), Wire.getNumber(in), getOutcome(in), Wire.getOptionalBytes(in));
+  }
+
+  public static Receipt.Outcome getOutcome(ByteBuf in) {
+    return Wire.getEnum(in, OUTCOMES);
+  }
+
+  public static void putRow(ByteBuf out, Row row) {
+    Wire.putNumber(out, row.version());
+    Wire.putNumber(out, row.newestRequestMillis());
+    Wire.putBytes(out, row.ledger());
+    Wire.putOptionalBytes(out, row.value());
+  }
+
+  public static Row getRow(ByteBuf in) {
+    return new Row(
+        Wire.getNumber(in), Wire.getNumber(in), Wire.getBytes(in), Wire.getOptionalBytes(in));
+  }
+}

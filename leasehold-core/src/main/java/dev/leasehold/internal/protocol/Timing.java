@@ -1,0 +1,27 @@
+package dev.leasehold.internal.protocol;
+
+/** The times that members and servers must agree on. */
+public final class Timing {
+  public static final long MILLISECOND_NANOS = 1_000_000;
+
+  /** How long the coordinator counts a lease, from when it received the renewal. */
+  public static final long LEASE_NANOS = 3000 * MILLISECOND_NANOS;
+
+  /** The most, in percent, by which two machines' clock rates may differ. */
+  public static final int CLOCK_RATE_MARGIN_PERCENT = 2;
+
+  /** How long an owner shows a key's old value after it first sent a commit for it. */
+  public static final int SHOW_OLD_VALUE_MILLIS = 50;
+
+  private Timing() {}
+
+  /** Returns a time on this clock within which {@code nanos} cannot have passed on any other. */
+  public static long surelyWithin(long nanos) {
+    return nanos - nanos * CLOCK_RATE_MARGIN_PERCENT / 100;
+  }
+
+  /** Returns a time on this clock after which {@code nanos} have passed on every other. */
+  public static long surelyAfter(long nanos) {
+    return nanos + nanos * (CLOCK_RATE_MARGIN_PERCENT + 1) / 100;
+  }
+}

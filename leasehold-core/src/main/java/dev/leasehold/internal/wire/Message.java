@@ -1,0 +1,36 @@
+package dev.leasehold.internal.wire;
+
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something that one actor sends another. It is immutable, arrays included.
+ *
+ * <p>Each family of messages has a range of tags: calls 1-15, members' peers 16-47, coordinator
+ * 48-79, store 80-111, replication 112-143, operations 144-175.
+ */
+public interface Message {
+  /** The most bytes in one encoded message. */
+  int MAX_BYTES = 64 << 20;
+
+  /** Returns the byte that tells this kind of message from all others. */
+  int tag();
+
+  /** Writes the fields, without the tag. */
+  void write(ByteBuf out);
+
+  /** Reads the messages of some families. */
+  @FunctionalInterface
+  interface Reader {
+    /** Reads the fields of a message, or returns null if the tag is not one of this reader's. */
+    @Nullable Message read(int tag, ByteBuf in);
+
+    /** Returns a reader of this one's families and the other's. */
+    default Reader or(Reader other) {
+      return (tag, in) -> {
+        Message message = read(tag, in);
+        return message != null ? message : other.read(tag, in);
+      };
+    }
+  }
+}

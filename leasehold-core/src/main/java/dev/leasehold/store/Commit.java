@@ -1,0 +1,22 @@
+package dev.leasehold.store;
+
+import java.util.List;
+
+/**
+ * Writes to distinct keys that land together or not at all.
+ *
+ * @param member with {@code sequence}, names this commit; a resend has the same pair and content
+ * @param showOldMillis how long the keys' owners may show the old values, from when it was first
+ *     sent
+ */
+public record Commit(long member, long sequence, int showOldMillis, List<Write> writes) {
+  /**
+   * One key's part.
+   *
+   * @param epoch the stored epoch must be exactly this
+   * @param row the new row; the stored version must be exactly one less than its version
+   * @param archive receipts to keep beside the row, for {@link Store#findReceipt}. One that is
+   *     there already may be given again.
+   */
+  public record Write(Key key, long epoch, Row row, List<Receipt> archive) {}
+}

@@ -1,0 +1,79 @@
+package dev.leasehold.store;
+
+import dev.leasehold.RequestId;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable store, as one member uses it.
+ *
+ * <p>All calls come from the member's engine thread, and must not block. The store may batch them
+ * until {@link #flush()}. It repeats each until it has an answer or the call is cancelled, and
+ * gives the reply on that thread, never inside the call. No reply shows anything that is not yet
+ * durable.
+ *
+ * <p>The store keeps archived receipts for its retention time, counted from their issue time. Its
+ * <i>horizon</i> is the issue time up to which it may have dropped them, and never goes back. It
+ * may purge an idle row that has no value and whose {@link Row#newestRequestMillis} is not past the
+ * horizon, provided that no claim or commit at or below that row's epoch succeeds afterwards.
+ */
+public interface Store extends AutoCloseable {
+  /**
+   * Raises the key's epoch and returns its row, atomically. An absent key gets a row with no value.
+   * A claim at the stored epoch succeeds too, as a resend must.
+   */
+  Call claim(Key key, long epoch, Consumer<Claim> reply);
+
+  /**
+   * Applies a commit if every key is at its epoch and version. The reply is true if it has landed,
+   * now or as an earlier copy that is still the last commit of one of its keys. False says only
+   * that this copy did not land: the member then claims all of its keys anew before it trusts any.
+   */
+  Call commit(Commit commit, Consumer<Boolean> reply);
+
+  /**
+   * Reads a key without claiming it. It sees every commit that anyone could see before this call.
+   */
+  Call read(Key key, Consumer<Reading> reply);
+
+  /** Looks for an archived receipt. It sees every commit that anyone could see before this call. */
+  Call findReceipt(Key key, RequestId id, Consumer<Lookup> reply);
+
+  /** Sends what has been batched. The engine calls it at the end of each turn. */
+  void flush();
+
+  @Override
+  void close();
+
+  /**
+   * The answer to a claim.
+   *
+   * @param row null if the claim was fenced
+   * @param epoch the epoch claimed or, if it was fenced, the one that a new claim must exceed
+   */
+  record Claim(@Nullable Row row, long epoch, long horizonMillis) {}
+
+  /**
+   * The answer to a read.
+   *
+   * @param waitNanos how much longer an owner may show an older value: the last commit's {@link
+   *     Commit#showOldMillis}, less the time that has surely passed since it landed
+   */
+  record Reading(Row row, long waitNanos) {}
+
+  /** The answer to a look-up, with the horizon as it was then or later. */
+  record Lookup(@Nullable Receipt receipt, long horizonMillis) {}
+
+  /** Opens a store other than the bundled one. */
+  @FunctionalInterface
+  interface Provider {
+    /**
+     * Connects. It is called once, on the thread that starts the member, and may block.
+     *
+     * @param clusterId the store must refuse a cluster other than the one whose data it holds
+     * @param engine runs replies on the member's engine thread
+     */
+    Store open(String clusterId, Executor engine);
+  }
+}

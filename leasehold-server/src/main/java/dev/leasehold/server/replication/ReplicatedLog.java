@@ -1,0 +1,33 @@
+package dev.leasehold.server.replication;
+
+import dev.leasehold.internal.actor.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica group's log, as its {@link Role} sees it, on the role's thread. No call blocks, and
+ * none calls the role back before it returns.
+ *
+ * @param <T> what the role attaches to its own proposals, such as whom to answer
+ */
+public interface ReplicatedLog<T> {
+  /**
+   * Proposes an entry. It is applied on every replica once a majority has synced it. It is lost
+   * only if this replica stops leading, and is never proposed in a later term than the role's
+   * present one.
+   */
+  void append(byte[] entry, @Nullable T attachment);
+
+  /**
+   * Runs {@code then} once a quorum has confirmed, after this call began, that this replica still
+   * leads, and every entry committed before the call has been applied. If it stops leading first,
+   * {@code then} never runs.
+   */
+  void confirm(Runnable then);
+
+  /** Returns the replica that is believed to lead, if there is one. */
+  @Nullable Address leader();
+
+  /** Returns the group's replicas, this one included. */
+  List<Address> replicas();
+}

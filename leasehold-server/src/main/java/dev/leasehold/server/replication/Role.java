@@ -1,0 +1,50 @@
+package dev.leasehold.server.replication;
+
+import dev.leasehold.internal.actor.Actor;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state machine that a replica group keeps: the leases, a directory partition or a store shard.
+ * All calls come on one thread, in the turns of an {@link Actor}.
+ *
+ * <p>A role starts empty. It is then restored from the newest snapshot, if there is one, and given
+ * the entries after it. It gets no message until its replica has caught up.
+ */
+public interface Role<T> extends Actor, AutoCloseable {
+  /**
+   * Applies a committed entry, with the same effect on every replica.
+   *
+   * @param attachment what this replica attached, if it proposed the entry and has led since
+   */
+  void apply(long index, byte[] entry, @Nullable T attachment);
+
+  /** This replica leads, and has applied every entry of earlier terms. */
+  void startedLeading();
+
+  /** This replica no longer leads. Its waiting proposals may or may not be applied. */
+  void stoppedLeading();
+
+  /**
+   * Captures the state as of the last entry applied. It must be quick: the slow part is the write.
+   */
+  Snapshot snapshot();
+
+  /**
+   * Replaces the whole state with what a {@link Snapshot} wrote, leaving those files as they are.
+   */
+  void restore(Path directory) throws IOException;
+
+  @Override
+  void close();
+
+  /** A captured state. */
+  @FunctionalInterface
+  interface Snapshot {
+    /**
+     * Writes the state as synced files in an empty folder. It is called once, on another thread.
+     */
+    void writeTo(Path directory) throws IOException;
+  }
+}
