@@ -1,0 +1,33 @@
+package dev.leasehold.server;
+
+import dev.leasehold.internal.actor.Address;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One replica group of a cluster.
+ *
+ * @param index the number of the directory partition or the shard; 0 for the leases
+ */
+public record Group(Kind kind, int index, List<Address> replicas) {
+  /** What a group keeps. */
+  public enum Kind {
+    LEASES,
+    DIRECTORY,
+    SHARD
+  }
+
+  /** Returns {@code leases}, {@code directory-N} or {@code shard-N}. */
+  public String name() {
+    return kind.name().toLowerCase(Locale.ROOT) + (kind == Kind.LEASES ? "" : "-" + index);
+  }
+
+  /** Returns the address of this group's replica in the process that is listed as given. */
+  public Address replicaIn(Address process) {
+    return kind == Kind.DIRECTORY ? directoryAddress(process, index) : process;
+  }
+
+  static Address directoryAddress(Address coordinator, int partition) {
+    return new Address(coordinator.host(), coordinator.port() + 1 + partition);
+  }
+}
