@@ -1,0 +1,29 @@
+package dev.leasehold.internal.rpc;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+
+/** Reads the messages that carry calls. */
+public final class Envelopes {
+  private static final int LAST_TAG = 15;
+
+  private Envelopes() {}
+
+  /** Returns a reader of the envelopes, and of {@code bodies} inside an envelope or bare. */
+  public static Message.Reader reader(Message.Reader bodies) {
+    // An envelope inside an envelope would let a small frame overflow the stack.
+    Message.Reader inner = (tag, in) -> tag <= LAST_TAG ? null : bodies.read(tag, in);
+    return (tag, in) ->
+        switch (tag) {
+          case Request.TAG -> new Request(in.readLong(), Messages.get(in, inner));
+          case Reply.TAG -> new Reply(in.readLong(), Messages.get(in, inner));
+          case NotLeader.TAG ->
+              new NotLeader(in.readLong(), in.readBoolean() ? Address.get(in) : null);
+          case Busy.TAG -> new Busy(in.readLong());
+          case Probe.TAG -> new Probe(in.readLong());
+          case Leading.TAG -> new Leading(in.readLong());
+          default -> bodies.read(tag, in);
+        };
+  }
+}

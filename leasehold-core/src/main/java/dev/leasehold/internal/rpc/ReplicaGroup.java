@@ -1,0 +1,309 @@
+package dev.leasehold.internal.rpc;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.WaitingCall.Kind;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls to one group, and what is known of its leader.
+ *
+ * <p>Silence is judged for the group, and is met with probes, never with the requests themselves. A
+ * leader is left only when it says so, when its connection fails, or when it is silent and another
+ * replica claims to lead. So an overloaded leader gets each request about once.
+ */
+final class ReplicaGroup implements Rpc.Group {
+  /** The most calls that the leader is asked to work on at once. The rest wait their turn. */
+  static final int WINDOW = 4096;
+
+  /** The most calls that one check sends again on the guess that they were lost. */
+  static final int RESENDS_PER_CHECK = 32;
+
+  private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
+  private static final long SILENCE_NANOS = 100 * MILLISECOND;
+  private static final long PARKED_SILENCE_NANOS = 250 * MILLISECOND;
+  private static final long SEARCH_NANOS = 50 * MILLISECOND;
+  private static final long REFUSED_NANOS = 10 * MILLISECOND;
+  private static final long LOST_NANOS = 200 * MILLISECOND;
+  private static final long PARKED_LOST_NANOS = 1000 * MILLISECOND;
+  private static final long LONGEST_PAUSE_NANOS = 4000 * MILLISECOND;
+  private static final int MOST_DOUBLINGS = 5;
+  private static final int MOST_LEARNED_REPLICAS = 8;
+
+  private final Rpc rpc;
+  private final List<Address> replicas;
+  private final int givenReplicas;
+  private final Probe probe;
+  private final CallList active = new CallList();
+  private final CallList queued = new CallList();
+  private final CallList parked = new CallList();
+  private final CallList anywhere = new CallList();
+
+  private @Nullable Address leader;
+  private Address anyReplica;
+
+  /** When the leader last replied, or was first waited for. */
+  private long progressNanos;
+
+  /** When the leader last sent anything, if only the answer to a probe. */
+  private long heardNanos;
+
+  private long probedNanos = -SILENCE_NANOS;
+  private long usualReplyNanos;
+
+  ReplicaGroup(Rpc rpc, List<Address> replicas) {
+    if (replicas.isEmpty()) {
+      throw new IllegalArgumentException("A replica group needs at least one address");
+    }
+    this.rpc = rpc;
+    this.replicas = new ArrayList<>(replicas);
+    this.givenReplicas = replicas.size();
+    this.probe = new Probe(rpc.nextId());
+    this.leader = replicas.get(0);
+    this.anyReplica = replicas.get(rpc.env.random().nextInt(replicas.size()));
+  }
+
+  @Override
+  public Call call(Message body, Consumer<Message> reply) {
+    return start(Kind.LEADER, active.size < WINDOW ? active : queued, body, reply);
+  }
+
+  @Override
+  public Call callAny(Message body, Consumer<Message> reply) {
+    return start(Kind.ANY, anywhere, body, reply);
+  }
+
+  @Override
+  public Call callParked(Message body, Consumer<Message> reply) {
+    return start(Kind.PARKED, parked, body, reply);
+  }
+
+  private Call start(Kind kind, CallList list, Message body, Consumer<Message> reply) {
+    long now = now();
+    if (list != anywhere && active.size == 0 && (list == active || parked.size == 0)) {
+      progressNanos = now;
+    }
+    WaitingCall call = new WaitingCall(this, kind, new Request(rpc.nextId(), body), reply);
+    rpc.waiting.put(call.request.call(), call);
+    list.add(call);
+    if (list != queued) {
+      send(call, now);
+    }
+    rpc.checkBy(leader == null ? Math.max(now, probeNanos()) : now + SILENCE_NANOS);
+    return call;
+  }
+
+  void end(WaitingCall call) {
+    if (call.list == null) {
+      return;
+    }
+    call.list.remove(call);
+    rpc.waiting.remove(call.request.call());
+    WaitingCall next = queued.oldest;
+    if (next != null && active.size < WINDOW) {
+      queued.remove(next);
+      active.add(next);
+      send(next, now());
+    }
+  }
+
+  private void send(WaitingCall call, long now) {
+    Address to = call.kind == Kind.ANY ? anyReplica : leader;
+    call.sentTo = to;
+    if (to == null) {
+      return;
+    }
+    long lostNanos =
+        switch (call.kind) {
+          case LEADER -> Math.max(LOST_NANOS, 4 * usualReplyNanos);
+          case ANY -> SILENCE_NANOS;
+          case PARKED -> PARKED_LOST_NANOS;
+        };
+    call.sentNanos = now;
+    call.resendNanos = now + backOff(lostNanos, call.tries++);
+    rpc.checkBy(call.resendNanos);
+    rpc.env.send(to, call.request);
+  }
+
+  private static long backOff(long nanos, int tries) {
+    return Math.min(nanos << Math.min(tries, MOST_DOUBLINGS), LONGEST_PAUSE_NANOS);
+  }
+
+  void answered(WaitingCall call, Address from, Answer answer) {
+    long now = now();
+    if (answer instanceof Reply reply) {
+      if (call.kind != Kind.ANY) {
+        progressNanos = now;
+        heardNanos = now;
+      }
+      if (call.kind == Kind.LEADER && call.tries > 0) {
+        usualReplyNanos += (now - call.sentNanos - usualReplyNanos) / 8;
+      }
+      end(call);
+      call.reply.accept(reply.body());
+    } else if (from.equals(call.sentTo)) {
+      if (call.kind == Kind.ANY) {
+        leaveAnyReplica(call);
+        pause(call, now);
+      } else if (answer instanceof NotLeader notLeader) {
+        deposed(from, notLeader.leader(), now);
+      } else {
+        heardNanos = now;
+        pause(call, now);
+      }
+    }
+  }
+
+  private void pause(WaitingCall call, long now) {
+    long pauseNanos = backOff(REFUSED_NANOS, call.tries - 1);
+    call.sentTo = null;
+    // Pauses end on a common grid, so that many refusals cost one check and not one each.
+    call.resendNanos = (now + pauseNanos) / REFUSED_NANOS * REFUSED_NANOS + REFUSED_NANOS;
+    rpc.checkBy(call.resendNanos);
+  }
+
+  void probeAnswered(Address from, Answer answer) {
+    if (answer.call() != probe.call()) {
+      return;
+    }
+    long now = now();
+    if (answer instanceof NotLeader notLeader) {
+      Address hint = notLeader.leader();
+      if (from.equals(leader)) {
+        deposed(from, hint, now);
+      } else if (hint != null && learn(hint)) {
+        rpc.env.send(hint, probe);
+      }
+    } else if (from.equals(leader)) {
+      heardNanos = now;
+    } else if (leader == null || now - progressNanos >= SILENCE_NANOS) {
+      follow(from, now);
+    }
+  }
+
+  private void follow(Address newLeader, long now) {
+    leader = newLeader;
+    progressNanos = now;
+    heardNanos = now;
+    forEachAtLeader(
+        call -> {
+          call.tries = 0;
+          send(call, now);
+        });
+  }
+
+  /** A hint is checked with a probe, since stale hints can point at each other or at the dead. */
+  private void deposed(Address former, @Nullable Address hint, long now) {
+    loseLeader();
+    if (hint != null && !hint.equals(former)) {
+      learn(hint);
+      rpc.env.send(hint, probe);
+    }
+    probedNanos = now;
+    rpc.checkBy(probeNanos());
+  }
+
+  void disconnected(Address peer) {
+    long now = now();
+    if (peer.equals(leader)) {
+      loseLeader();
+      rpc.checkBy(probeNanos());
+    }
+    anywhere.forEach(
+        call -> {
+          if (peer.equals(call.sentTo)) {
+            leaveAnyReplica(call);
+            pause(call, now);
+          }
+        });
+  }
+
+  private void loseLeader() {
+    leader = null;
+    forEachAtLeader(call -> call.sentTo = null);
+  }
+
+  private void forEachAtLeader(Consumer<WaitingCall> action) {
+    active.forEach(action);
+    parked.forEach(action);
+  }
+
+  private void leaveAnyReplica(WaitingCall failed) {
+    if (anyReplica.equals(failed.sentTo)) {
+      anyReplica = replicas.get((replicas.indexOf(anyReplica) + 1) % replicas.size());
+    }
+  }
+
+  /** Remembers an address outside the given list, and returns whether it was new. */
+  private boolean learn(Address replica) {
+    if (replicas.contains(replica)) {
+      return false;
+    }
+    if (replicas.size() == givenReplicas + MOST_LEARNED_REPLICAS) {
+      replicas.remove(givenReplicas);
+    }
+    return replicas.add(replica);
+  }
+
+  /** Sends the probes and resends that are due, and asks for the next check. */
+  void check(long now) {
+    anywhere.forEach(
+        call -> {
+          if (now >= call.resendNanos) {
+            leaveAnyReplica(call);
+            send(call, now);
+          }
+          rpc.checkBy(call.resendNanos);
+        });
+    if (active.size + parked.size == 0) {
+      return;
+    }
+    if (now >= probeNanos()) {
+      // A parked call is no sign of trouble, so the others are asked only if the leader is mute.
+      boolean leaderOnly = active.size == 0 && heardNanos >= probedNanos;
+      for (Address replica : leader != null && leaderOnly ? List.of(leader) : replicas) {
+        rpc.env.send(replica, probe);
+      }
+      probedNanos = now;
+    }
+    rpc.checkBy(probeNanos());
+    if (leader != null) {
+      resend(active, now);
+      resend(parked, now);
+    }
+  }
+
+  private long probeNanos() {
+    if (leader == null) {
+      return probedNanos + SEARCH_NANOS;
+    }
+    boolean calm = active.size == 0 && heardNanos >= probedNanos;
+    return Math.max(progressNanos, probedNanos) + (calm ? PARKED_SILENCE_NANOS : SILENCE_NANOS);
+  }
+
+  private void resend(CallList calls, long now) {
+    int guesses = 0;
+    for (WaitingCall call = calls.oldest; call != null; call = call.newer) {
+      if (call.sentTo == null) {
+        if (now >= call.resendNanos) {
+          send(call, now);
+        }
+        rpc.checkBy(call.resendNanos);
+      } else if (now >= call.resendNanos
+          // A leader that has been mute since the last copy would only pile this one on top.
+          && heardNanos > call.sentNanos
+          && guesses++ < RESENDS_PER_CHECK) {
+        send(call, now);
+      }
+    }
+  }
+
+  private long now() {
+    return rpc.env.clock().nanos();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.leasehold.internal.rpc;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One actor's calls to replica groups. It does no I/O: the actor passes on its messages, its
+ * disconnections and the end of each turn.
+ */
+public final class Rpc {
+  /** Odd, so ids never repeat; large, so that they form no long runs in the open-addressed map. */
+  private static final long ID_STEP = 0x9E3779B97F4A7C15L;
+
+  final Env env;
+  final LongObjectHashMap<WaitingCall> waiting = new LongObjectHashMap<>();
+  private final List<ReplicaGroup> groups = new ArrayList<>();
+  private long lastId;
+  private long checkNanos = Long.MAX_VALUE;
+
+  public Rpc(Env env) {
+    this.env = env;
+    // A random start, or a late reply to an earlier process on this address could end a call.
+    this.lastId = env.random().nextLong();
+  }
+
+  /** Returns a new way to call a group, which lasts as long as this object. */
+  public Group group(List<Address> replicas) {
+    ReplicaGroup group = new ReplicaGroup(this, replicas);
+    groups.add(group);
+    return group;
+  }
+
+  /** Handles the message if it is an {@link Answer}, and returns whether it was. */
+  public boolean receive(Address from, Message message) {
+    if (!(message instanceof Answer answer)) {
+      return false;
+    }
+    WaitingCall call = waiting.get(answer.call());
+    if (call != null) {
+      call.group.answered(call, from, answer);
+    } else if (!(answer instanceof Reply)) {
+      for (ReplicaGroup group : groups) {
+        group.probeAnswered(from, answer);
+      }
+    }
+    return true;
+  }
+
+  public void disconnected(Address peer) {
+    for (ReplicaGroup group : groups) {
+      group.disconnected(peer);
+    }
+  }
+
+  /**
+   * Sends what is due. Call it after the turn's last {@link Group#call}.
+   *
+   * @return the time by which it must be called again; {@link Long#MAX_VALUE} if no call waits
+   */
+  public long endTurn() {
+    if (waiting.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long now = env.clock().nanos();
+    if (now >= checkNanos) {
+      checkNanos = Long.MAX_VALUE;
+      for (ReplicaGroup group : groups) {
+        group.check(now);
+      }
+    }
+    return checkNanos;
+  }
+
+  void checkBy(long nanos) {
+    checkNanos = Math.min(checkNanos, nanos);
+  }
+
+  long nextId() {
+    lastId += ID_STEP;
+    return lastId & Long.MAX_VALUE;
+  }
+
+  /**
+   * A replica group. Each call is sent until it is answered or cancelled, so it must be safe to
+   * repeat. Its reply runs once at most, and never inside the method that made the call.
+   */
+  public interface Group {
+    /** Calls the leader. */
+    Call call(Message body, Consumer<Message> reply);
+
+    /** Calls whichever replica answers. */
+    Call callAny(Message body, Consumer<Message> reply);
+
+    /**
+     * Calls the leader, which may keep the request for seconds. It is repeated after 1, 2 and then
+     * every 4 seconds, in case it was lost, and at once when the leader changes.
+     */
+    Call callParked(Message body, Consumer<Message> reply);
+  }
+}

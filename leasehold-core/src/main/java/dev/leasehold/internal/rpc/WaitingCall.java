@@ -1,0 +1,44 @@
+package dev.leasehold.internal.rpc;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A call that has been neither answered nor cancelled, and its place in a {@link CallList}. */
+final class WaitingCall implements Call {
+  enum Kind {
+    LEADER,
+    ANY,
+    PARKED
+  }
+
+  final ReplicaGroup group;
+  final Kind kind;
+  final Request request;
+  final Consumer<Message> reply;
+
+  /** The replica that should have the request now, or null if none does. */
+  @Nullable Address sentTo;
+
+  long sentNanos;
+  long resendNanos;
+  int tries;
+
+  @Nullable CallList list;
+  @Nullable WaitingCall older;
+  @Nullable WaitingCall newer;
+
+  WaitingCall(ReplicaGroup group, Kind kind, Request request, Consumer<Message> reply) {
+    this.group = group;
+    this.kind = kind;
+    this.request = request;
+    this.reply = reply;
+  }
+
+  @Override
+  public void cancel() {
+    group.end(this);
+  }
+}
