@@ -30,33 +30,41 @@ final class Tape {
   /** The format's name and version. */
   private static final long MAGIC = 0x4C48_5441_5045_0001L;
 
-  private static final int HEADER_BYTES = 16;
-  private static final int SEGMENT_BITS = 17;
-  private static final int SEGMENT_ROWS = 1 << SEGMENT_BITS;
+  private static final int HEADER_BYTES = 24;
+  static final int SEGMENT_BITS = 15;
+  static final int SEGMENT_ROWS = 1 << SEGMENT_BITS;
   private static final VarHandle LONGS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final Path file;
   private final int rowBytes;
+  private final long createdNanos;
   private final long wallOffsetNanos;
   private final AtomicInteger rows = new AtomicInteger();
   private volatile ByteBuffer[] segments = {};
 
-  private Tape(Path file, int columns, long wallOffsetNanos) {
+  private Tape(Path file, int columns, long createdNanos, long wallOffsetNanos) {
     this.file = file;
     this.rowBytes = columns * Long.BYTES;
+    this.createdNanos = createdNanos;
     this.wallOffsetNanos = wallOffsetNanos;
   }
 
   /** Starts a new file, whose name begins with {@code process} and ends with {@code suffix}. */
   static Tape create(Path folder, String process, String suffix, int columns) {
-    long wallOffsetNanos =
-        ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - System.nanoTime();
+    Instant now = Instant.now();
+    long createdNanos = System.nanoTime();
+    long wallOffsetNanos = ChronoUnit.NANOS.between(Instant.EPOCH, now) - createdNanos;
     try {
       Path file = Files.createTempFile(Files.createDirectories(folder), process + ".", suffix);
       Files.write(
-          file, ByteBuffer.allocate(HEADER_BYTES).putLong(MAGIC).putLong(wallOffsetNanos).array());
-      Tape tape = new Tape(file, columns, wallOffsetNanos);
+          file,
+          ByteBuffer.allocate(HEADER_BYTES)
+              .putLong(MAGIC)
+              .putLong(createdNanos)
+              .putLong(wallOffsetNanos)
+              .array());
+      Tape tape = new Tape(file, columns, createdNanos, wallOffsetNanos);
       tape.mapUpTo(0, MapMode.READ_WRITE);
       return tape;
     } catch (IOException e) {
@@ -90,7 +98,7 @@ final class Tape {
     if (bodyBytes < 0 || header.getLong() != MAGIC || bodyBytes % segmentBytes != 0) {
       throw new IllegalArgumentException(file + " is not a whole record file of version 1");
     }
-    Tape tape = new Tape(file, columns, header.getLong());
+    Tape tape = new Tape(file, columns, header.getLong(), header.getLong());
     int segments = (int) (bodyBytes / segmentBytes);
     tape.mapUpTo(segments - 1, MapMode.READ_ONLY);
     tape.rows.set(segments * SEGMENT_ROWS);
@@ -122,6 +130,10 @@ final class Tape {
   /** The number of rows, unfinished ones included. */
   int rows() {
     return rows.get();
+  }
+
+  long createdNanos() {
+    return createdNanos;
   }
 
   /** What to add to the writer's {@link System#nanoTime()} to get its wall clock. */

@@ -1,0 +1,47 @@
+package dev.leasehold.lab.history;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** Checks every operation that a run's {@link Recorder}s wrote down. */
+public final class Checker {
+  private Checker() {}
+
+  /**
+   * Checks the records in a folder and its subfolders, on all cores, once their writers are done.
+   *
+   * @param keys how many keys the run loaded
+   * @param skew the most that two hosts' wall clocks differed; zero if all ran on one host
+   * @throws IllegalArgumentException if the records are missing, damaged or do not fit the
+   *     arguments
+   */
+  public static Verdict check(Path folder, int keys, Duration skew) {
+    List<Tape> tapes = Tape.openAll(folder, Row.WRITES, Row.WRITE_COLUMNS);
+    tapes.addAll(Tape.openAll(folder, Row.READS, Row.READ_COLUMNS));
+    if (tapes.isEmpty()) {
+      throw new IllegalArgumentException("There are no records in " + folder);
+    }
+    var timeline = new Timeline(tapes, skew);
+    var calls = new CallsByKey(tapes, keys);
+    var findings = new Findings(timeline);
+    var transfers = new Transfers(timeline);
+    var ledger = new Ledger();
+    // Workers draw keys one by one, since the hot ones have neighbouring numbers.
+    var nextKey = new AtomicInteger();
+    IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        .parallel()
+        .forEach(
+            worker -> {
+              for (int key; (key = nextKey.getAndIncrement()) < keys; ) {
+                new KeyCheck(key, timeline).run(calls.of(key), transfers, ledger, findings);
+              }
+            });
+    transfers.check(ledger, findings);
+    ledger.check(findings);
+    return new Verdict(
+        calls.calls(), findings.count(), findings.examples(), ledger.unidentifiedWrites());
+  }
+}

@@ -1,0 +1,28 @@
+package dev.leasehold.lab.history;
+
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * What the checker found.
+ *
+ * @param violations how many there are, counting at most one in each key's own history
+ * @param examples the first few of each kind
+ * @param unidentifiedWrites writes that took effect unheard of, among so many of unknown outcome
+ *     that only their number could be checked
+ */
+public record Verdict(
+    long operationsChecked, long violations, List<Violation> examples, long unidentifiedWrites) {
+  /** Returns the verdict in words, with an account of each example. */
+  public String report() {
+    var text = new StringBuilder();
+    text.append(String.format(Locale.ROOT, "Checked %,d operations: ", operationsChecked));
+    text.append(violations == 0 ? "no" : String.format(Locale.ROOT, "%,d", violations));
+    text.append(violations > 1 ? " violations." : " violation.");
+    if (unidentifiedWrites > 0) {
+      text.append(" Writes of unknown outcome checked only by count: " + unidentifiedWrites + ".");
+    }
+    examples.forEach(violation -> text.append("\n  ").append(violation));
+    return text.toString();
+  }
+}
