@@ -19,6 +19,11 @@ public interface Message {
   /** Writes the fields, without the tag. */
   void write(ByteBuf out);
 
+  /** Whether later messages may pass this one if it is large. If not, they wait behind it. */
+  default boolean mayBeOvertaken() {
+    return true;
+  }
+
   /** Reads the messages of some families. */
   @FunctionalInterface
   interface Reader {

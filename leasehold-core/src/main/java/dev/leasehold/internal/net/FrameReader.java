@@ -1,0 +1,83 @@
+package dev.leasehold.internal.net;
+
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns one connection's bytes into messages. Its memory grows only with the bytes that arrive. */
+final class FrameReader {
+  interface Listener {
+    void message(Message message);
+
+    void signal(Frame kind);
+  }
+
+  private final Message.Reader reader;
+  private final Listener listener;
+  private final List<byte[]> pieces = new ArrayList<>(0);
+  private int pieceBytes;
+
+  FrameReader(Message.Reader reader, Listener listener) {
+    this.reader = reader;
+    this.listener = listener;
+  }
+
+  /** Reads one frame, or reads nothing and returns false if only a part of one has arrived. */
+  boolean read(ByteBuf in) {
+    if (in.readableBytes() < Frame.HEADER_BYTES) {
+      return false;
+    }
+    int header = in.getInt(in.readerIndex());
+    Frame kind = Frame.kind(header);
+    int length = Frame.length(header);
+    boolean fits =
+        switch (kind) {
+          case MESSAGE -> length <= Message.MAX_BYTES;
+          case PIECE -> length == Outbox.PIECE_BYTES && length <= Message.MAX_BYTES - pieceBytes;
+          case LAST_PIECE -> length <= Message.MAX_BYTES - pieceBytes;
+          default -> length == 0;
+        };
+    if (!fits) {
+      throw new MalformedException("a " + kind + " frame of " + length + " bytes");
+    }
+    if (in.readableBytes() < Frame.HEADER_BYTES + length) {
+      return false;
+    }
+    in.skipBytes(Frame.HEADER_BYTES);
+    switch (kind) {
+      case MESSAGE -> listener.message(decode(in, length));
+      case PIECE -> addPiece(in, length);
+      case LAST_PIECE -> {
+        addPiece(in, length);
+        ByteBuf whole = Unpooled.wrappedBuffer(pieces.toArray(byte[][]::new));
+        pieces.clear();
+        pieceBytes = 0;
+        listener.message(decode(whole, whole.readableBytes()));
+      }
+      default -> listener.signal(kind);
+    }
+    return true;
+  }
+
+  private void addPiece(ByteBuf in, int length) {
+    byte[] piece = new byte[length];
+    in.readBytes(piece);
+    pieces.add(piece);
+    pieceBytes += length;
+  }
+
+  private Message decode(ByteBuf in, int length) {
+    int arrived = in.writerIndex();
+    // Hiding the later frames bounds the reader as a slice would, with no allocation.
+    Message message = Messages.get(in.writerIndex(in.readerIndex() + length), reader);
+    if (in.isReadable()) {
+      throw new MalformedException(in.readableBytes() + " bytes after message " + message.tag());
+    }
+    in.writerIndex(arrived);
+    return message;
+  }
+}

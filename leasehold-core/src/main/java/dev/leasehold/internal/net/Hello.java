@@ -1,0 +1,60 @@
+package dev.leasehold.internal.net;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first bytes that each end of a connection sends. The dialler speaks first, and sends nothing
+ * more until it has the answer.
+ *
+ * @param refusal why the listener turns the dialler away; empty if it does not
+ */
+record Hello(String clusterId, Address sender, String refusal) {
+  static final String NO_CLUSTER = "";
+  static final int WIRE_VERSION = 1;
+
+  private static final int MAGIC = 0x4C484C44;
+  private static final int HEADER_BYTES = 7;
+  private static final int MAX_BODY_BYTES = 2048;
+  private static final int TLS_ALERT = 21;
+  private static final int TLS_HANDSHAKE = 22;
+
+  void write(ByteBuf out) {
+    out.writeInt(MAGIC).writeByte(WIRE_VERSION).writeShort(0);
+    int start = out.writerIndex();
+    Wire.putString(out, clusterId);
+    Address.put(out, sender);
+    Wire.putString(out, refusal);
+    out.setShort(start - Short.BYTES, out.writerIndex() - start);
+  }
+
+  /** Reads a hello, or reads nothing and returns null if only a part of one has arrived. */
+  static @Nullable Hello read(ByteBuf in) {
+    if (in.readableBytes() < HEADER_BYTES) {
+      return null;
+    }
+    int start = in.readerIndex();
+    if (in.getByte(start) == TLS_HANDSHAKE || in.getByte(start) == TLS_ALERT) {
+      throw new MalformedException("the other end uses TLS, and this process does not");
+    }
+    if (in.getInt(start) != MAGIC) {
+      throw new MalformedException("the other end is not a Leasehold process");
+    }
+    int version = in.getUnsignedByte(start + Integer.BYTES);
+    if (version != WIRE_VERSION) {
+      throw new MalformedException("wire version " + version + ", not " + WIRE_VERSION);
+    }
+    int length = in.getUnsignedShort(start + HEADER_BYTES - Short.BYTES);
+    if (length > MAX_BODY_BYTES) {
+      throw new MalformedException("a greeting of " + length + " bytes");
+    }
+    if (in.readableBytes() < HEADER_BYTES + length) {
+      return null;
+    }
+    ByteBuf body = in.skipBytes(HEADER_BYTES).readSlice(length);
+    return new Hello(Wire.getString(body), Address.get(body), Wire.getString(body));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.leasehold.internal.net;
+
+import dev.leasehold.Security;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Message;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Node} is bound with. By default it does not listen, and knows no cluster. */
+public final class NodeSettings {
+  final String name;
+  final Message.Reader reader;
+  @Nullable Address listen;
+  @Nullable Address advertised;
+  String clusterId = Hello.NO_CLUSTER;
+  boolean admitsNewcomers;
+  Security security = Security.loopbackOnly();
+  Consumer<Throwable> onFailure = failure -> {};
+  long sweepNanos = 1000 * Timing.MILLISECOND_NANOS;
+
+  /**
+   * Starts the settings of one node.
+   *
+   * @param name names the node's thread
+   * @param reader reads every message that the node may get
+   */
+  public NodeSettings(String name, Message.Reader reader) {
+    this.name = name;
+    this.reader = reader;
+  }
+
+  /** Listens on this address. Port 0 stands for any free port. */
+  public NodeSettings listen(Address address) {
+    listen = address;
+    return this;
+  }
+
+  /** Sets the address that others dial, if it differs. Port 0 stands for the port listened on. */
+  public NodeSettings advertise(Address address) {
+    advertised = address;
+    return this;
+  }
+
+  /** Sets the cluster, if it is known already; see also {@link Node#setClusterId}. */
+  public NodeSettings clusterId(String id) {
+    clusterId = id;
+    return this;
+  }
+
+  /** Admits nodes that know no cluster id yet: members that are joining, and operators' tools. */
+  public NodeSettings admitNewcomers() {
+    admitsNewcomers = true;
+    return this;
+  }
+
+  public NodeSettings security(Security value) {
+    security = value;
+    return this;
+  }
+
+  /** Is told, on the node's thread, of whatever the actor or a task throws. The node runs on. */
+  public NodeSettings onFailure(Consumer<Throwable> callback) {
+    onFailure = callback;
+    return this;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.leasehold.internal.net;
+
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The encoded messages for one peer that no connection has been given yet. */
+final class Outbox {
+  /** A message over this size goes in pieces, between which smaller ones pass. */
+  static final int PIECE_BYTES = 64 << 10;
+
+  private static final int FIRST_BYTES = 1024;
+
+  private final ByteBufAllocator allocator;
+  private final ArrayDeque<ByteBuf> large = new ArrayDeque<>(0);
+  private @Nullable ByteBuf frames;
+  private long largeBytes;
+  private int usualBytes = FIRST_BYTES;
+
+  Outbox(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  /** Adds a message. If it throws, the others are unharmed. */
+  void add(Message message) {
+    if (frames == null) {
+      frames = allocator.directBuffer(usualBytes);
+    }
+    ByteBuf out = frames;
+    int start = out.writerIndex();
+    int end = start;
+    try {
+      Messages.put(out.writeInt(0), message);
+      int length = out.writerIndex() - start - Frame.HEADER_BYTES;
+      if (length > Message.MAX_BYTES) {
+        throw new IllegalArgumentException(
+            "Message " + message.tag() + " has " + length + " bytes, over " + Message.MAX_BYTES);
+      }
+      if (length > PIECE_BYTES && message.mayBeOvertaken()) {
+        // The small frames before it are copied, and the large message stays where it is.
+        frames = start == 0 ? null : out.copy(0, start);
+        end = out.writerIndex();
+        large.add(out.readerIndex(start + Frame.HEADER_BYTES));
+        largeBytes += length;
+      } else {
+        end = out.setInt(start, Frame.MESSAGE.header(length)).writerIndex();
+      }
+    } finally {
+      out.writerIndex(end);
+    }
+  }
+
+  /** Hands over the frames of the small messages, if there are any. */
+  @Nullable ByteBuf takeFrames() {
+    ByteBuf taken = frames;
+    frames = null;
+    if (taken != null) {
+      usualBytes = Math.max(FIRST_BYTES, Math.min(PIECE_BYTES, 2 * taken.readableBytes()));
+    }
+    return taken;
+  }
+
+  /** Hands over the oldest large message, without a frame header, if there is one. */
+  @Nullable ByteBuf takeLarge() {
+    ByteBuf taken = large.poll();
+    if (taken != null) {
+      largeBytes -= taken.readableBytes();
+    }
+    return taken;
+  }
+
+  long bytes() {
+    return largeBytes + (frames == null ? 0 : frames.readableBytes());
+  }
+
+  void clear() {
+    if (frames != null) {
+      frames.release();
+      frames = null;
+    }
+    large.forEach(ByteBuf::release);
+    large.clear();
+    largeBytes = 0;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.leasehold.internal.net;
+
+import dev.leasehold.internal.actor.Address;
+import org.jspecify.annotations.Nullable;
+
+/** What a node keeps for one address that it talks to. */
+final class Peer {
+  final Address address;
+  final Outbox outbox;
+
+  /** The connection that messages go out on. Others may still be bringing messages in. */
+  @Nullable Link link;
+
+  /** Whether a dial is under way, or is waiting out the pause after a failed one. */
+  boolean dialling;
+
+  boolean toFlush;
+  boolean lossToReport;
+  int recentFailures;
+  long failedNanos;
+
+  Peer(Address address, Outbox outbox) {
+    this.address = address;
+    this.outbox = outbox;
+  }
+
+  long unsentBytes() {
+    return outbox.bytes() + (link == null ? 0 : link.unsentBytes());
+  }
+}

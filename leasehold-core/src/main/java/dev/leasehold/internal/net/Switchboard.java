@@ -1,0 +1,296 @@
+package dev.leasehold.internal.net;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Message;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's peers and connections: which link each message takes, and when one is dialled. */
+final class Switchboard {
+  /** Once this much waits for one peer, further messages to it are dropped. */
+  static final int MAX_UNSENT_BYTES = 32 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final long FIRST_REDIAL_NANOS = 25 * Timing.MILLISECOND_NANOS;
+  private static final int MOST_DOUBLINGS = 3;
+  private static final long FORGET_FAILURE_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+  private static final long WARNING_GAP_NANOS = 10_000 * Timing.MILLISECOND_NANOS;
+
+  private final NodeSettings settings;
+  private final Address self;
+  private final Turns turns;
+  private final Sockets sockets;
+  private final Map<Address, Peer> peers = new HashMap<>();
+  private final Set<Link> links = new LinkedHashSet<>();
+  private final ArrayDeque<Peer> toFlush = new ArrayDeque<>();
+  private long sweepNanos;
+  private long nextWarningNanos;
+  private boolean leaving;
+
+  volatile String clusterId;
+  volatile @Nullable String lastProblem;
+
+  Switchboard(NodeSettings settings, Address self, Turns turns, Sockets sockets) {
+    this.settings = settings;
+    this.self = self;
+    this.turns = turns;
+    this.sockets = sockets;
+    this.clusterId = settings.clusterId;
+  }
+
+  void send(Address to, Message message) {
+    Peer peer = peer(to);
+    if (peer.unsentBytes() >= MAX_UNSENT_BYTES) {
+      reportLoss(peer);
+    } else {
+      peer.outbox.add(message);
+      flushSoon(peer);
+    }
+  }
+
+  private Peer peer(Address address) {
+    Peer peer = peers.get(address);
+    if (peer == null) {
+      peer = new Peer(address, new Outbox(Sockets.ALLOCATOR));
+      peers.put(address, peer);
+    }
+    return peer;
+  }
+
+  private void flushSoon(Peer peer) {
+    if (!peer.toFlush) {
+      peer.toFlush = true;
+      toFlush.add(peer);
+    }
+  }
+
+  /** Writes what the turn sent, and returns the time by which it must be called again. */
+  long flush() {
+    for (int left = toFlush.size(); left > 0; left--) {
+      Peer peer = toFlush.remove();
+      peer.toFlush = false;
+      Link link = peer.link;
+      if (link != null) {
+        flush(peer, link);
+      } else if (!peer.dialling && peer.outbox.bytes() > 0) {
+        dial(peer);
+      }
+    }
+    long now = Clock.SYSTEM.nanos();
+    if (now >= sweepNanos) {
+      sweepNanos = now + settings.sweepNanos;
+      List.copyOf(links).forEach(Link::sweep);
+      peers.values().removeIf(peer -> unused(peer, now));
+    }
+    return !toFlush.isEmpty() ? now : isIdle() ? Long.MAX_VALUE : sweepNanos;
+  }
+
+  private void flush(Peer peer, Link link) {
+    if (link.midMessage() || peer.outbox.bytes() > 0) {
+      link.flush(peer.outbox);
+    }
+    if (link.midMessage() || peer.outbox.bytes() > 0) {
+      if (link.hasRoom()) {
+        flushSoon(peer);
+      }
+    } else if (leaving) {
+      link.sendSignal(Frame.LEAVE);
+    }
+  }
+
+  private static boolean unused(Peer peer, long now) {
+    return peer.link == null
+        && !peer.dialling
+        && !peer.toFlush
+        && now - peer.failedNanos > FORGET_FAILURE_NANOS;
+  }
+
+  private boolean isIdle() {
+    return links.isEmpty() && peers.isEmpty();
+  }
+
+  private void dial(Peer peer) {
+    peer.dialling = true;
+    long pauseNanos =
+        peer.recentFailures == 0
+            ? 0
+            : FIRST_REDIAL_NANOS << Math.min(peer.recentFailures - 1, MOST_DOUBLINGS);
+    sockets.dial(
+        peer.address,
+        peer.failedNanos + pauseNanos - Clock.SYSTEM.nanos(),
+        cause -> {
+          note("to " + peer.address, cause);
+          peer.dialling = false;
+          failed(peer);
+        });
+  }
+
+  /** Starts watching a connection that was just dialled or accepted. */
+  void add(Link link) {
+    links.add(link);
+    turns.wantTurn();
+  }
+
+  Hello hello(String refusal) {
+    return new Hello(clusterId, self, refusal);
+  }
+
+  /** Returns why a connection must not be used, or an empty text if it may be. */
+  String refusal(Hello other, boolean dialled) {
+    String mine = clusterId;
+    if (!other.refusal().isEmpty()) {
+      return other.refusal();
+    }
+    if (mine.equals(Hello.NO_CLUSTER)) {
+      return dialled ? "" : self + " has not joined a cluster yet";
+    }
+    if (other.clusterId().equals(Hello.NO_CLUSTER)) {
+      return settings.admitsNewcomers ? "" : self + " is not a server that newcomers may call";
+    }
+    return mine.equals(other.clusterId())
+        ? ""
+        : self + " belongs to cluster " + mine + ", and the other end to another";
+  }
+
+  /** Closes what was dialled before the cluster id was known and proves to be another's. */
+  void dropStrangers() {
+    for (Link link : List.copyOf(links)) {
+      Hello hello = link.hello();
+      if (hello != null && !refusal(hello, true).isEmpty()) {
+        link.fail(new RefusedConnection(refusal(hello, true)));
+      }
+    }
+  }
+
+  void opened(Link link) {
+    Peer peer = peer(Objects.requireNonNull(link.peer()));
+    boolean dialled = link.dialled != null;
+    if (dialled) {
+      peer.dialling = false;
+    }
+    Link earlier = peer.link;
+    // Of two crossed dials, both ends keep the one from the lower address.
+    boolean crossed = earlier != null && dialled != (earlier.dialled != null);
+    if (crossed && dialled != (self.toString().compareTo(peer.address.toString()) < 0)) {
+      link.retire();
+      return;
+    }
+    peer.link = link;
+    // A second inbound link may come from a peer that knows this node by two names, and would
+    // dial again if the first were closed. That one is left to fall idle.
+    if (earlier != null && (crossed || earlier.midMessage())) {
+      earlier.retire();
+    }
+    flushSoon(peer);
+  }
+
+  void deliver(Address from, Message message) {
+    turns.deliver(from, message);
+  }
+
+  void gotRoom(Link link) {
+    Peer peer = peers.get(link.peer());
+    if (peer != null) {
+      flushSoon(peer);
+      turns.wantTurn();
+    }
+  }
+
+  void stopUsing(Link link) {
+    Peer peer = peers.get(link.peer());
+    if (peer != null && peer.link == link) {
+      peer.link = null;
+      flushSoon(peer);
+    }
+  }
+
+  /** A link has closed, with a cause if messages may have been lost. */
+  void closed(Link link, @Nullable Throwable cause) {
+    links.remove(link);
+    stopUsing(link);
+    turns.wantTurn();
+    if (cause == null) {
+      return;
+    }
+    note(link.toString(), cause);
+    Address address = link.peer();
+    if (address == null) {
+      return;
+    }
+    Peer peer = peer(address);
+    if (link.hello() == null) {
+      peer.dialling = false;
+      failed(peer);
+    } else {
+      failed(peer);
+      reportLoss(peer);
+    }
+  }
+
+  private void failed(Peer peer) {
+    if (peer.link == null) {
+      long now = Clock.SYSTEM.nanos();
+      boolean recent = now - peer.failedNanos <= FORGET_FAILURE_NANOS;
+      peer.recentFailures = recent ? Math.min(peer.recentFailures, MOST_DOUBLINGS) + 1 : 1;
+      peer.failedNanos = now;
+      peer.outbox.clear();
+      reportLoss(peer);
+    }
+  }
+
+  private void reportLoss(Peer peer) {
+    if (!peer.lossToReport) {
+      peer.lossToReport = true;
+      turns.execute(
+          () -> {
+            peer.lossToReport = false;
+            turns.disconnected(peer.address);
+          });
+    }
+  }
+
+  /** A peer that is down is routine. Anything else is warned of, but not so often as to flood. */
+  private void note(String connection, Throwable failure) {
+    Throwable cause = failure.getCause() instanceof SSLException tls ? tls : failure;
+    String problem = "Connection " + connection + " failed: " + Sockets.describe(cause);
+    lastProblem = problem;
+    long now = Clock.SYSTEM.nanos();
+    boolean routine = cause instanceof IOException && !(cause instanceof SSLException);
+    if (routine || now < nextWarningNanos) {
+      LOG.debug("{}", problem);
+    } else {
+      nextWarningNanos = now + WARNING_GAP_NANOS;
+      LOG.warn("{}", problem);
+    }
+  }
+
+  /** Asks each peer to close once it has read everything, so that no reset discards the end. */
+  void leave() {
+    leaving = true;
+    peers.values().forEach(this::flushSoon);
+  }
+
+  boolean hasLeft() {
+    return peers.values().stream().allMatch(peer -> peer.link == null && peer.outbox.bytes() == 0);
+  }
+
+  void discardAll() {
+    peers.values().forEach(peer -> peer.outbox.clear());
+  }
+
+  int openLinks() {
+    return links.size();
+  }
+}
