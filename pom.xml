@@ -13,6 +13,7 @@
     <module>leasehold-core</module>
     <module>leasehold-server</module>
     <module>leasehold-testkit</module>
+    <module>leasehold-local-postgres</module>
     <module>leasehold-postgres</module>
     <module>leasehold-sim</module>
     <module>leasehold-lab</module>
@@ -39,6 +40,11 @@
         <version>${slf4j.version}</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
       </dependency>
     </dependencies>
   </dependencyManagement>
