@@ -1,0 +1,146 @@
+package dev.leasehold.internal.lease;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.lease.DirectoryMessages.Locate;
+import dev.leasehold.internal.lease.DirectoryMessages.Placed;
+import dev.leasehold.internal.lease.DirectoryMessages.Recall;
+import dev.leasehold.internal.lease.DirectoryMessages.Release;
+import dev.leasehold.internal.lease.DirectoryMessages.StopWaiting;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation's calls to the directory's partitions, on the engine's thread. */
+public final class DirectoryClient implements Directory {
+  /**
+   * The most releases and withdrawals that are kept for resending. A release that is dropped leaves
+   * an entry which heals when someone asks for its key, or when the member leaves.
+   */
+  private static final int MAX_NOTICES = 100_000;
+
+  private final Member self;
+  private final Listener listener;
+  private final List<Rpc.Group> partitions;
+
+  /** The same groups again, so that no acquire queues behind a mass release. */
+  private final List<Rpc.Group> noticePartitions;
+
+  private final Set<OpenCall> open = new LinkedHashSet<>();
+  private int notices;
+  private boolean closed;
+
+  public DirectoryClient(Rpc rpc, Layout layout, Member self, Listener listener) {
+    this.self = self;
+    this.listener = listener;
+    this.partitions = layout.directories().stream().map(rpc::group).toList();
+    this.noticePartitions = layout.directories().stream().map(rpc::group).toList();
+  }
+
+  @Override
+  public Call acquire(Key key, Terms terms, Consumer<Placement> reply) {
+    Consumer<Message> placed =
+        answer -> reply.accept(Objects.requireNonNull(((Placed) answer).placement()));
+    Acquire acquire = new Acquire(key, self, terms);
+    if (terms.silentMember() == 0) {
+      return start(partition(partitions, key)::call, acquire, placed);
+    }
+    OpenCall parked = start(partition(partitions, key)::callParked, acquire, placed);
+    return () -> {
+      if (open.contains(parked)) {
+        parked.cancel();
+        // On the acquires' own group, so that it cannot fall behind a later wait for this key.
+        tell(partitions, key, new StopWaiting(key, self.id(), terms.silentMember()));
+      }
+    };
+  }
+
+  @Override
+  public Call locate(Key key, Consumer<@Nullable Placement> reply) {
+    return start(
+        partition(partitions, key)::call,
+        new Locate(key),
+        answer -> reply.accept(((Placed) answer).placement()));
+  }
+
+  @Override
+  public void release(Key key, long epoch) {
+    tell(noticePartitions, key, new Release(key, epoch));
+  }
+
+  /** Handles the message if it is a recall, and returns whether it was. */
+  public boolean receive(Address from, Message message) {
+    if (!(message instanceof Recall recall)) {
+      return false;
+    }
+    // An earlier member may have had this address.
+    if (recall.member() == self.id() && !closed) {
+      listener.recalled(recall.key(), recall.epoch());
+    }
+    return true;
+  }
+
+  /** Cancels every call. Later ones are never sent. */
+  public void close() {
+    closed = true;
+    // Newest first, or each cancellation would let a queued call out.
+    List<OpenCall> calls = new ArrayList<>(open);
+    Collections.reverse(calls);
+    calls.forEach(OpenCall::cancel);
+  }
+
+  private void tell(List<Rpc.Group> groups, Key key, Message notice) {
+    if (notices < MAX_NOTICES) {
+      notices++;
+      start(partition(groups, key)::call, notice, done -> notices--);
+    }
+  }
+
+  private static Rpc.Group partition(List<Rpc.Group> groups, Key key) {
+    return groups.get(key.slot(groups.size()));
+  }
+
+  private OpenCall start(
+      BiFunction<Message, Consumer<Message>, Call> send, Message body, Consumer<Message> reply) {
+    OpenCall call = new OpenCall(reply);
+    if (!closed) {
+      open.add(call);
+      call.sent = send.apply(body, call);
+    }
+    return call;
+  }
+
+  private final class OpenCall implements Call, Consumer<Message> {
+    private final Consumer<Message> reply;
+    private @Nullable Call sent;
+
+    OpenCall(Consumer<Message> reply) {
+      this.reply = reply;
+    }
+
+    @Override
+    public void accept(Message answer) {
+      open.remove(this);
+      reply.accept(answer);
+    }
+
+    @Override
+    public void cancel() {
+      if (open.remove(this) && sent != null) {
+        sent.cancel();
+      }
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.leasehold.internal.lease;
+
+import dev.leasehold.Limits;
+import dev.leasehold.internal.lease.Directory.Placement;
+import dev.leasehold.internal.lease.Directory.Terms;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Key;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** What members and operators say to a directory partition, and what it says to them. */
+public final class DirectoryMessages {
+  private static final int ACQUIRE = 64;
+  private static final int LOCATE = 65;
+  private static final int PLACED = 66;
+  private static final int RELEASE = 67;
+  private static final int DONE = 68;
+  private static final int STOP_WAITING = 69;
+  private static final int RECALL = 70;
+  private static final int COUNT_KEYS = 71;
+  private static final int KEY_COUNTS = 72;
+
+  private DirectoryMessages() {}
+
+  static @Nullable Message read(int tag, ByteBuf in) {
+    return switch (tag) {
+      case ACQUIRE -> Acquire.get(in);
+      case LOCATE -> new Locate(getKey(in));
+      case PLACED ->
+          new Placed(
+              in.readBoolean()
+                  ? new Placement(Member.get(in), Wire.getNumber(in), in.readBoolean())
+                  : null);
+      case RELEASE -> Release.get(in);
+      case DONE -> new Done();
+      case STOP_WAITING -> new StopWaiting(getKey(in), Wire.getNumber(in), Wire.getNumber(in));
+      case RECALL -> new Recall(getKey(in), Wire.getNumber(in), Wire.getNumber(in));
+      case COUNT_KEYS -> new CountKeys();
+      case KEY_COUNTS ->
+          new KeyCounts(
+              Wire.getNumber(in),
+              Wire.getNumber(in),
+              Wire.getNumber(in),
+              Wire.getNumber(in),
+              Wire.getNumber(in));
+      default -> null;
+    };
+  }
+
+  /** An oversized key must be turned away here: in the log, it would stop every replica. */
+  private static Key getKey(ByteBuf in) {
+    int start = in.readerIndex();
+    Key key = Encodings.getKey(in);
+    if (in.readerIndex() - start > Limits.MAX_KEY_BYTES + Limits.MAX_NAME_BYTES + 4) {
+      throw new MalformedException("a key of " + (in.readerIndex() - start) + " bytes");
+    }
+    return key;
+  }
+
+  /** See {@link Directory#acquire}. It is answered with {@link Placed}. */
+  public record Acquire(Key key, Member member, Terms terms) implements Message {
+    static Acquire get(ByteBuf in) {
+      return new Acquire(
+          getKey(in),
+          Member.get(in),
+          new Terms(Wire.getNumber(in), Wire.getNumber(in), Wire.getNumber(in)));
+    }
+
+    @Override
+    public int tag() {
+      return ACQUIRE;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      Member.put(out, member);
+      Wire.putNumber(out, terms.replacing());
+      Wire.putNumber(out, terms.above());
+      Wire.putNumber(out, terms.silentMember());
+    }
+  }
+
+  /** See {@link Directory#locate}. It is answered with {@link Placed}. */
+  public record Locate(Key key) implements Message {
+    @Override
+    public int tag() {
+      return LOCATE;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+    }
+  }
+
+  /** Who has the key. Only a {@link Locate} can be told that nobody does. */
+  public record Placed(@Nullable Placement placement) implements Message {
+    @Override
+    public int tag() {
+      return PLACED;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      out.writeBoolean(placement != null);
+      if (placement != null) {
+        Member.put(out, placement.owner());
+        Wire.putNumber(out, placement.epoch());
+        out.writeBoolean(placement.granted());
+      }
+    }
+  }
+
+  /** See {@link Directory#release}. It is answered with {@link Done}. */
+  public record Release(Key key, long epoch) implements Message {
+    static Release get(ByteBuf in) {
+      return new Release(getKey(in), Wire.getNumber(in));
+    }
+
+    @Override
+    public int tag() {
+      return RELEASE;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      Wire.putNumber(out, epoch);
+    }
+  }
+
+  /** The request needs no resend. */
+  public record Done() implements Message {
+    @Override
+    public int tag() {
+      return DONE;
+    }
+
+    @Override
+    public void write(ByteBuf out) {}
+  }
+
+  /**
+   * Withdraws an {@link Acquire} that waits for a silent owner, so that the key is neither recalled
+   * nor granted for it. It is answered with {@link Done}.
+   */
+  public record StopWaiting(Key key, long member, long silentMember) implements Message {
+    @Override
+    public int tag() {
+      return STOP_WAITING;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      Wire.putNumber(out, member);
+      Wire.putNumber(out, silentMember);
+    }
+  }
+
+  /** Asks an owner to release a key. It is repeated until the owner does. No envelope. */
+  public record Recall(Key key, long member, long epoch) implements Message {
+    @Override
+    public int tag() {
+      return RECALL;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      Wire.putNumber(out, member);
+      Wire.putNumber(out, epoch);
+    }
+  }
+
+  /** Asks a partition's leader for its {@link KeyCounts}. */
+  public record CountKeys() implements Message {
+    @Override
+    public int tag() {
+      return COUNT_KEYS;
+    }
+
+    @Override
+    public void write(ByteBuf out) {}
+  }
+
+  /**
+   * A partition's keys that have a live owner, and its requests that wait for a silent one. The
+   * other counts are of this replica's work as leader since it started.
+   */
+  public record KeyCounts(long keys, long waiters, long grants, long lookups, long recalls)
+      implements Message {
+    @Override
+    public int tag() {
+      return KEY_COUNTS;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Wire.putNumber(out, keys);
+      Wire.putNumber(out, waiters);
+      Wire.putNumber(out, grants);
+      Wire.putNumber(out, lookups);
+      Wire.putNumber(out, recalls);
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package dev.leasehold.internal.lease;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.LeaseMessages.Identity;
+import dev.leasehold.internal.lease.LeaseMessages.Join;
+import dev.leasehold.internal.lease.LeaseMessages.Joined;
+import dev.leasehold.internal.lease.LeaseMessages.Leave;
+import dev.leasehold.internal.lease.LeaseMessages.Renew;
+import dev.leasehold.internal.lease.LeaseMessages.Standing;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a process a member: it joins, renews, and joins again under a new id once it has expired.
+ *
+ * <p>One request is out at a time. The lease counts from when that request was first sent, since a
+ * reply may answer any of its copies.
+ */
+public final class LeaseKeeper implements Actor {
+  /** How often a member renews. */
+  public static final long RENEWAL_NANOS = 500 * Timing.MILLISECOND_NANOS;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LeaseKeeper.class);
+
+  private final Env env;
+  private final Rpc rpc;
+  private final Address memberAddress;
+  private final Membership membership;
+  private final List<Address> givenCoordinators;
+  private Rpc.Group coordinators;
+  private String clusterId = "";
+  private @Nullable Held held;
+  private @Nullable Call waiting;
+  private long dueNanos;
+  private boolean leaving;
+  private @Nullable Runnable left;
+
+  private record Held(Lease lease, Identity identity) {}
+
+  public LeaseKeeper(
+      Env env, List<Address> coordinators, Address memberAddress, Membership membership) {
+    this.env = env;
+    this.rpc = new Rpc(env);
+    this.memberAddress = memberAddress;
+    this.membership = membership;
+    this.givenCoordinators = coordinators;
+    this.coordinators = rpc.group(coordinators);
+  }
+
+  /**
+   * Ends the lease and frees all of the member's keys. Any thread may call it.
+   *
+   * @param done runs on the keeper's thread once the coordinator knows, or else once the lease
+   *     would have run out anyway
+   */
+  public void leave(Runnable done) {
+    env.execute(() -> startLeaving(done));
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    rpc.receive(from, message);
+  }
+
+  @Override
+  public void disconnected(Address peer) {
+    rpc.disconnected(peer);
+  }
+
+  @Override
+  public long endTurn() {
+    long now = env.clock().nanos();
+    if (now >= dueNanos) {
+      dueNanos = now + RENEWAL_NANOS;
+      if (leaving) {
+        finishLeaving();
+      } else if (!membership.working()) {
+        // Resends would go on renewing the lease.
+        cancel();
+      } else if (waiting == null) {
+        ask(now, env.clock().wallMillis());
+      }
+    }
+    return Math.min(dueNanos, rpc.endTurn());
+  }
+
+  private void ask(long sentNanos, long sentWallMillis) {
+    Held renewing = held;
+    long nonce = renewing == null ? env.random().nextLong() : renewing.identity.nonce();
+    waiting =
+        coordinators.call(
+            renewing == null
+                ? new Join(clusterId, nonce, memberAddress)
+                : new Renew(renewing.identity),
+            reply -> {
+              waiting = null;
+              dueNanos = sentNanos + RENEWAL_NANOS;
+              if (renewing == null && reply instanceof Joined joined) {
+                joined(joined, nonce, sentNanos, sentWallMillis);
+              } else if (renewing != null && reply instanceof Standing standing) {
+                if (standing.renewed()) {
+                  renewing.lease.renewed(sentNanos, sentWallMillis);
+                  membership.renewed(renewing.lease);
+                } else {
+                  expired(renewing.lease);
+                }
+              }
+            });
+  }
+
+  private void joined(Joined joined, long nonce, long sentNanos, long sentWallMillis) {
+    Layout layout = joined.layout();
+    if (clusterId.isEmpty()) {
+      clusterId = layout.clusterId();
+      // The given list may name only one replica, which must not become the only way in.
+      if (!givenCoordinators.containsAll(layout.coordinators())) {
+        coordinators = rpc.group(layout.coordinators());
+      }
+    } else if (!clusterId.equals(layout.clusterId())) {
+      LOG.error(
+          "Refusing to join cluster {}: this process belongs to {}", layout.clusterId(), clusterId);
+      return;
+    }
+    Lease lease = new Lease(new Member(joined.member(), memberAddress));
+    lease.renewed(sentNanos, sentWallMillis);
+    held = new Held(lease, new Identity(clusterId, joined.member(), nonce));
+    membership.joined(lease, layout);
+  }
+
+  private void expired(Lease lease) {
+    lease.end();
+    held = null;
+    dueNanos = 0;
+    membership.expired(lease);
+  }
+
+  private void startLeaving(Runnable done) {
+    Runnable earlier = left;
+    left =
+        earlier == null
+            ? done
+            : () -> {
+              earlier.run();
+              done.run();
+            };
+    leaving = true;
+    if (held != null) {
+      cancel();
+      held.lease.end();
+      dueNanos = env.clock().nanos() + Timing.LEASE_NANOS;
+      waiting = coordinators.call(new Leave(held.identity), reply -> finishLeaving());
+      held = null;
+    } else if (earlier == null) {
+      finishLeaving();
+    }
+  }
+
+  private void finishLeaving() {
+    cancel();
+    dueNanos = Long.MAX_VALUE;
+    Runnable done = left;
+    left = null;
+    if (done != null) {
+      done.run();
+    }
+  }
+
+  private void cancel() {
+    if (waiting != null) {
+      waiting.cancel();
+      waiting = null;
+    }
+  }
+}

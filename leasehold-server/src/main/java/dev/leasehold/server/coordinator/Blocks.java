@@ -1,0 +1,155 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of blocks, each with a length and a checksum: a snapshot or an audit record. The first
+ * block names the format and its version.
+ */
+final class Blocks implements Closeable {
+  /** The version of the coordinator's log entries, snapshots and audit files. */
+  static final int VERSION = 1;
+
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private final Path path;
+  private final FileChannel file;
+
+  private Blocks(Path path, FileChannel file) {
+    this.path = path;
+    this.file = file;
+  }
+
+  static void checkVersion(String what, int version) {
+    if (version != VERSION) {
+      throw new MalformedException(
+          what + " of version " + version + "; this build reads version " + VERSION);
+    }
+  }
+
+  /** Opens a file after its last whole block, or starts one. */
+  static Blocks append(Path path, String format) throws IOException {
+    Blocks blocks =
+        new Blocks(
+            path,
+            FileChannel.open(
+                path,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE));
+    try {
+      if (blocks.file.size() == 0) {
+        blocks.write(
+            Unpooled.wrappedBuffer(
+                Wire.toBytes(out -> Wire.putString(out.writeByte(VERSION), format))));
+      } else {
+        blocks.checkFormat(format);
+        while (blocks.next() != null) {}
+        blocks.file.truncate(blocks.file.position());
+      }
+      return blocks;
+    } catch (IOException | RuntimeException e) {
+      blocks.close();
+      throw e;
+    }
+  }
+
+  static Blocks read(Path path, String format) throws IOException {
+    Blocks blocks = new Blocks(path, FileChannel.open(path));
+    try {
+      blocks.checkFormat(format);
+      return blocks;
+    } catch (IOException | RuntimeException e) {
+      blocks.close();
+      throw e;
+    }
+  }
+
+  private void checkFormat(String format) throws IOException {
+    ByteBuf head = next();
+    if (head != null) {
+      checkVersion(path.toString(), head.readUnsignedByte());
+    }
+    if (head == null || !Wire.getString(head).equals(format)) {
+      throw new IOException(path + " is not a " + format);
+    }
+  }
+
+  /** Writes all that is readable as one block. */
+  void write(ByteBuf content) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    header.putInt(content.readableBytes()).putInt(checksum(content.nioBuffer())).flip();
+    ByteBuffer[] parts = {header, content.nioBuffer()};
+    while (header.hasRemaining() || parts[1].hasRemaining()) {
+      file.write(parts);
+    }
+  }
+
+  /** Returns the next block, or null if the file ends before the block does. */
+  @Nullable ByteBuf next() throws IOException {
+    long start = file.position();
+    long room = file.size() - start - HEADER_BYTES;
+    if (room < 0) {
+      return null;
+    }
+    ByteBuffer header = fill(HEADER_BYTES);
+    int length = header.getInt();
+    if (length < 0 || length > room) {
+      file.position(start);
+      return null;
+    }
+    ByteBuffer content = fill(length);
+    if (checksum(content.duplicate()) != header.getInt()) {
+      throw new IOException(path + " is damaged at byte " + start);
+    }
+    return Unpooled.wrappedBuffer(content);
+  }
+
+  /** Returns the next block, which must be there. */
+  ByteBuf require() throws IOException {
+    ByteBuf block = next();
+    if (block == null) {
+      throw new EOFException(path + " is cut short");
+    }
+    return block;
+  }
+
+  void sync() throws IOException {
+    file.force(true);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private ByteBuffer fill(int length) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(length);
+    while (buffer.hasRemaining()) {
+      if (file.read(buffer) < 0) {
+        throw new EOFException(path + " is cut short");
+      }
+    }
+    return buffer.flip();
+  }
+
+  /** It covers the length too, so that a run of zeros is not a valid empty block. */
+  private static int checksum(ByteBuffer content) {
+    CRC32C crc = new CRC32C();
+    crc.update(content.remaining());
+    crc.update(content);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,18 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.rpc.Busy;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.wire.Message;
+
+/** Whom to answer. */
+record Caller(Address address, long call) {
+  void reply(Env env, Message body) {
+    env.send(address, new Reply(call, body));
+  }
+
+  void busy(Env env) {
+    env.send(address, new Busy(call));
+  }
+}

@@ -1,0 +1,274 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.Directory.Placement;
+import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.lease.DirectoryMessages.CountKeys;
+import dev.leasehold.internal.lease.DirectoryMessages.Done;
+import dev.leasehold.internal.lease.DirectoryMessages.KeyCounts;
+import dev.leasehold.internal.lease.DirectoryMessages.Locate;
+import dev.leasehold.internal.lease.DirectoryMessages.Placed;
+import dev.leasehold.internal.lease.DirectoryMessages.Release;
+import dev.leasehold.internal.lease.DirectoryMessages.StopWaiting;
+import dev.leasehold.internal.lease.LeaseMessages.AskRoster;
+import dev.leasehold.internal.lease.LeaseMessages.Roster;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.coordinator.Waiters.Wait;
+import dev.leasehold.server.coordinator.Waiters.Waiter;
+import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leading a directory partition.
+ *
+ * <p>"Owned by" is a hint, and is answered from memory. Grants and releases go through the log. A
+ * key has one change in the log at a time, and its other requests are looked at once that has been
+ * applied; so a crowd that asks for a free key costs one grant, and a resend costs none.
+ */
+final class DirectoryLeader {
+  private static final int MAX_CHANGES_PER_ENTRY = 2048;
+
+  /** The most requests that are in the log or behind one that is. */
+  private static final int MAX_UNANSWERED = 65_536;
+
+  /** The lease group pushes each roster. Asking only makes up for a push that was lost. */
+  private static final long ROSTER_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+
+  private static final long ROSTER_WHILE_WAITING_NANOS = 100 * Timing.MILLISECOND_NANOS;
+  private static final Done DONE = new Done();
+
+  private final Env env;
+  private final ReplicatedLog<Runnable> log;
+  private final List<Address> coordinators;
+  private final Generation generation;
+  private final DirectoryTable table;
+  private final Waiters waiters;
+  private final Map<Key, Change> changing = new HashMap<>();
+  private final ArrayDeque<Key> orphaned = new ArrayDeque<>();
+  private List<Change> batch = new ArrayList<>();
+  private int unanswered;
+  private long[] appliedEpochs = {};
+  private long proposedRosterVersion;
+  private long askedRosterNanos = -ROSTER_NANOS;
+  private long nextRecallsNanos;
+  private long grants;
+  private long lookups;
+  private long recalls;
+
+  private record Ask(Caller caller, Message body) {}
+
+  /** A request that is in the log, and those for the same key that came after it. */
+  private static final class Change {
+    final Key key;
+    final Ask ask;
+    List<Ask> behind = List.of();
+
+    Change(Key key, Ask ask) {
+      this.key = key;
+      this.ask = ask;
+    }
+  }
+
+  DirectoryLeader(
+      Env env,
+      ReplicatedLog<Runnable> log,
+      List<Address> coordinators,
+      Generation generation,
+      DirectoryTable table) {
+    this.env = env;
+    this.log = log;
+    this.coordinators = coordinators;
+    this.generation = generation;
+    this.table = table;
+    this.waiters = new Waiters(table);
+    this.proposedRosterVersion = table.rosterVersion();
+  }
+
+  void serve(Caller caller, Message body) {
+    if (body instanceof Acquire acquire) {
+      acquire(caller, acquire);
+    } else if (body instanceof Release release) {
+      release(caller, release);
+    } else if (body instanceof Locate locate) {
+      lookups++;
+      caller.reply(env, new Placed(table.find(locate.key())));
+    } else if (body instanceof StopWaiting stop) {
+      waiters.withdraw(stop, env.clock().nanos());
+      caller.reply(env, DONE);
+    } else if (body instanceof CountKeys) {
+      caller.reply(env, new KeyCounts(table.ownedKeys(), waiters.size(), grants, lookups, recalls));
+    }
+  }
+
+  private void acquire(Caller caller, Acquire acquire) {
+    long member = acquire.member().id();
+    if (member < generation.firstMember()
+        || table.expired(member)
+        || acquire.terms().above() >= Generation.EPOCH_LIMIT
+        || queuedBehindChange(acquire.key(), caller, acquire)) {
+      return;
+    }
+    Placement placement = table.find(acquire.key());
+    if (placement == null || DirectoryTable.grantable(placement, acquire)) {
+      propose(acquire.key(), caller, acquire);
+    } else if (placement.owner().id() != acquire.terms().silentMember()) {
+      lookups++;
+      caller.reply(env, new Placed(placement));
+    } else if (!waiters.add(caller, acquire, placement, env.clock().nanos())) {
+      caller.busy(env);
+    }
+  }
+
+  private void release(Caller caller, Release release) {
+    if (queuedBehindChange(release.key(), caller, release)) {
+      return;
+    }
+    Placement placement = table.find(release.key());
+    if (placement != null && placement.epoch() == release.epoch()) {
+      propose(release.key(), caller, release);
+    } else {
+      caller.reply(env, DONE);
+    }
+  }
+
+  private boolean queuedBehindChange(Key key, Caller caller, Message body) {
+    Change change = changing.get(key);
+    if (change == null) {
+      return false;
+    }
+    Ask ask = new Ask(caller, body);
+    if (!change.ask.equals(ask) && !change.behind.contains(ask) && admit(key, caller)) {
+      if (change.behind.isEmpty()) {
+        change.behind = new ArrayList<>();
+      }
+      change.behind.add(ask);
+    }
+    return true;
+  }
+
+  private void propose(Key key, Caller caller, Message body) {
+    if (admit(key, caller)) {
+      Change change = new Change(key, new Ask(caller, body));
+      changing.put(key, change);
+      batch.add(change);
+      if (batch.size() == MAX_CHANGES_PER_ENTRY) {
+        appendBatch();
+      }
+    }
+  }
+
+  /** An owner's answer to a recall is let in even so, or overload would get it expired. */
+  private boolean admit(Key key, Caller caller) {
+    if (unanswered >= (waiters.has(key) ? 2 * MAX_UNANSWERED : MAX_UNANSWERED)) {
+      caller.busy(env);
+      return false;
+    }
+    unanswered++;
+    return true;
+  }
+
+  void learn(Roster roster) {
+    if (roster.version() > proposedRosterVersion) {
+      proposedRosterVersion = roster.version();
+      append(
+          List.of(roster),
+          () -> {
+            orphaned.clear();
+            orphaned.addAll(waiters.orphaned());
+          });
+    }
+  }
+
+  private void appendBatch() {
+    List<Change> changes = batch;
+    batch = new ArrayList<>();
+    append(
+        changes.stream().map(change -> change.ask.body).toList(),
+        () -> {
+          for (int i = 0; i < changes.size(); i++) {
+            answer(changes.get(i), appliedEpochs[i]);
+          }
+        });
+  }
+
+  private void append(List<Message> changes, Runnable then) {
+    log.append(
+        new DirectoryEntry(env.clock().wallMillis(), generation.firstEpoch(), changes).toBytes(),
+        then);
+  }
+
+  /** One of this leader's entries has been applied, and its changes were granted these epochs. */
+  void applied(long[] epochs, Runnable attachment) {
+    appliedEpochs = epochs;
+    attachment.run();
+  }
+
+  private void answer(Change change, long epoch) {
+    changing.remove(change.key);
+    unanswered -= 1 + change.behind.size();
+    Caller caller = change.ask.caller;
+    if (epoch != 0 && change.ask.body instanceof Acquire acquire) {
+      grants++;
+      caller.reply(env, new Placed(new Placement(acquire.member(), epoch, true)));
+    } else {
+      serve(caller, change.ask.body);
+    }
+    // Waiters go first, or an owner could take a recalled key straight back.
+    wake(change.key, caller);
+    for (Ask ask : change.behind) {
+      serve(ask.caller, ask.body);
+    }
+  }
+
+  private void wake(Key key, @Nullable Caller answered) {
+    for (Waiter waiter : waiters.wake(key)) {
+      if (!waiter.caller().equals(answered)) {
+        acquire(waiter.caller(), waiter.acquire());
+      }
+    }
+  }
+
+  /** See {@link Actor#endTurn}. */
+  long endTurn() {
+    long now = env.clock().nanos();
+    // A share at a time, to leave room for all other keys. Each applied entry brings another turn.
+    while (!orphaned.isEmpty() && unanswered < MAX_UNANSWERED / 4) {
+      wake(orphaned.remove(), null);
+    }
+    if (!batch.isEmpty()) {
+      appendBatch();
+    }
+    boolean waiting = !waiters.all().isEmpty();
+    if (waiting && now >= nextRecallsNanos) {
+      nextRecallsNanos = now + Recalls.ROUND_NANOS;
+      recall(now);
+    }
+    long rosterPauseNanos = waiting ? ROSTER_WHILE_WAITING_NANOS : ROSTER_NANOS;
+    if (now >= askedRosterNanos + rosterPauseNanos) {
+      askedRosterNanos = now;
+      coordinators.forEach(replica -> env.send(replica, new AskRoster(proposedRosterVersion)));
+    }
+    return Math.min(
+        askedRosterNanos + rosterPauseNanos, waiting ? nextRecallsNanos : Long.MAX_VALUE);
+  }
+
+  private void recall(long now) {
+    waiters.prune(now, (caller, placement) -> caller.reply(env, new Placed(placement)));
+    List<Wait> stuck =
+        waiters.all().stream()
+            .filter(
+                wait ->
+                    !changing.containsKey(wait.key) && !table.expired(wait.placement.owner().id()))
+            .toList();
+    recalls += Recalls.send(env, coordinators, stuck, table.owners());
+  }
+}

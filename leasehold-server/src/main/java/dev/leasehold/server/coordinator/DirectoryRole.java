@@ -1,0 +1,105 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.LeaseMessages.Roster;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.NotLeader;
+import dev.leasehold.internal.rpc.Probe;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.replication.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a directory partition. It keeps the {@link DirectoryTable}, and passes requests to
+ * its {@link DirectoryLeader} while it leads.
+ */
+public final class DirectoryRole implements Role<Runnable> {
+  private static final long SWEEP_PAUSE_NANOS = 2 * Timing.MILLISECOND_NANOS;
+
+  private final Env env;
+  private final ReplicatedLog<Runnable> log;
+  private final Layout layout;
+  private final Generation generation;
+  private final Audit audit;
+  private DirectoryTable table;
+  private @Nullable DirectoryLeader leader;
+  private long nextSweepNanos;
+
+  public DirectoryRole(
+      Env env, ReplicatedLog<Runnable> log, Layout layout, int generation, Audit audit) {
+    this.env = env;
+    this.log = log;
+    this.layout = layout;
+    this.generation = new Generation(generation);
+    this.audit = audit;
+    this.table = new DirectoryTable(env.random().nextLong());
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (message instanceof Request request) {
+      if (leader == null) {
+        env.send(from, new NotLeader(request.call(), log.leader()));
+      } else {
+        leader.serve(new Caller(from, request.call()), request.body());
+      }
+    } else if (message instanceof Probe probe) {
+      env.send(from, probe.answer(leader != null, log.leader()));
+    } else if (message instanceof Roster roster && leader != null) {
+      leader.learn(roster);
+    }
+  }
+
+  @Override
+  public void disconnected(Address peer) {}
+
+  @Override
+  public long endTurn() {
+    long next = leader == null ? Long.MAX_VALUE : leader.endTurn();
+    long now = env.clock().nanos();
+    if (now >= nextSweepNanos) {
+      if (!table.sweep()) {
+        return next;
+      }
+      nextSweepNanos = now + SWEEP_PAUSE_NANOS;
+    }
+    return Math.min(next, nextSweepNanos);
+  }
+
+  @Override
+  public void apply(long index, byte[] entry, @Nullable Runnable attachment) {
+    long[] epochs = table.apply(DirectoryEntry.of(entry), audit);
+    if (attachment != null && leader != null) {
+      leader.applied(epochs, attachment);
+    }
+  }
+
+  @Override
+  public void startedLeading() {
+    leader = new DirectoryLeader(env, log, layout.coordinators(), generation, table);
+  }
+
+  @Override
+  public void stoppedLeading() {
+    leader = null;
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return table.snapshot();
+  }
+
+  @Override
+  public void restore(Path directory) throws IOException {
+    table = DirectoryTable.restore(directory);
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,152 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.store.Key;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+
+/**
+ * Maps keys to an owner's id and an epoch, in a few thousand arrays with no object for each key, so
+ * that the garbage collector has nothing to trace. It grows, shrinks and is swept one small {@link
+ * Segment} at a time.
+ *
+ * <p>{@link #seek} selects the key that the other calls are about.
+ */
+final class KeyTable {
+  private static final int SEGMENTS = 4096;
+
+  /** Snapshots are synced in steps, since one large flush would stall the log's own syncs. */
+  private static final int SYNC_BYTES = 4 << 20;
+
+  private final Segment[] segments = new Segment[SEGMENTS];
+  private final ByteBuf scratch = Unpooled.buffer();
+  private final long seed;
+  private final LongPredicate live;
+  private long size;
+  private int sweepCursor;
+
+  private byte[] key = {};
+  private int keyStart;
+  private int keyLength;
+  private int hash;
+  private int segment;
+  private int slot;
+
+  /**
+   * Makes an empty table.
+   *
+   * @param seed random, so that nobody can choose keys that collide
+   * @param live whether an owner's keys still count; never true for zero, or again once false
+   */
+  KeyTable(long seed, LongPredicate live) {
+    this.seed = seed;
+    this.live = live;
+    Arrays.fill(segments, new Segment());
+  }
+
+  /** Selects a key, and returns its last owner, who may have expired, or zero. */
+  long seek(Key sought) {
+    Encodings.putKey(scratch.clear(), sought);
+    return seek(scratch.array(), scratch.arrayOffset(), scratch.writerIndex());
+  }
+
+  private long seek(byte[] bytes, int start, int length) {
+    long mixed = seed;
+    for (int i = start; i < start + length; i++) {
+      mixed = Long.rotateLeft((mixed ^ bytes[i]) * 0x9E3779B97F4A7C15L, 29);
+    }
+    mixed *= 0xBF58476D1CE4E5B9L;
+    key = bytes;
+    keyStart = start;
+    keyLength = length;
+    hash = (int) (mixed >>> 20);
+    segment = (int) (mixed >>> 52);
+    slot = segments[segment].find(hash, key, keyStart, keyLength);
+    return segments[segment].owner(slot);
+  }
+
+  /** Returns the epoch of the selected key, which must have an owner. */
+  long epoch() {
+    return segments[segment].epoch(slot);
+  }
+
+  /** Sets the selected key. An owner of zero frees it. */
+  void put(long owner, long epoch) {
+    size -= segments[segment].size();
+    while (!segments[segment].put(slot, hash, key, keyStart, keyLength, owner, epoch)) {
+      segments[segment] = segments[segment].compact(live, keyLength);
+      slot = segments[segment].find(hash, key, keyStart, keyLength);
+    }
+    size += segments[segment].size();
+  }
+
+  /** Drops the free keys among the next {@code keys} or so, going round the table. */
+  void sweep(int keys) {
+    for (int visited = 0, swept = 0; visited < SEGMENTS && swept < keys; visited++) {
+      Segment old = segments[sweepCursor];
+      if (old.size() > 0) {
+        segments[sweepCursor] = old.compact(live, 0);
+        size += segments[sweepCursor].size() - old.size();
+        swept += old.size();
+      }
+      sweepCursor = (sweepCursor + 1) % SEGMENTS;
+    }
+  }
+
+  /** Returns the number of keys, with those that are free but not yet swept. */
+  long size() {
+    return size;
+  }
+
+  long heapBytes() {
+    return Arrays.stream(segments).mapToLong(Segment::heapBytes).sum();
+  }
+
+  /** Captures the table as it is now, without copying it. */
+  Frozen freeze() {
+    ArrayDeque<ByteBuf> parts = new ArrayDeque<>();
+    for (Segment part : segments) {
+      if (part.size() > 0) {
+        parts.add(part.freeze());
+      }
+    }
+    return new Frozen(seed, parts);
+  }
+
+  /** A captured table, which any one thread may write once. */
+  record Frozen(long seed, ArrayDeque<ByteBuf> parts) {
+    void writeTo(Blocks file) throws IOException {
+      file.write(Unpooled.buffer().writeLong(seed).writeInt(parts.size()));
+      long unsyncedBytes = 0;
+      for (ByteBuf part = parts.poll(); part != null; part = parts.poll()) {
+        file.write(part);
+        unsyncedBytes += part.readableBytes();
+        if (unsyncedBytes >= SYNC_BYTES) {
+          file.sync();
+          unsyncedBytes = 0;
+        }
+      }
+    }
+  }
+
+  /** Reads what {@link Frozen} wrote. With the same seed, it fills one segment after another. */
+  static KeyTable read(Blocks file, LongPredicate live) throws IOException {
+    ByteBuf head = file.require();
+    KeyTable table = new KeyTable(head.readLong(), live);
+    for (int left = head.readInt(); left > 0; left--) {
+      byte[] records = ByteBufUtil.getBytes(file.require());
+      for (int offset = 0; offset < records.length; ) {
+        int length = Segment.keyLength(records, offset);
+        table.seek(records, offset + Segment.HEADER_BYTES, length);
+        table.put(Segment.owner(records, offset), Segment.epoch(records, offset));
+        offset += Segment.HEADER_BYTES + length;
+      }
+    }
+    return table;
+  }
+}

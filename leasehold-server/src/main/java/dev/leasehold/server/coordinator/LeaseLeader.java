@@ -1,0 +1,285 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.LeaseKeeper;
+import dev.leasehold.internal.lease.LeaseMessages.Identity;
+import dev.leasehold.internal.lease.LeaseMessages.Join;
+import dev.leasehold.internal.lease.LeaseMessages.Joined;
+import dev.leasehold.internal.lease.LeaseMessages.MemberAge;
+import dev.leasehold.internal.lease.LeaseMessages.Members;
+import dev.leasehold.internal.lease.LeaseMessages.Standing;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.coordinator.LeaseEntry.Admit;
+import dev.leasehold.server.coordinator.LeaseEntry.Change;
+import dev.leasehold.server.coordinator.LeaseEntry.End;
+import dev.leasehold.server.coordinator.LeaseEntry.Silence;
+import dev.leasehold.server.coordinator.LeaseEntry.StopRenewing;
+import dev.leasehold.server.coordinator.LeaseTable.Holder;
+import dev.leasehold.server.replication.ReplicatedLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One term of leading the lease group: it admits, renews and expires members.
+ *
+ * <p>A punctual renewal costs no log entry. It is granted once a quorum has confirmed the leader,
+ * so any later leader starts after it arrived, and may count that lease from its own start. Only
+ * silence is logged, so that a dead member's lease goes on running out across elections. The price
+ * is that a member with logged silence is renewed only by an entry that takes the silence back.
+ */
+final class LeaseLeader {
+  private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
+  private static final long FIRST_SILENCE_NANOS = LeaseKeeper.RENEWAL_NANOS + 250 * MILLISECOND;
+  private static final long SILENCE_STEP_NANOS = 200 * MILLISECOND;
+
+  /** Renewals share quorum rounds, so a large fleet costs no more of them than a small one. */
+  private static final long ROUND_GAP_NANOS = 25 * MILLISECOND;
+
+  private static final int MAX_MEMBERS = 10_000;
+  private static final int MAX_WAITING = 4 * MAX_MEMBERS;
+
+  /** A fault in the directory's own links must not take the fleet down all at once. */
+  private static final int MEMBERS_PER_REVOCATION = 10;
+
+  private final Env env;
+  private final ReplicatedLog<Runnable> log;
+  private final Layout layout;
+  private final Generation generation;
+  private final LeaseTable table;
+  private final Runnable countRenewal;
+  private final ListeningClock clock;
+  private final long startedNanos;
+  private final Map<Long, Count> counts = new HashMap<>();
+
+  private List<Change> changes = new ArrayList<>();
+  private List<Runnable> afterCommit = new ArrayList<>();
+  private List<Runnable> afterConfirm = new ArrayList<>();
+  private int uncommitted;
+  private boolean confirming;
+  private long nextRoundNanos;
+  private long nextScanNanos;
+
+  /** This leader's count of one lease, with what it has proposed and not yet applied. */
+  private static final class Count {
+    long heardNanos;
+    long proposedSilenceNanos;
+    int silencesBeingTakenBack;
+    boolean revoked;
+    boolean ending;
+  }
+
+  LeaseLeader(
+      Env env,
+      ReplicatedLog<Runnable> log,
+      Layout layout,
+      Generation generation,
+      LeaseTable table,
+      Runnable countRenewal) {
+    this.env = env;
+    this.log = log;
+    this.layout = layout;
+    this.generation = generation;
+    this.table = table;
+    this.countRenewal = countRenewal;
+    this.clock = new ListeningClock(env.clock());
+    this.startedNanos = env.clock().nanos();
+    table.holders().forEach(this::count);
+  }
+
+  private Count count(Holder holder) {
+    Count count = counts.get(holder.member.id());
+    if (count == null) {
+      count = new Count();
+      count.heardNanos = clock.nanos() - holder.silentNanos;
+      count.proposedSilenceNanos = holder.silentNanos;
+      count.revoked = holder.revoked;
+      counts.put(holder.member.id(), count);
+    }
+    return count;
+  }
+
+  boolean full() {
+    return uncommitted + afterConfirm.size() >= MAX_WAITING;
+  }
+
+  void join(Caller caller, Join join) {
+    if (table.holders().size() >= MAX_MEMBERS || earlierLeasesMayHold()) {
+      caller.busy(env);
+      return;
+    }
+    propose(
+        new Admit(generation.firstMember(), join.nonce(), join.address()),
+        () -> {
+          Holder holder = table.joinedWith(join.nonce());
+          if (holder != null) {
+            count(holder);
+            caller.reply(env, new Joined(holder.member.id(), layout));
+          }
+        });
+  }
+
+  /**
+   * A rebuilt coordinator knows nothing of the leases that the last one gave. Until they have run
+   * out it admits nobody, and so no key can be granted.
+   */
+  private boolean earlierLeasesMayHold() {
+    return generation.number() > 1
+        && table.nextMember() <= generation.firstMember()
+        && env.clock().nanos() - startedNanos < Timing.surelyAfter(Timing.LEASE_NANOS);
+  }
+
+  void renew(Caller caller, Identity identity) {
+    Holder holder = table.find(identity);
+    if (holder == null) {
+      // A deposed leader might only have missed the join.
+      afterConfirm.add(() -> caller.reply(env, new Standing(false)));
+      return;
+    }
+    Count count = count(holder);
+    if (count.ending || count.revoked) {
+      caller.busy(env);
+      return;
+    }
+    count.heardNanos = clock.nanos();
+    if (count.proposedSilenceNanos == 0 && count.silencesBeingTakenBack == 0) {
+      afterConfirm.add(() -> grant(caller, count));
+      return;
+    }
+    count.proposedSilenceNanos = 0;
+    count.silencesBeingTakenBack++;
+    propose(
+        new Silence(identity.member(), 0),
+        () -> {
+          count.silencesBeingTakenBack--;
+          grant(caller, count);
+        });
+  }
+
+  private void grant(Caller caller, Count count) {
+    if (!count.ending) {
+      countRenewal.run();
+      caller.reply(env, new Standing(true));
+    }
+  }
+
+  void leave(Caller caller, Identity identity) {
+    Holder holder = table.find(identity);
+    Runnable answer = () -> caller.reply(env, new Standing(false));
+    if (holder == null) {
+      afterConfirm.add(answer);
+    } else {
+      end(holder, true, answer);
+    }
+  }
+
+  private void end(Holder holder, boolean left, Runnable then) {
+    count(holder).ending = true;
+    propose(
+        new End(holder.member.id(), left),
+        () -> {
+          counts.remove(holder.member.id());
+          then.run();
+        });
+  }
+
+  /** Stops renewing a member, unless too many others are being stopped. Returns whether it did. */
+  boolean revoke(long member) {
+    Holder holder = table.find(member);
+    if (holder == null || count(holder).revoked) {
+      return false;
+    }
+    long revoked = counts.values().stream().filter(count -> count.revoked).count();
+    if (revoked > counts.size() / MEMBERS_PER_REVOCATION) {
+      return false;
+    }
+    count(holder).revoked = true;
+    propose(new StopRenewing(member), () -> {});
+    return true;
+  }
+
+  Members members(long renewals) {
+    List<MemberAge> ages = new ArrayList<>();
+    for (Holder holder : table.holders()) {
+      long heardNanos = count(holder).heardNanos;
+      ages.add(new MemberAge(holder.member, (clock.nanos() - heardNanos) / MILLISECOND));
+    }
+    return new Members(ages, renewals, table.expiries());
+  }
+
+  private void propose(Change change, Runnable then) {
+    changes.add(change);
+    afterCommit.add(then);
+    uncommitted++;
+  }
+
+  /** See {@link Actor#endTurn}. */
+  long endTurn() {
+    long now = env.clock().nanos();
+    if (now >= nextScanNanos) {
+      nextScanNanos = now + scan();
+    }
+    if (!changes.isEmpty()) {
+      append();
+    }
+    if (!confirming && !afterConfirm.isEmpty() && now >= nextRoundNanos) {
+      nextRoundNanos = now + ROUND_GAP_NANOS;
+      confirm();
+    }
+    long next = table.holders().isEmpty() ? Long.MAX_VALUE : nextScanNanos;
+    return confirming || afterConfirm.isEmpty() ? next : Math.min(next, nextRoundNanos);
+  }
+
+  /** Expires the leases that have run out, logs silence, and returns how soon to look again. */
+  private long scan() {
+    long now = clock.nanos();
+    long pauseNanos = ListeningClock.TICK_NANOS;
+    for (Holder holder : table.holders()) {
+      Count count = count(holder);
+      if (count.ending) {
+        continue;
+      }
+      long silentNanos = now - count.heardNanos;
+      if (silentNanos >= Timing.LEASE_NANOS) {
+        end(holder, false, () -> {});
+        continue;
+      }
+      pauseNanos = Math.min(pauseNanos, Timing.LEASE_NANOS - silentNanos);
+      if (silentNanos
+          >= Math.max(FIRST_SILENCE_NANOS, count.proposedSilenceNanos + SILENCE_STEP_NANOS)) {
+        count.proposedSilenceNanos = silentNanos;
+        propose(new Silence(holder.member.id(), silentNanos), () -> {});
+      }
+    }
+    // The clock may be standing still just short of an expiry.
+    return Math.max(pauseNanos, MILLISECOND);
+  }
+
+  private void append() {
+    List<Runnable> actions = afterCommit;
+    log.append(
+        new LeaseEntry(env.clock().wallMillis(), changes).toBytes(),
+        clock.awaitQuorum(
+            () -> {
+              uncommitted -= actions.size();
+              actions.forEach(Runnable::run);
+            }));
+    changes = new ArrayList<>();
+    afterCommit = new ArrayList<>();
+  }
+
+  private void confirm() {
+    List<Runnable> actions = afterConfirm;
+    afterConfirm = new ArrayList<>();
+    confirming = true;
+    log.confirm(
+        clock.awaitQuorum(
+            () -> {
+              confirming = false;
+              actions.forEach(Runnable::run);
+            }));
+  }
+}

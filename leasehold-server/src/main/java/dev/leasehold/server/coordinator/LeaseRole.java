@@ -1,0 +1,138 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.LeaseMessages.AskRoster;
+import dev.leasehold.internal.lease.LeaseMessages.Join;
+import dev.leasehold.internal.lease.LeaseMessages.Leave;
+import dev.leasehold.internal.lease.LeaseMessages.ListMembers;
+import dev.leasehold.internal.lease.LeaseMessages.Renew;
+import dev.leasehold.internal.lease.LeaseMessages.Revoke;
+import dev.leasehold.internal.lease.LeaseMessages.Roster;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.rpc.NotLeader;
+import dev.leasehold.internal.rpc.Probe;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.replication.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of the lease group. It keeps the {@link LeaseTable}, passes requests to its {@link
+ * LeaseLeader} while it leads, and tells the directory's partitions who has expired.
+ */
+public final class LeaseRole implements Role<Runnable> {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaseRole.class);
+
+  private final Env env;
+  private final ReplicatedLog<Runnable> log;
+  private final Layout layout;
+  private final Generation generation;
+  private final Audit audit;
+  private LeaseTable table = new LeaseTable();
+  private @Nullable LeaseLeader leader;
+  private long pushedRosterVersion;
+  private long renewals;
+
+  public LeaseRole(
+      Env env, ReplicatedLog<Runnable> log, Layout layout, int generation, Audit audit) {
+    this.env = env;
+    this.log = log;
+    this.layout = layout;
+    this.generation = new Generation(generation);
+    this.audit = audit;
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (message instanceof Request request) {
+      if (leader == null) {
+        env.send(from, new NotLeader(request.call(), log.leader()));
+      } else {
+        serve(leader, new Caller(from, request.call()), request.body());
+      }
+    } else if (message instanceof Probe probe) {
+      env.send(from, probe.answer(leader != null, log.leader()));
+    } else if (message instanceof AskRoster ask && ask.knownVersion() < table.rosterVersion()) {
+      env.send(from, table.roster());
+    } else if (message instanceof Revoke revoke
+        && leader != null
+        && leader.revoke(revoke.member())) {
+      LOG.warn("Member {} ignores recalls of its keys, and is renewed no more", revoke.member());
+    }
+  }
+
+  private void serve(LeaseLeader leader, Caller caller, Message body) {
+    if (body instanceof ListMembers) {
+      caller.reply(env, leader.members(renewals));
+    } else if (leader.full()) {
+      caller.busy(env);
+    } else if (body instanceof Renew renew && ours(renew.identity().clusterId())) {
+      leader.renew(caller, renew.identity());
+    } else if (body instanceof Join join
+        && (join.clusterId().isEmpty() || ours(join.clusterId()))) {
+      leader.join(caller, join);
+    } else if (body instanceof Leave leave && ours(leave.identity().clusterId())) {
+      leader.leave(caller, leave.identity());
+    } else {
+      // The caller wants another group's leader, and must go on looking for it.
+      env.send(caller.address(), new NotLeader(caller.call(), null));
+    }
+  }
+
+  private boolean ours(String clusterId) {
+    return clusterId.equals(layout.clusterId());
+  }
+
+  @Override
+  public void disconnected(Address peer) {}
+
+  @Override
+  public long endTurn() {
+    if (leader == null) {
+      return Long.MAX_VALUE;
+    }
+    if (pushedRosterVersion != table.rosterVersion()) {
+      pushedRosterVersion = table.rosterVersion();
+      Roster roster = table.roster();
+      layout.directories().forEach(group -> group.forEach(replica -> env.send(replica, roster)));
+    }
+    return leader.endTurn();
+  }
+
+  @Override
+  public void apply(long index, byte[] entry, @Nullable Runnable attachment) {
+    table.apply(LeaseEntry.of(entry), audit);
+    if (attachment != null) {
+      attachment.run();
+    }
+  }
+
+  @Override
+  public void startedLeading() {
+    leader = new LeaseLeader(env, log, layout, generation, table, () -> renewals++);
+  }
+
+  @Override
+  public void stoppedLeading() {
+    leader = null;
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return table.snapshot();
+  }
+
+  @Override
+  public void restore(Path directory) throws IOException {
+    table = LeaseTable.restore(directory);
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,156 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.lease.LeaseMessages.Identity;
+import dev.leasehold.internal.lease.LeaseMessages.Roster;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.coordinator.LeaseEntry.Admit;
+import dev.leasehold.server.coordinator.LeaseEntry.Change;
+import dev.leasehold.server.coordinator.LeaseEntry.End;
+import dev.leasehold.server.coordinator.LeaseEntry.Silence;
+import dev.leasehold.server.coordinator.LeaseEntry.StopRenewing;
+import dev.leasehold.server.replication.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The lease group's replicated state: who is a member. It changes only by log entries. */
+final class LeaseTable {
+  private static final String FILE = "leases";
+  private static final String FORMAT = "Leasehold lease snapshot";
+
+  private final Map<Long, Holder> holders = new TreeMap<>();
+  private final Map<Long, Holder> byNonce = new HashMap<>();
+  private long nextMember = 1;
+  private long rosterVersion;
+  private long expiries;
+
+  /** A member that has a lease. */
+  static final class Holder {
+    final Member member;
+    final long nonce;
+
+    /** How much of the lease is known to have passed; a new leader counts on from here. */
+    long silentNanos;
+
+    boolean revoked;
+
+    Holder(Member member, long nonce) {
+      this.member = member;
+      this.nonce = nonce;
+    }
+  }
+
+  void apply(LeaseEntry entry, Audit audit) {
+    for (Change change : entry.changes()) {
+      if (change instanceof Admit admit && !byNonce.containsKey(admit.nonce())) {
+        nextMember = Math.max(nextMember, admit.lowestId());
+        // So that a roster of this generation outranks all earlier ones.
+        rosterVersion = Math.max(rosterVersion, admit.lowestId());
+        Member member = new Member(nextMember++, admit.address());
+        add(new Holder(member, admit.nonce()));
+        audit.record(new Audit.Joined(entry.wallMillis(), member));
+      } else if (change instanceof Silence silence) {
+        update(silence.member(), holder -> holder.silentNanos = silence.nanos());
+      } else if (change instanceof StopRenewing stop) {
+        update(stop.member(), holder -> holder.revoked = true);
+      } else if (change instanceof End end && holders.containsKey(end.member())) {
+        byNonce.remove(holders.remove(end.member()).nonce);
+        rosterVersion++;
+        expiries += end.left() ? 0 : 1;
+        audit.record(new Audit.Expired(entry.wallMillis(), end.member(), end.left()));
+      }
+    }
+    audit.flush();
+  }
+
+  private void add(Holder holder) {
+    holders.put(holder.member.id(), holder);
+    byNonce.put(holder.nonce, holder);
+  }
+
+  private void update(long member, Consumer<Holder> action) {
+    Holder holder = holders.get(member);
+    if (holder != null) {
+      action.accept(holder);
+    }
+  }
+
+  @Nullable Holder joinedWith(long nonce) {
+    return byNonce.get(nonce);
+  }
+
+  @Nullable Holder find(long member) {
+    return holders.get(member);
+  }
+
+  @Nullable Holder find(Identity identity) {
+    Holder holder = byNonce.get(identity.nonce());
+    return holder != null && holder.member.id() == identity.member() ? holder : null;
+  }
+
+  /** Returns the members in order of id. */
+  Collection<Holder> holders() {
+    return holders.values();
+  }
+
+  long nextMember() {
+    return nextMember;
+  }
+
+  long rosterVersion() {
+    return rosterVersion;
+  }
+
+  long expiries() {
+    return expiries;
+  }
+
+  Roster roster() {
+    return new Roster(rosterVersion, nextMember, List.copyOf(holders.keySet()));
+  }
+
+  Role.Snapshot snapshot() {
+    ByteBuf out = Unpooled.buffer();
+    Wire.putNumber(out, nextMember);
+    Wire.putNumber(out, rosterVersion);
+    Wire.putNumber(out, expiries);
+    Wire.putNumber(out, holders.size());
+    for (Holder holder : holders.values()) {
+      Member.put(out, holder.member);
+      Wire.putNumber(out.writeLong(holder.nonce), holder.silentNanos);
+      out.writeBoolean(holder.revoked);
+    }
+    return directory -> {
+      try (Blocks file = Blocks.append(directory.resolve(FILE), FORMAT)) {
+        file.write(out);
+        file.sync();
+      }
+    };
+  }
+
+  static LeaseTable restore(Path directory) throws IOException {
+    try (Blocks file = Blocks.read(directory.resolve(FILE), FORMAT)) {
+      ByteBuf in = file.require();
+      LeaseTable table = new LeaseTable();
+      table.nextMember = Wire.getNumber(in);
+      table.rosterVersion = Wire.getNumber(in);
+      table.expiries = Wire.getNumber(in);
+      for (int left = Wire.getCount(in); left > 0; left--) {
+        Holder holder = new Holder(Member.get(in), in.readLong());
+        holder.silentNanos = Wire.getNumber(in);
+        holder.revoked = in.readBoolean();
+        table.add(holder);
+      }
+      return table;
+    }
+  }
+}

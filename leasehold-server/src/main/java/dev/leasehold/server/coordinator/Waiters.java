@@ -1,0 +1,156 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.lease.Directory.Placement;
+import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.lease.DirectoryMessages.StopWaiting;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** The acquires that wait, at a partition's leader, for a silent owner to lose its key. */
+final class Waiters {
+  private static final int MAX_WAITERS = 500_000;
+
+  /** How long a key's wait is remembered with no waiter, as between a deadline and a retry. */
+  private static final long LINGER_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+
+  /** After this long a waiter is told the owner's name, in case its withdrawal was lost. */
+  private static final long LONGEST_WAIT_NANOS = 15_000 * Timing.MILLISECOND_NANOS;
+
+  private final DirectoryTable table;
+  private final Map<Key, Wait> waits = new LinkedHashMap<>();
+  private final Map<Long, Integer> wins = new HashMap<>();
+  private int size;
+
+  record Waiter(Caller caller, Acquire acquire, long sinceNanos) {
+    long member() {
+      return acquire.member().id();
+    }
+  }
+
+  /** All who wait for one key. */
+  static final class Wait {
+    final Key key;
+    final Placement placement;
+    final long sinceNanos;
+    final List<Waiter> waiters = new ArrayList<>(2);
+    long wantedNanos;
+    long nextRecallNanos;
+    int recalls;
+
+    Wait(Key key, Placement placement, long sinceNanos) {
+      this.key = key;
+      this.placement = placement;
+      this.sinceNanos = sinceNanos;
+    }
+  }
+
+  Waiters(DirectoryTable table) {
+    this.table = table;
+  }
+
+  /** Adds a waiter, and returns whether there was room. A resend takes no more. */
+  boolean add(Caller caller, Acquire acquire, Placement placement, long now) {
+    if (size >= MAX_WAITERS || waits.size() >= MAX_WAITERS) {
+      return false;
+    }
+    Wait wait = waits.computeIfAbsent(acquire.key(), key -> new Wait(key, placement, now));
+    wait.wantedNanos = now;
+    if (wait.waiters.stream().noneMatch(waiter -> waiter.caller.equals(caller))) {
+      wait.waiters.add(new Waiter(caller, acquire, now));
+      size++;
+    }
+    return true;
+  }
+
+  /** Removes the member's oldest wait for the key, since it may already have begun another. */
+  void withdraw(StopWaiting stop, long now) {
+    Wait wait = waits.get(stop.key());
+    if (wait == null || wait.placement.owner().id() != stop.silentMember()) {
+      return;
+    }
+    for (int i = 0; i < wait.waiters.size(); i++) {
+      if (wait.waiters.get(i).member() == stop.member()) {
+        wait.waiters.remove(i);
+        wait.wantedNanos = now;
+        size--;
+        return;
+      }
+    }
+  }
+
+  /** Returns the keys whose owner has expired, and starts a new count of who wins them. */
+  List<Key> orphaned() {
+    wins.clear();
+    return waits.values().stream()
+        .filter(wait -> table.expired(wait.placement.owner().id()))
+        .map(wait -> wait.key)
+        .toList();
+  }
+
+  /**
+   * Removes a key's waiters, and returns them with the one that should get it first. Keys that
+   * several members want are the hot ones, so they are dealt out evenly, whoever asked first and
+   * however few other keys a member has.
+   */
+  List<Waiter> wake(Key key) {
+    Wait wait = waits.isEmpty() ? null : waits.remove(key);
+    if (wait == null) {
+      return List.of();
+    }
+    List<Waiter> woken = wait.waiters;
+    size -= woken.size();
+    woken.removeIf(waiter -> table.expired(waiter.member()));
+    if (woken.size() > 1) {
+      Waiter winner =
+          Collections.min(
+              woken,
+              Comparator.comparingInt((Waiter waiter) -> wins.getOrDefault(waiter.member(), 0))
+                  .thenComparingLong(waiter -> table.keysOf(waiter.member())));
+      wins.merge(winner.member(), 1, Integer::sum);
+      Collections.swap(woken, 0, woken.indexOf(winner));
+    }
+    return woken;
+  }
+
+  /** Drops the waiters that have expired or waited too long, and the keys that nobody wants. */
+  void prune(long now, BiConsumer<Caller, Placement> giveUp) {
+    for (Iterator<Wait> all = waits.values().iterator(); all.hasNext(); ) {
+      Wait wait = all.next();
+      for (Iterator<Waiter> each = wait.waiters.iterator(); each.hasNext(); ) {
+        Waiter waiter = each.next();
+        if (table.expired(waiter.member()) || now - waiter.sinceNanos >= LONGEST_WAIT_NANOS) {
+          each.remove();
+          size--;
+          wait.wantedNanos = now;
+          giveUp.accept(waiter.caller, wait.placement);
+        }
+      }
+      if (wait.waiters.isEmpty() && now - wait.wantedNanos >= LINGER_NANOS) {
+        all.remove();
+      }
+    }
+  }
+
+  /** Returns the waits, oldest first. */
+  Collection<Wait> all() {
+    return waits.values();
+  }
+
+  boolean has(Key key) {
+    return waits.containsKey(key);
+  }
+
+  int size() {
+    return size;
+  }
+}
