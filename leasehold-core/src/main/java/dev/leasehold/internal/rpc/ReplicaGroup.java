@@ -21,8 +21,8 @@ final class ReplicaGroup implements Rpc.Group {
   /** The most calls that the leader is asked to work on at once. The rest wait their turn. */
   static final int WINDOW = 4096;
 
-  /** The most calls that one check sends again on the guess that they were lost. */
-  static final int RESENDS_PER_CHECK = 32;
+  /** The most calls that are sent again in 100 ms on the guess that they were lost. */
+  static final int MOST_GUESSES = 32;
 
   private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
   private static final long SILENCE_NANOS = 100 * MILLISECOND;
@@ -50,11 +50,16 @@ final class ReplicaGroup implements Rpc.Group {
   /** When the leader last replied, or was first waited for. */
   private long progressNanos;
 
+  /** Cancelling does not clear it, or a run of impatient calls would never notice the silence. */
+  private boolean replyOwed;
+
   /** When the leader last sent anything, if only the answer to a probe. */
   private long heardNanos;
 
   private long probedNanos = -SILENCE_NANOS;
   private long usualReplyNanos;
+  private int guesses;
+  private long guessesSinceNanos;
 
   ReplicaGroup(Rpc rpc, List<Address> replicas) {
     if (replicas.isEmpty()) {
@@ -85,8 +90,9 @@ final class ReplicaGroup implements Rpc.Group {
 
   private Call start(Kind kind, CallList list, Message body, Consumer<Message> reply) {
     long now = now();
-    if (list != anywhere && active.size == 0 && (list == active || parked.size == 0)) {
+    if (!replyOwed && (kind == Kind.LEADER || (kind == Kind.PARKED && parked.size == 0))) {
       progressNanos = now;
+      replyOwed = kind == Kind.LEADER;
     }
     WaitingCall call = new WaitingCall(this, kind, new Request(rpc.nextId(), body), reply);
     rpc.waiting.put(call.request.call(), call);
@@ -94,7 +100,9 @@ final class ReplicaGroup implements Rpc.Group {
     if (list != queued) {
       send(call, now);
     }
-    rpc.checkBy(leader == null ? Math.max(now, probeNanos()) : now + SILENCE_NANOS);
+    if (leader == null) {
+      rpc.checkBy(probeNanos());
+    }
     return call;
   }
 
@@ -126,7 +134,7 @@ final class ReplicaGroup implements Rpc.Group {
         };
     call.sentNanos = now;
     call.resendNanos = now + backOff(lostNanos, call.tries++);
-    rpc.checkBy(call.resendNanos);
+    rpc.checkBy(Math.min(call.resendNanos, now + SILENCE_NANOS));
     rpc.env.send(to, call.request);
   }
 
@@ -137,14 +145,19 @@ final class ReplicaGroup implements Rpc.Group {
   void answered(WaitingCall call, Address from, Answer answer) {
     long now = now();
     if (answer instanceof Reply reply) {
+      end(call);
       if (call.kind != Kind.ANY) {
         progressNanos = now;
         heardNanos = now;
+        replyOwed = active.size > 0;
       }
-      if (call.kind == Kind.LEADER && call.tries > 0) {
-        usualReplyNanos += (now - call.sentNanos - usualReplyNanos) / 8;
+      if (call.kind == Kind.LEADER) {
+        long tookNanos = Math.min(now - call.sentNanos, LONGEST_PAUSE_NANOS / 4);
+        // The reply to a resent call may be to its first copy, so it proves only a lower bound.
+        if (call.tries == 1 || tookNanos > usualReplyNanos) {
+          usualReplyNanos += (tookNanos - usualReplyNanos) / 8;
+        }
       }
-      end(call);
       call.reply.accept(reply.body());
     } else if (from.equals(call.sentTo)) {
       if (call.kind == Kind.ANY) {
@@ -272,6 +285,10 @@ final class ReplicaGroup implements Rpc.Group {
       probedNanos = now;
     }
     rpc.checkBy(probeNanos());
+    if (now - guessesSinceNanos >= SILENCE_NANOS) {
+      guessesSinceNanos = now;
+      guesses = 0;
+    }
     if (leader != null) {
       resend(active, now);
       resend(parked, now);
@@ -287,7 +304,6 @@ final class ReplicaGroup implements Rpc.Group {
   }
 
   private void resend(CallList calls, long now) {
-    int guesses = 0;
     for (WaitingCall call = calls.oldest; call != null; call = call.newer) {
       if (call.sentTo == null) {
         if (now >= call.resendNanos) {
@@ -297,7 +313,7 @@ final class ReplicaGroup implements Rpc.Group {
       } else if (now >= call.resendNanos
           // A leader that has been mute since the last copy would only pile this one on top.
           && heardNanos > call.sentNanos
-          && guesses++ < RESENDS_PER_CHECK) {
+          && guesses++ < MOST_GUESSES) {
         send(call, now);
       }
     }

@@ -1,0 +1,315 @@
+package dev.leasehold.internal.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.store.Call;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Calls to three scripted replicas, a millisecond apart, on a virtual clock. */
+class RpcTest implements Env, Clock {
+  private static final Message BODY = new Body();
+
+  private record Body() implements Message {
+    @Override
+    public int tag() {
+      return 200;
+    }
+
+    @Override
+    public void write(ByteBuf out) {}
+  }
+
+  private final class Replica {
+    final Address address = new Address("replica", replicas.size() + 1);
+    Replica believedLeader = this;
+    boolean frozen;
+    boolean killed;
+    boolean busy;
+    boolean answersAsFollower;
+    long replyMillis;
+    int toLose;
+    int requests;
+    int probes;
+
+    Replica() {
+      replicas.put(address, this);
+    }
+
+    void receive(Message message) {
+      boolean leading = believedLeader == this;
+      requests += message instanceof Request ? 1 : 0;
+      probes += message instanceof Probe ? 1 : 0;
+      if (killed) {
+        rpc.disconnected(address);
+      } else if (message instanceof Probe probe) {
+        answer(0, probe.answer(leading, believedLeader.address));
+      } else if (message instanceof Request request && toLose-- <= 0) {
+        if (!leading && !answersAsFollower) {
+          answer(0, new NotLeader(request.call(), believedLeader.address));
+        } else if (busy) {
+          answer(0, new Busy(request.call()));
+        } else {
+          answer(replyMillis, new Reply(request.call(), BODY));
+        }
+      }
+    }
+
+    private void answer(long delayMillis, Answer answer) {
+      if (!frozen) {
+        after(delayMillis + 1, () -> rpc.receive(address, answer));
+      }
+    }
+  }
+
+  private final Map<Address, Replica> replicas = new LinkedHashMap<>();
+  private final Map<Long, List<Runnable>> events = new HashMap<>();
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final Replica a = new Replica();
+  private final Replica b = new Replica();
+  private final Replica c = new Replica();
+  private final Rpc rpc = new Rpc(this);
+  private final Rpc.Group group = rpc.group(List.copyOf(replicas.keySet()));
+  private long millis;
+  private int replies;
+
+  @BeforeEach
+  void startWithALeader() {
+    elect(a);
+  }
+
+  private void elect(Replica leader) {
+    replicas.values().forEach(replica -> replica.believedLeader = leader);
+  }
+
+  private void after(long delayMillis, Runnable event) {
+    events.computeIfAbsent(millis + delayMillis, at -> new ArrayList<>()).add(event);
+  }
+
+  /** Gives a turn only after an event, or when one was asked for. */
+  private void run(int forMillis) {
+    long wantedNanos = rpc.endTurn();
+    for (int i = 0; i < forMillis; i++) {
+      List<Runnable> due = events.remove(++millis);
+      if (due != null) {
+        due.forEach(Runnable::run);
+      }
+      if (due != null || nanos() >= wantedNanos) {
+        wantedNanos = rpc.endTurn();
+        assertThat(wantedNanos).as("the next turn").isGreaterThan(nanos());
+      }
+    }
+  }
+
+  private Call call() {
+    return group.call(BODY, reply -> replies++);
+  }
+
+  @Test
+  void aSteadyCallIsOneRequestAndLeavesNoTimer() {
+    call();
+    run(5);
+    assertThat(replies).isOne();
+    assertThat(a.requests + a.probes + b.probes + c.probes).isOne();
+    assertThat(rpc.endTurn()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aHintIsFollowedOutsideTheGivenList() {
+    elect(new Replica());
+    call();
+    run(10);
+    assertThat(replies).isOne();
+  }
+
+  @Test
+  void hintsThatPointAtEachOtherCauseNoStorm() {
+    a.believedLeader = b;
+    b.believedLeader = a;
+    call();
+    run(1000);
+    assertThat(a.requests + b.requests).isOne();
+    assertThat(a.probes).isLessThan(25);
+  }
+
+  @Test
+  void aKilledLeaderIsLeftSoonAfterAnElection() {
+    a.killed = true;
+    call();
+    run(5000);
+    elect(c);
+    run(60);
+    assertThat(replies).isOne();
+  }
+
+  @Test
+  void aFrozenLeaderGetsOneCopyAndIsLeftSoonAfterAnElection() {
+    a.frozen = true;
+    call();
+    run(5000);
+    elect(b);
+    run(110);
+    assertThat(replies).isOne();
+    assertThat(a.requests).isOne();
+  }
+
+  @Test
+  void aCutOffLeaderIsLeftThoughItStillClaimsToLead() {
+    a.replyMillis = 60_000;
+    call();
+    run(500);
+    elect(b);
+    a.believedLeader = a;
+    run(110);
+    assertThat(replies).isOne();
+  }
+
+  @Test
+  void callsThatAreAllCancelledEarlyStillNoticeAFrozenLeader() {
+    a.frozen = true;
+    elect(b);
+    for (int i = 0; i < 10; i++) {
+      Call call = call();
+      run(30);
+      call.cancel();
+    }
+    assertThat(replies).isPositive();
+  }
+
+  @Test
+  void aSlowLeaderGetsAWindowOfCallsAndFewResends() {
+    a.replyMillis = 1000;
+    int calls = 3 * ReplicaGroup.WINDOW;
+    for (int i = 0; i < calls; i++) {
+      call();
+    }
+    run(100);
+    assertThat(a.requests).isEqualTo(ReplicaGroup.WINDOW);
+    run(3000);
+    assertThat(replies).isEqualTo(calls);
+    assertThat(a.requests - calls).isLessThanOrEqualTo(10 * ReplicaGroup.MOST_GUESSES);
+  }
+
+  @Test
+  void aLostRequestIsSentAgainWhileOthersAreAnswered() {
+    a.toLose = 1;
+    for (int i = 0; i < 32; i++) {
+      call();
+      run(10);
+    }
+    assertThat(replies).isEqualTo(32);
+  }
+
+  @Test
+  void aBusyLeaderIsAskedLessAndLessOften() {
+    a.busy = true;
+    call();
+    run(2000);
+    assertThat(a.requests).isBetween(5, 12);
+    a.busy = false;
+    run(400);
+    assertThat(replies).isOne();
+  }
+
+  @Test
+  void aCancelledCallGetsNoReply() {
+    call().cancel();
+    run(1000);
+    assertThat(replies).isZero();
+    assertThat(a.requests).isOne();
+  }
+
+  @Test
+  void aParkedCallWatchesOnlyTheLeaderYetFollowsAChange() {
+    a.replyMillis = 60_000;
+    group.callParked(BODY, reply -> replies++);
+    run(2500);
+    assertThat(a.requests).isEqualTo(2);
+    assertThat(b.probes + c.probes).isZero();
+
+    a.frozen = true;
+    run(400);
+    elect(c);
+    run(110);
+    assertThat(replies).isOne();
+  }
+
+  @Test
+  void anyReplicaMayAnswerWhileTheOthersAreDown() {
+    for (Replica survivor : List.of(a, b, c)) {
+      replicas.values().forEach(replica -> replica.frozen = replica != survivor);
+      survivor.answersAsFollower = true;
+      group.callAny(BODY, reply -> replies++);
+      run(310);
+    }
+    assertThat(replies).isEqualTo(3);
+  }
+
+  @Test
+  void aReplyToAnEarlierProcessEndsNoCall() {
+    a.frozen = true;
+    call();
+    rpc.receive(a.address, new Reply(new Rpc(this).nextId(), BODY));
+    assertThat(replies).isZero();
+  }
+
+  @Test
+  void anEnvelopeInsideAnEnvelopeIsMalformed() {
+    ByteBuf bytes = Unpooled.buffer();
+    Messages.put(bytes, new Request(1, new Request(2, BODY)));
+    Message.Reader reader = Envelopes.reader(Envelopes.reader((tag, in) -> BODY));
+    assertThatThrownBy(() -> Messages.get(bytes, reader)).isInstanceOf(MalformedException.class);
+  }
+
+  @Override
+  public void send(Address to, Message message) {
+    after(1, () -> replicas.get(to).receive(message));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    after(1, task);
+  }
+
+  @Override
+  public Address self() {
+    return new Address("caller", 0);
+  }
+
+  @Override
+  public Clock clock() {
+    return this;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public long nanos() {
+    return millis * Timing.MILLISECOND_NANOS;
+  }
+
+  @Override
+  public long wallMillis() {
+    return millis;
+  }
+}
