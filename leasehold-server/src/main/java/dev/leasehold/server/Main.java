@@ -10,7 +10,7 @@ import picocli.CommandLine;
 @CommandLine.Command(
     name = "leasehold",
     description = "Sets up, runs and inspects a Leasehold cluster's servers.",
-    subcommands = {InitCommand.class})
+    subcommands = {InitCommand.class, CertsCommand.class})
 public final class Main {
   @CommandLine.Option(
       names = {"-h", "--help"},

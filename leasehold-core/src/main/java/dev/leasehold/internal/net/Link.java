@@ -250,7 +250,8 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    fail(new IOException("the connection was closed"));
+    String hint = hello == null ? " before a greeting; do both ends use TLS, or neither?" : "";
+    fail(new IOException("the connection was closed" + hint));
   }
 
   void fail(Throwable cause) {

@@ -3,24 +3,151 @@ package dev.leasehold.internal.net;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 
-/** Reads a TLS context from PEM files. */
+/**
+ * Reads a TLS context from PEM files. What would fail in every handshake, where the cause is hard
+ * to see, fails here with the file's name.
+ */
 public final class PemFiles {
+  private static final Pattern BLOCK =
+      Pattern.compile("-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----", Pattern.DOTALL);
+
+  /** An extended key usage that allows everything, or both of those that a process needs. */
+  private static final String ANY_USAGE = "2.5.29.37.0";
+
+  private static final List<String> SERVER_AND_CLIENT =
+      List.of("1.3.6.1.5.5.7.3.1", "1.3.6.1.5.5.7.3.2");
+
   private PemFiles() {}
 
   public static SSLContext context(Path certificate, Path key, Path authority) {
+    List<X509Certificate> chain = certificates(certificate);
+    List<X509Certificate> trusted = certificates(authority);
+    X509Certificate own = chain.get(0);
+    checkUsable(own, certificate);
+    PrivateKey privateKey = privateKey(key, own, certificate);
     try {
       return ((JdkSslContext)
-              SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-                  .trustManager(authority.toFile())
+              SslContextBuilder.forServer(privateKey, chain)
+                  .trustManager(trusted)
                   .sslProvider(SslProvider.JDK)
                   .build())
           .context();
     } catch (IOException e) {
-      throw new IllegalArgumentException("Cannot use " + certificate + " with " + key, e);
+      throw new IllegalArgumentException("Cannot use " + certificate + ": " + e.getCause(), e);
+    }
+  }
+
+  private static List<X509Certificate> certificates(Path file) {
+    List<X509Certificate> found = new ArrayList<>();
+    try {
+      for (MatchResult block : blocks(file, "CERTIFICATE")) {
+        found.add(
+            (X509Certificate)
+                CertificateFactory.getInstance("X.509")
+                    .generateCertificate(new ByteArrayInputStream(contents(file, block))));
+      }
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException(file + " holds a damaged certificate", e);
+    }
+    return found;
+  }
+
+  private static void checkUsable(X509Certificate certificate, Path file) {
+    List<String> usages;
+    try {
+      certificate.checkValidity();
+      usages = certificate.getExtendedKeyUsage();
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException(file + " is not valid now: " + e.getMessage(), e);
+    }
+    if (usages != null && !usages.contains(ANY_USAGE) && !usages.containsAll(SERVER_AND_CLIENT)) {
+      throw new IllegalArgumentException(
+          file + " must allow both serverAuth and clientAuth, since a process dials and listens");
+    }
+  }
+
+  private static PrivateKey privateKey(Path file, X509Certificate own, Path certificate) {
+    MatchResult block = blocks(file, "PRIVATE KEY").get(0);
+    if (!block.group(1).equals("PRIVATE KEY")) {
+      throw new IllegalArgumentException(
+          "%s holds an %s, and an unencrypted PKCS #8 one is needed: openssl pkey -in %s -out new.key"
+              .formatted(file, block.group(1), file));
+    }
+    String mismatch = file + " is not the key of the first certificate in " + certificate;
+    try {
+      PrivateKey key =
+          KeyFactory.getInstance(own.getPublicKey().getAlgorithm())
+              .generatePrivate(new PKCS8EncodedKeySpec(contents(file, block)));
+      if (!signsFor(key, own)) {
+        throw new IllegalArgumentException(mismatch);
+      }
+      return key;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException(mismatch, e);
+    }
+  }
+
+  private static boolean signsFor(PrivateKey key, X509Certificate own)
+      throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            switch (key.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA" -> "SHA256withRSA";
+              default -> key.getAlgorithm();
+            });
+    signature.initSign(key);
+    signature.update((byte) 1);
+    byte[] signed = signature.sign();
+    signature.initVerify(own.getPublicKey());
+    signature.update((byte) 1);
+    return signature.verify(signed);
+  }
+
+  /** Returns the blocks whose label ends in {@code kind}, of which there must be one at least. */
+  private static List<MatchResult> blocks(Path file, String kind) {
+    String text;
+    try {
+      text = Files.readString(file, StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      String why = e instanceof NoSuchFileException ? " does not exist" : " cannot be read: " + e;
+      throw new IllegalArgumentException(file + why, e);
+    }
+    List<MatchResult> blocks =
+        BLOCK.matcher(text).results().filter(block -> block.group(1).endsWith(kind)).toList();
+    if (blocks.isEmpty()) {
+      throw new IllegalArgumentException(
+          file + " is not a PEM file in ASCII with a line -----BEGIN " + kind + "-----");
+    }
+    return blocks;
+  }
+
+  private static byte[] contents(Path file, MatchResult block) {
+    try {
+      return Base64.getMimeDecoder().decode(block.group(2));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + " holds a damaged " + block.group(1), e);
     }
   }
 }

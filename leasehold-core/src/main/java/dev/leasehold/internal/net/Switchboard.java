@@ -51,6 +51,9 @@ final class Switchboard {
   }
 
   void send(Address to, Message message) {
+    if (!LinkFilter.passes(to, true)) {
+      return;
+    }
     Peer peer = peer(to);
     if (peer.unsentBytes() >= MAX_UNSENT_BYTES) {
       reportLoss(peer);
@@ -161,7 +164,9 @@ final class Switchboard {
     }
     return mine.equals(other.clusterId())
         ? ""
-        : self + " belongs to cluster " + mine + ", and the other end to another";
+        : dialled
+            ? "the other end belongs to another cluster than " + mine
+            : self + " belongs to cluster " + mine + ", and the caller to another";
   }
 
   /** Closes what was dialled before the cluster id was known and proves to be another's. */
@@ -197,7 +202,9 @@ final class Switchboard {
   }
 
   void deliver(Address from, Message message) {
-    turns.deliver(from, message);
+    if (LinkFilter.passes(from, false)) {
+      turns.deliver(from, message);
+    }
   }
 
   void gotRoom(Link link) {

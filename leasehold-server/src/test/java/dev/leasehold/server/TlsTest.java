@@ -1,0 +1,153 @@
+package dev.leasehold.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.Security;
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.Probe;
+import dev.leasehold.internal.wire.Message;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Mutual TLS between nodes, with what the certs command makes. */
+@Timeout(120)
+class TlsTest {
+  @TempDir Path folder;
+  private Path ours;
+  private Path theirs;
+
+  @BeforeEach
+  void makeCertificates() {
+    ours = folder.resolve("ours");
+    theirs = folder.resolve("theirs");
+    assertThat(certs(ours)).isZero();
+    assertThat(certs(theirs)).isZero();
+  }
+
+  private static int certs(Path out) {
+    return Main.commandLine().execute("certs", "--out", out.toString());
+  }
+
+  private static Security pem(Path identity, Path trust) {
+    return Security.pem(
+        identity.resolve("tls.crt"), identity.resolve("tls.key"), trust.resolve("ca.crt"));
+  }
+
+  /** Sends one message, and returns "delivered" or the reason that the caller was given. */
+  private static String call(Security caller, Security listener) {
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    try (Node server = node(listener, outcome);
+        Node client = node(caller, outcome)) {
+      client.env().execute(() -> client.env().send(server.env().self(), new Probe(1)));
+      return outcome.join();
+    }
+  }
+
+  private static Node node(Security security, CompletableFuture<String> outcome) {
+    Node node =
+        Node.bind(
+            new NodeSettings("tls", Envelopes.reader((tag, in) -> null))
+                .listen(new Address("127.0.0.1", 0))
+                .clusterId("one")
+                .security(security));
+    node.start(
+        new Actor() {
+          @Override
+          public void receive(Address from, Message message) {
+            outcome.complete("delivered");
+          }
+
+          @Override
+          public void disconnected(Address peer) {
+            outcome.complete("failed: " + node.lastProblem().orElseThrow());
+          }
+
+          @Override
+          public long endTurn() {
+            return Long.MAX_VALUE;
+          }
+        });
+    return node;
+  }
+
+  @Test
+  void processesOfOneAuthorityTalk() {
+    assertThat(call(pem(ours, ours), pem(ours, ours))).isEqualTo("delivered");
+  }
+
+  @Test
+  void aCallerOfAnotherAuthorityIsTurnedAway() {
+    assertThat(call(pem(theirs, ours), pem(ours, ours))).startsWith("failed");
+  }
+
+  @Test
+  void aListenerOfAnotherAuthorityIsNotTrusted() {
+    assertThat(call(pem(ours, ours), pem(theirs, ours))).contains("failed", "PKIX");
+  }
+
+  @Test
+  void aCallerWithNoCertificateIsTurnedAway() throws Exception {
+    SSLContext anonymous =
+        ((JdkSslContext)
+                SslContextBuilder.forClient().trustManager(ours.resolve("ca.crt").toFile()).build())
+            .context();
+    assertThat(call(Security.of(anonymous), pem(ours, ours))).startsWith("failed");
+  }
+
+  @Test
+  void mixingTlsAndPlaintextNamesTheCauseAtTheCaller() {
+    assertThat(call(Security.loopbackOnly(), pem(ours, ours))).contains("failed", "TLS");
+    assertThat(call(pem(ours, ours), Security.loopbackOnly())).contains("this process uses TLS");
+  }
+
+  @Test
+  void certsOverwritesNothing() throws IOException {
+    String key = Files.readString(ours.resolve("tls.key"));
+    assertThat(certs(ours)).isOne();
+    assertThat(ours.resolve("tls.key")).hasContent(key);
+  }
+
+  @Test
+  void oneFileSavedOnWindowsMayHoldTheKeyAndTheCertificate() throws IOException {
+    String both =
+        Files.readString(ours.resolve("tls.key")) + Files.readString(ours.resolve("tls.crt"));
+    Path file =
+        Files.writeString(folder.resolve("both.pem"), "\uFEFF" + both.replace("\n", "\r\n"));
+    assertThat(call(Security.pem(file, file, ours.resolve("ca.crt")), pem(ours, ours)))
+        .isEqualTo("delivered");
+  }
+
+  @Test
+  void aFileThatCannotWorkIsNamedWithTheCause() throws IOException {
+    Path certificate = ours.resolve("tls.crt");
+    Path key = ours.resolve("tls.key");
+    Path authority = ours.resolve("ca.crt");
+    Path encrypted =
+        Files.writeString(
+            folder.resolve("locked.key"),
+            Files.readString(key).replace("PRIVATE", "ENCRYPTED PRIVATE"));
+
+    assertThatThrownBy(() -> Security.pem(key, certificate, authority))
+        .hasMessageContainingAll("tls.key", "BEGIN CERTIFICATE");
+    assertThatThrownBy(() -> Security.pem(certificate, theirs.resolve("tls.key"), authority))
+        .hasMessageContaining("is not the key of");
+    assertThatThrownBy(() -> Security.pem(certificate, encrypted, authority))
+        .hasMessageContainingAll("ENCRYPTED", "openssl pkey");
+    assertThatThrownBy(() -> Security.pem(certificate, key, folder.resolve("none.crt")))
+        .hasMessageContaining("none.crt does not exist");
+  }
+}
