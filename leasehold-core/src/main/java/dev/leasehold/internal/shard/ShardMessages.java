@@ -1,0 +1,198 @@
+package dev.leasehold.internal.shard;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import io.netty.buffer.ByteBuf;
+
+/** What members and the bundled store's shards say to each other. They have tags 80-87. */
+public final class ShardMessages {
+  private static final int CLAIM_KEY = 80;
+  private static final int CLAIMED = 81;
+  private static final int COMMIT_WRITES = 82;
+  private static final int VERDICT = 83;
+  private static final int READ_KEY = 84;
+  private static final int KEY_READ = 85;
+  private static final int FIND_RECEIPT = 86;
+  private static final int RECEIPT_FOUND = 87;
+
+  /** Reads these messages. A shard needs its role's reader, which reads more. */
+  public static final Message.Reader READER =
+      (tag, in) ->
+          switch (tag) {
+            case CLAIM_KEY -> new ClaimKey(Encodings.getKey(in), Wire.getNumber(in));
+            case CLAIMED ->
+                new Claimed(
+                    new Store.Claim(
+                        in.readBoolean() ? Encodings.getRow(in) : null,
+                        Wire.getNumber(in),
+                        Wire.getNumber(in)));
+            case COMMIT_WRITES -> new CommitWrites(getCommit(in));
+            case VERDICT -> new Verdict(in.readBoolean());
+            case READ_KEY -> new ReadKey(Encodings.getKey(in));
+            case KEY_READ ->
+                new KeyRead(new Store.Reading(Encodings.getRow(in), Wire.getNumber(in)));
+            case FIND_RECEIPT -> new FindReceipt(Encodings.getKey(in), Encodings.getRequestId(in));
+            case RECEIPT_FOUND ->
+                new ReceiptFound(
+                    new Store.Lookup(
+                        in.readBoolean() ? Encodings.getReceipt(in) : null, Wire.getNumber(in)));
+            default -> null;
+          };
+
+  private ShardMessages() {}
+
+  public static void putCommit(ByteBuf out, Commit commit) {
+    Wire.putNumber(out, commit.member());
+    Wire.putNumber(out, commit.sequence());
+    Wire.putNumber(out, commit.showOldMillis());
+    Wire.putList(out, commit.writes(), ShardMessages::putWrite);
+  }
+
+  public static Commit getCommit(ByteBuf in) {
+    return new Commit(
+        Wire.getNumber(in),
+        Wire.getNumber(in),
+        Math.toIntExact(Wire.getNumber(in)),
+        Wire.getList(in, ShardMessages::getWrite));
+  }
+
+  private static void putWrite(ByteBuf out, Commit.Write write) {
+    Encodings.putKey(out, write.key());
+    Wire.putNumber(out, write.epoch());
+    Encodings.putRow(out, write.row());
+    Wire.putList(out, write.archive(), Encodings::putReceipt);
+  }
+
+  private static Commit.Write getWrite(ByteBuf in) {
+    return new Commit.Write(
+        Encodings.getKey(in),
+        Wire.getNumber(in),
+        Encodings.getRow(in),
+        Wire.getList(in, Encodings::getReceipt));
+  }
+
+  /** Asks for {@link Store#claim}. */
+  public record ClaimKey(Key key, long epoch) implements Message {
+    @Override
+    public int tag() {
+      return CLAIM_KEY;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      Wire.putNumber(out, epoch);
+    }
+  }
+
+  /** Answers a {@link ClaimKey}. */
+  public record Claimed(Store.Claim claim) implements Message {
+    @Override
+    public int tag() {
+      return CLAIMED;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Row row = claim.row();
+      out.writeBoolean(row != null);
+      if (row != null) {
+        Encodings.putRow(out, row);
+      }
+      Wire.putNumber(out, claim.epoch());
+      Wire.putNumber(out, claim.horizonMillis());
+    }
+  }
+
+  /** Asks the shard of a commit's first key for {@link Store#commit}. */
+  public record CommitWrites(Commit commit) implements Message {
+    @Override
+    public int tag() {
+      return COMMIT_WRITES;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      putCommit(out, commit);
+    }
+  }
+
+  /** Answers a {@link CommitWrites}, or any other request that is accepted or not. */
+  public record Verdict(boolean accepted) implements Message {
+    @Override
+    public int tag() {
+      return VERDICT;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      out.writeBoolean(accepted);
+    }
+  }
+
+  /** Asks for {@link Store#read}. */
+  public record ReadKey(Key key) implements Message {
+    @Override
+    public int tag() {
+      return READ_KEY;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+    }
+  }
+
+  /** Answers a {@link ReadKey}. */
+  public record KeyRead(Store.Reading reading) implements Message {
+    @Override
+    public int tag() {
+      return KEY_READ;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putRow(out, reading.row());
+      Wire.putNumber(out, reading.waitNanos());
+    }
+  }
+
+  /** Asks for {@link Store#findReceipt}. */
+  public record FindReceipt(Key key, RequestId id) implements Message {
+    @Override
+    public int tag() {
+      return FIND_RECEIPT;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      Encodings.putRequestId(out, id);
+    }
+  }
+
+  /** Answers a {@link FindReceipt}. */
+  public record ReceiptFound(Store.Lookup lookup) implements Message {
+    @Override
+    public int tag() {
+      return RECEIPT_FOUND;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Receipt receipt = lookup.receipt();
+      out.writeBoolean(receipt != null);
+      if (receipt != null) {
+        Encodings.putReceipt(out, receipt);
+      }
+      Wire.putNumber(out, lookup.horizonMillis());
+    }
+  }
+}

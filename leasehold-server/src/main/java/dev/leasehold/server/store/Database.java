@@ -1,0 +1,181 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.server.store.Storage.Entry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** An open RocksDB database, with no write-ahead log of its own. Every failure is thrown. */
+final class Database implements AutoCloseable {
+  private static final long MEGABYTE = 1 << 20;
+
+  /** Flushes and compactions trickle out, since a burst would stall the log's syncs. */
+  private static final long DISK_BYTES_PER_SECOND = 150 * MEGABYTE;
+
+  private static final long PACE_MICROS = 5000;
+  private static final int FILES_BEFORE_COMPACTION = 6;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final Path folder;
+  private final ArrayDeque<AbstractNativeReference> owned = new ArrayDeque<>();
+  private final WriteOptions unlogged = own(new WriteOptions().setDisableWAL(true));
+  private final FlushOptions waiting = own(new FlushOptions().setWaitForFlush(true));
+  private final RocksDB rocks;
+
+  /** Opens a database that is given about {@code bufferBytes} between flushes. */
+  Database(Path folder, boolean create, long bufferBytes) throws IOException {
+    this.folder = folder;
+    BlockBasedTableConfig tables =
+        new BlockBasedTableConfig()
+            .setFilterPolicy(own(new BloomFilter(10)))
+            .setBlockCache(own(new LRUCache(32 * MEGABYTE)));
+    Options options =
+        own(new Options())
+            .setCreateIfMissing(create)
+            .setTableFormatConfig(tables)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setWriteBufferSize(2 * bufferBytes)
+            .setLevel0FileNumCompactionTrigger(FILES_BEFORE_COMPACTION)
+            .setMaxBytesForLevelBase(2048 * MEGABYTE)
+            .setRateLimiter(own(new RateLimiter(DISK_BYTES_PER_SECOND, PACE_MICROS)))
+            .setBytesPerSync(MEGABYTE)
+            .setAvoidFlushDuringShutdown(true)
+            .setMaxLogFileSize(4 * MEGABYTE)
+            .setKeepLogFileNum(2);
+    try {
+      this.rocks = own(RocksDB.open(options, folder.toString()));
+    } catch (RocksDBException e) {
+      close();
+      throw failure(e).getCause();
+    }
+  }
+
+  /** Whether RocksDB never changes this file, so that a hard link is as good as a copy. */
+  static boolean isImmutable(Path file) {
+    return file.toString().endsWith(".sst");
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    try {
+      return rocks.get(key);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Writes records, of which an empty one is a deletion, and then deletes a range. */
+  void write(Iterator<Entry> entries, @Nullable Range expired) {
+    try (WriteBatch batch = new WriteBatch()) {
+      while (entries.hasNext()) {
+        for (Entry entry : Entry.page(() -> entries.hasNext() ? entries.next() : null)) {
+          if (entry.value().length == 0) {
+            batch.delete(entry.key());
+          } else {
+            batch.put(entry.key(), entry.value());
+          }
+        }
+        rocks.write(unlogged, batch);
+        batch.clear();
+      }
+      if (expired != null) {
+        rocks.deleteRange(unlogged, expired.from, expired.to);
+      }
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  void flush() {
+    try {
+      rocks.flush(waiting);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  List<Entry> scan(Range range, @Nullable Snapshot pinned) {
+    try (Slice end = new Slice(range.to);
+        ReadOptions options =
+            new ReadOptions().setFillCache(false).setIterateUpperBound(end).setSnapshot(pinned);
+        RocksIterator records = rocks.newIterator(options)) {
+      records.seek(range.from);
+      List<Entry> page = Entry.page(() -> take(records));
+      // An iterator that fails looks like one that has ended.
+      records.status();
+      return page;
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  private static @Nullable Entry take(RocksIterator records) {
+    if (!records.isValid()) {
+      return null;
+    }
+    Entry entry = new Entry(records.key(), records.value());
+    records.next();
+    return entry;
+  }
+
+  Snapshot pin() {
+    return rocks.getSnapshot();
+  }
+
+  void unpin(Snapshot pinned) {
+    rocks.releaseSnapshot(pinned);
+  }
+
+  /** Makes a new folder that holds the database, mostly as hard links, and returns it. */
+  Path checkpoint(Path target) {
+    try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+      checkpoint.createCheckpoint(target.toString());
+      return target;
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    while (!owned.isEmpty()) {
+      owned.pop().close();
+    }
+  }
+
+  private <T extends AbstractNativeReference> T own(T resource) {
+    owned.push(resource);
+    return resource;
+  }
+
+  private UncheckedIOException failure(RocksDBException e) {
+    return new UncheckedIOException(
+        new IOException("The store's database in " + folder + " failed: " + e.getMessage(), e));
+  }
+
+  /** The keys from one up to, and not including, another. */
+  record Range(byte[] from, byte[] to) {}
+}

@@ -1,0 +1,9 @@
+package dev.leasehold.server.store;
+
+/**
+ * All that a commit needs to know of a key.
+ *
+ * @param claimKey the key of its claim record
+ * @param landedNanos a time on this replica's clock by which its last commit had landed
+ */
+record Head(byte[] claimKey, long epoch, long version, long landedNanos) {}

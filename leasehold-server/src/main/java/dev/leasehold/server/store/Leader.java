@@ -1,0 +1,230 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
+import dev.leasehold.internal.shard.ShardMessages.Claimed;
+import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
+import dev.leasehold.internal.shard.ShardMessages.KeyRead;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
+import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.store.BackupMessages.Load;
+import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.server.store.SpanMessages.Prepare;
+import dev.leasehold.server.store.SpanMessages.Resolve;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All that a replica keeps only while it leads. Callers resend whatever is dropped with it. */
+final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final long CHORES_NANOS = 200 * Timing.MILLISECOND_NANOS;
+  private static final int MOST_QUERIES = 20_000;
+
+  final Rpc rpc;
+  private final Env env;
+  private final ReplicatedLog<ShardRole.Batch> log;
+  private final ShardState state;
+  private final int shard;
+  private final int shardCount;
+  private final Proposals proposals;
+  private final LockWaits lockWaits;
+  private final Attempts attempts;
+  private final Upkeep upkeep;
+  private final BackupSource backups;
+  private List<Runnable> unconfirmed = new ArrayList<>();
+  private int queries;
+  private long appliedIndex;
+  private long choresNanos;
+  private boolean leading = true;
+
+  Leader(
+      Env env,
+      ReplicatedLog<ShardRole.Batch> log,
+      ShardState state,
+      List<List<Address>> shards,
+      int shard,
+      Duration retention) {
+    this.env = env;
+    this.log = log;
+    this.state = state;
+    this.shard = shard;
+    this.shardCount = shards.size();
+    this.rpc = new Rpc(env);
+    List<Rpc.Group> groups = shards.stream().map(rpc::group).toList();
+    this.proposals = new Proposals(log);
+    this.lockWaits = new LockWaits(state, proposals, groups, env.clock());
+    this.attempts = new Attempts(state, proposals, lockWaits, groups, shard, env.clock());
+    this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
+    this.backups = new BackupSource(state, proposals, attempts, env);
+    long now = env.clock().nanos();
+    this.choresNanos = now + CHORES_NANOS;
+    proposals.propose(upkeep.tick(now), outcome -> attempts.beginReign(appliedIndex));
+  }
+
+  void handle(Caller caller, Message request) {
+    if (request instanceof Resolve resolve) {
+      attempts.resolve(caller, resolve.attempt());
+    } else if (request instanceof ReadKey read) {
+      query(caller, read.key(), () -> new KeyRead(state.rows.read(read.key())));
+    } else if (request instanceof FindReceipt find) {
+      query(
+          caller,
+          find.key(),
+          () -> new ReceiptFound(state.rows.findReceipt(find.key(), find.id())));
+    } else if (proposals.isFull() || state.storage.congested()) {
+      caller.busy();
+    } else if (request instanceof Load) {
+      proposals.propose(request, outcome -> caller.verdict(outcome.accepted()));
+    } else if (state.summary.loading) {
+      caller.busy();
+    } else if (request instanceof CommitWrites commit) {
+      commit(caller, commit);
+    } else if (request instanceof ClaimKey claim) {
+      claim(caller, claim);
+    } else if (request instanceof Prepare prepare) {
+      if (prepare.attempt().home() >= 0 && prepare.attempt().home() < shardCount) {
+        write(caller, prepare, prepare.part());
+      }
+    } else if (request instanceof Finish finish) {
+      lockWaits.finish(finish, () -> caller.verdict(true));
+    } else {
+      backups.handle(caller, request);
+    }
+  }
+
+  private void claim(Caller caller, ClaimKey claim) {
+    if (isMisrouted(caller, claim.key())) {
+      return;
+    }
+    proposals.propose(
+        claim,
+        outcome -> {
+          Attempt blocker = outcome.blocker();
+          if (blocker != null) {
+            retryAfter(blocker, caller, claim, 0);
+          } else if (state.summary.loading) {
+            caller.busy();
+          } else {
+            caller.reply(new Claimed(state.rows.claimed(claim.key(), outcome.accepted())));
+          }
+        });
+  }
+
+  private void commit(Caller caller, CommitWrites request) {
+    List<Commit.Write> writes = request.commit().writes();
+    if (writes.isEmpty() || isMisrouted(caller, writes.get(0).key())) {
+      caller.verdict(false);
+    } else if (backups.holdsCommits()) {
+      caller.busy();
+    } else if (writes.size() == 1 || writes.stream().allMatch(write -> isHere(write.key()))) {
+      write(caller, request, request.commit());
+    } else {
+      attempts.begin(caller, request.commit());
+    }
+  }
+
+  private void write(Caller caller, Message request, Commit commit) {
+    proposals.propose(
+        request,
+        outcome -> {
+          Attempt blocker = outcome.blocker();
+          if (blocker != null) {
+            retryAfter(blocker, caller, request, Attempts.bytesIn(commit));
+          } else {
+            caller.verdict(outcome.accepted());
+          }
+        });
+  }
+
+  private void retryAfter(Attempt blocker, Caller caller, Message request, long bytes) {
+    lockWaits.resolve(blocker);
+    if (!lockWaits.park(blocker, bytes, () -> handle(caller, request))) {
+      caller.busy();
+    }
+  }
+
+  private void query(Caller caller, Key key, Supplier<Message> answer) {
+    if (queries >= MOST_QUERIES) {
+      caller.busy();
+    } else if (!isMisrouted(caller, key)) {
+      queries++;
+      unconfirmed.add(() -> answerUnlocked(caller, key, answer));
+    }
+  }
+
+  /** A prepared write may have been acknowledged already, so its key is not read until it ends. */
+  private void answerUnlocked(Caller caller, Key key, Supplier<Message> answer) {
+    Attempt blocker = state.lockOn(key);
+    if (state.summary.loading) {
+      caller.busy();
+    } else if (blocker == null) {
+      caller.reply(answer.get());
+    } else if (!lockWaits.park(blocker, 0, () -> answerUnlocked(caller, key, answer))) {
+      caller.busy();
+    }
+  }
+
+  private boolean isHere(Key key) {
+    return key.slot(shardCount) == shard;
+  }
+
+  /** Such a key is never shown as absent. */
+  private boolean isMisrouted(Caller caller, Key key) {
+    if (isHere(key)) {
+      return false;
+    }
+    LOG.warn(
+        "{} asked shard {} for {}, which another shard holds: the cluster files must differ",
+        caller.address(),
+        shard,
+        key);
+    return true;
+  }
+
+  void apply(long index, ShardRole.Batch batch, int bytes) {
+    appliedIndex = index;
+    proposals.applied(batch, bytes);
+    for (Proposals.Proposal proposal : batch.proposals) {
+      proposal.then().accept(state.apply(index, proposal.step()));
+    }
+  }
+
+  long endTurn() {
+    long now = env.clock().nanos();
+    if (now >= choresNanos) {
+      choresNanos = now + CHORES_NANOS;
+      attempts.abortOverdue(now);
+      lockWaits.resolveOverdue(now);
+      backups.closeIdleView(now);
+      upkeep.run(now);
+    }
+    proposals.endTurn();
+    if (!unconfirmed.isEmpty()) {
+      List<Runnable> batch = unconfirmed;
+      unconfirmed = new ArrayList<>();
+      log.confirm(
+          () -> {
+            queries -= batch.size();
+            batch.forEach(Runnable::run);
+          });
+    }
+    return Math.min(choresNanos, rpc.endTurn());
+  }
+
+  void resign() {
+    leading = false;
+    backups.closeView();
+  }
+}

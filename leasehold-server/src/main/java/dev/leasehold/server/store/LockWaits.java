@@ -1,0 +1,110 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.server.store.SpanMessages.Resolve;
+import dev.leasehold.store.Call;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's side of the attempts that have locked its keys: it parks what meets a lock, and asks
+ * the attempt's home for the outcome. Asking aborts an undecided attempt, so no wait can be part of
+ * a cycle.
+ */
+final class LockWaits {
+  /** Readers let an attempt run for this long. Claims and commits conflict with it, and do not. */
+  private static final long READER_PATIENCE_NANOS = 100 * Timing.MILLISECOND_NANOS;
+
+  private static final int MOST_PARKED = 8192;
+  private static final long MOST_PARKED_BYTES = 128 << 20;
+
+  private final ShardState state;
+  private final Proposals proposals;
+  private final List<Rpc.Group> shards;
+  private final Clock clock;
+  private final Map<Attempt, Wait> waits = new HashMap<>();
+  private int parked;
+  private long parkedBytes;
+
+  LockWaits(ShardState state, Proposals proposals, List<Rpc.Group> shards, Clock clock) {
+    this.state = state;
+    this.proposals = proposals;
+    this.shards = shards;
+    this.clock = clock;
+  }
+
+  /** Runs {@code retry} when the blocker is finished, or returns false if there is no room. */
+  boolean park(Attempt blocker, long bytes, Runnable retry) {
+    if (parked >= MOST_PARKED || parkedBytes >= MOST_PARKED_BYTES) {
+      return false;
+    }
+    Wait wait = waitFor(blocker);
+    wait.retries.add(retry);
+    wait.bytes += bytes;
+    parked++;
+    parkedBytes += bytes;
+    return true;
+  }
+
+  void resolve(Attempt attempt) {
+    Wait wait = waitFor(attempt);
+    if (wait.question == null) {
+      wait.question =
+          shards
+              .get(attempt.home())
+              .call(
+                  new Resolve(attempt),
+                  answer -> finish(new Finish(attempt, ((Verdict) answer).accepted()), () -> {}));
+    }
+  }
+
+  void finish(Finish finish, Runnable then) {
+    proposals.propose(
+        finish,
+        outcome -> {
+          then.run();
+          Wait wait = waits.remove(finish.attempt());
+          if (wait != null) {
+            if (wait.question != null) {
+              wait.question.cancel();
+            }
+            parked -= wait.retries.size();
+            parkedBytes -= wait.bytes;
+            wait.retries.forEach(Runnable::run);
+          }
+        });
+  }
+
+  /** Asks about each attempt that has lasted too long. Nobody is told of an abort unasked. */
+  void resolveOverdue(long now) {
+    for (Attempt attempt : state.summary.prepared.keySet()) {
+      Wait wait = waitFor(attempt);
+      long patience = wait.retries.isEmpty() ? Attempts.PATIENCE_NANOS : READER_PATIENCE_NANOS;
+      if (now - wait.sinceNanos >= patience) {
+        resolve(attempt);
+      }
+    }
+  }
+
+  private Wait waitFor(Attempt attempt) {
+    return waits.computeIfAbsent(attempt, unused -> new Wait(clock.nanos()));
+  }
+
+  private static final class Wait {
+    final long sinceNanos;
+    final List<Runnable> retries = new ArrayList<>();
+    long bytes;
+    @Nullable Call question;
+
+    Wait(long sinceNanos) {
+      this.sinceNanos = sinceNanos;
+    }
+  }
+}

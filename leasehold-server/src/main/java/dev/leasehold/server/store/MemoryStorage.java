@@ -1,0 +1,95 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.replication.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Storage on the heap, for tests and the simulation. A snapshot is one file, and is not synced. */
+public final class MemoryStorage implements Storage {
+  private static final String FILE = "records";
+
+  private final TreeMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return records.get(key);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    records.put(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    records.remove(key);
+  }
+
+  @Override
+  public void expire(byte[] from, byte[] to) {
+    records.subMap(from, to).clear();
+  }
+
+  @Override
+  public CompletableFuture<List<Entry>> scan(byte[] from, byte[] to) {
+    return page(records.subMap(from, to));
+  }
+
+  @Override
+  public View view() {
+    TreeMap<byte[], byte[]> copy = new TreeMap<>(records);
+    return new View() {
+      @Override
+      public CompletableFuture<List<Entry>> scan(byte[] from, byte[] to) {
+        return page(copy.subMap(from, to));
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private static CompletableFuture<List<Entry>> page(Map<byte[], byte[]> range) {
+    Iterator<Entry> rest = entries(range).iterator();
+    return CompletableFuture.completedFuture(Entry.page(() -> rest.hasNext() ? rest.next() : null));
+  }
+
+  private static Stream<Entry> entries(Map<byte[], byte[]> range) {
+    return range.entrySet().stream().map(e -> new Entry(e.getKey(), e.getValue()));
+  }
+
+  @Override
+  public boolean congested() {
+    return false;
+  }
+
+  @Override
+  public Role.Snapshot snapshot() {
+    List<Entry> all = entries(records).toList();
+    return directory ->
+        Files.write(
+            directory.resolve(FILE), Wire.toBytes(out -> Wire.putList(out, all, Entry::put)));
+  }
+
+  @Override
+  public void restore(Path directory) throws IOException {
+    ByteBuf in = Unpooled.wrappedBuffer(Files.readAllBytes(directory.resolve(FILE)));
+    records.clear();
+    Wire.getList(in, Entry::get).forEach(entry -> records.put(entry.key(), entry.value()));
+  }
+
+  @Override
+  public void close() {}
+}

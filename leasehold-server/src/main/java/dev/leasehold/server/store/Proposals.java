@@ -1,0 +1,76 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.server.replication.ReplicatedLog;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Gathers a leader's steps into log entries, and knows how many are not applied yet. */
+final class Proposals {
+  private static final int ENTRY_BYTES = 1 << 20;
+  private static final int MOST_STEPS = 50_000;
+  private static final long MOST_BYTES = 64 << 20;
+
+  /** Past this, steps wait for the next entry. An entry costs far more than a step. */
+  private static final int ENTRIES_IN_FLIGHT = 2;
+
+  private final ReplicatedLog<ShardRole.Batch> log;
+  private final ByteBuf entry = Unpooled.buffer();
+  private List<Proposal> gathered = new ArrayList<>();
+  private int entriesInFlight;
+  private int steps;
+  private long bytesInFlight;
+
+  Proposals(ReplicatedLog<ShardRole.Batch> log) {
+    this.log = log;
+  }
+
+  boolean isFull() {
+    return steps >= MOST_STEPS || bytesInFlight >= MOST_BYTES;
+  }
+
+  /** Proposes a step. {@code then} runs right after it is applied, before any later step is. */
+  void propose(Message step, Consumer<Outcome> then) {
+    if (gathered.isEmpty()) {
+      entry.writeByte(Records.FORMAT_VERSION);
+    }
+    Messages.put(entry, step);
+    gathered.add(new Proposal(step, then));
+    steps++;
+    if (entry.readableBytes() >= ENTRY_BYTES) {
+      append();
+    }
+  }
+
+  void propose(Message step) {
+    propose(step, outcome -> {});
+  }
+
+  void endTurn() {
+    if (!gathered.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT) {
+      append();
+    }
+  }
+
+  private void append() {
+    byte[] bytes = ByteBufUtil.getBytes(entry);
+    entry.clear();
+    entriesInFlight++;
+    bytesInFlight += bytes.length;
+    log.append(bytes, new ShardRole.Batch(gathered));
+    gathered = new ArrayList<>();
+  }
+
+  void applied(ShardRole.Batch batch, int bytes) {
+    entriesInFlight--;
+    steps -= batch.proposals.size();
+    bytesInFlight -= bytes;
+  }
+
+  record Proposal(Message step, Consumer<Outcome> then) {}
+}

@@ -1,0 +1,179 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.server.store.Storage.Entry;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hash table from bytes to bytes that only grows. It is a few large arrays with no references in
+ * them, so a million records that each live for seconds cost the garbage collector nothing. A value
+ * is overwritten in place when the new one fits.
+ */
+final class RecordTable {
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final int OFFSET_BITS = 22;
+  private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+  private static final int MOST_SLABS = 1 << (Integer.SIZE - OFFSET_BITS);
+  private static final int FIRST_SLAB_BYTES = 1024;
+
+  /** Leaves room for an array's header, so that a slab fills whole regions of the heap. */
+  private static final int LARGEST_SLAB_BYTES = (1 << OFFSET_BITS) - 64;
+
+  // A record is these three numbers, then its key, then room for its value.
+  private static final int KEY_LENGTH = 0;
+  private static final int VALUE_ROOM = 4;
+  private static final int VALUE_LENGTH = 8;
+  private static final int KEY = 12;
+
+  private final long seed;
+  private final List<byte[]> slabs = new ArrayList<>(List.of(new byte[FIRST_SLAB_BYTES]));
+
+  /** Each slot is zero, or holds a hash that is not zero, a slab's number and an offset in it. */
+  private long[] slots;
+
+  private int size;
+  private int usedInLastSlab;
+  private long slabBytes = FIRST_SLAB_BYTES;
+
+  /** The seed varies the hash, so that nobody can choose keys that collide. */
+  RecordTable(long seed, int expectedRecords) {
+    this.seed = seed;
+    this.slots = new long[Integer.highestOneBit(Math.max(expectedRecords, 8)) * 4];
+  }
+
+  /** Returns an empty table that can take as many records as this one without a pause to grow. */
+  RecordTable successor() {
+    return new RecordTable(seed, size);
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  /** Returns the memory in use, which the caller must keep below a gigabyte. */
+  long bytes() {
+    return slabBytes + (long) slots.length * Long.BYTES;
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    long slot = slots[find(key, hash(key))];
+    return slot == 0 ? null : value(slot);
+  }
+
+  void put(byte[] key, byte[] value) {
+    int hash = hash(key);
+    int index = find(key, hash);
+    long slot = slots[index];
+    if (slot == 0) {
+      size++;
+    }
+    if (slot == 0 || field(slot, VALUE_ROOM) < value.length) {
+      // A row's ledger makes it a little longer or shorter with each commit.
+      slot = (long) hash << Integer.SIZE | allocate(key, value.length + value.length / 16);
+      slots[index] = slot;
+    }
+    INT.set(slab(slot), offset(slot) + VALUE_LENGTH, value.length);
+    System.arraycopy(value, 0, slab(slot), offset(slot) + KEY + key.length, value.length);
+    if (size > slots.length / 4 * 3) {
+      grow();
+    }
+  }
+
+  /** Returns the records, in no order. The table must not change while they are read. */
+  Stream<Entry> entries() {
+    return Arrays.stream(slots)
+        .filter(slot -> slot != 0)
+        .mapToObj(s -> new Entry(key(s), value(s)));
+  }
+
+  private int find(byte[] key, int hash) {
+    int mask = slots.length - 1;
+    for (int index = hash & mask; ; index = (index + 1) & mask) {
+      long slot = slots[index];
+      if (slot == 0 || (hashIn(slot) == hash && hasKey(slot, key))) {
+        return index;
+      }
+    }
+  }
+
+  private boolean hasKey(long slot, byte[] key) {
+    int start = offset(slot) + KEY;
+    return Arrays.equals(slab(slot), start, start + field(slot, KEY_LENGTH), key, 0, key.length);
+  }
+
+  private long allocate(byte[] key, int valueRoom) {
+    int length = KEY + key.length + valueRoom;
+    byte[] slab = slabs.get(slabs.size() - 1);
+    if (length > slab.length - usedInLastSlab) {
+      if (slabs.size() == MOST_SLABS) {
+        throw new IllegalStateException("A record table has grown to " + bytes() + " bytes");
+      }
+      slab = new byte[Math.max(length, Math.min(2 * slab.length, LARGEST_SLAB_BYTES))];
+      slabs.add(slab);
+      slabBytes += slab.length;
+      usedInLastSlab = 0;
+    }
+    int offset = usedInLastSlab;
+    usedInLastSlab += length;
+    INT.set(slab, offset + KEY_LENGTH, key.length);
+    INT.set(slab, offset + VALUE_ROOM, valueRoom);
+    System.arraycopy(key, 0, slab, offset + KEY, key.length);
+    return (slabs.size() - 1L) << OFFSET_BITS | offset;
+  }
+
+  private void grow() {
+    long[] larger = new long[slots.length * 2];
+    int mask = larger.length - 1;
+    for (long slot : slots) {
+      if (slot != 0) {
+        int index = hashIn(slot) & mask;
+        while (larger[index] != 0) {
+          index = (index + 1) & mask;
+        }
+        larger[index] = slot;
+      }
+    }
+    slots = larger;
+  }
+
+  private int hash(byte[] key) {
+    long hash = seed;
+    for (byte next : key) {
+      hash = Long.rotateLeft((hash ^ next) * 0x9E3779B97F4A7C15L, 29);
+    }
+    return (int) ((hash * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE) | Integer.MIN_VALUE;
+  }
+
+  private byte[] key(long slot) {
+    int start = offset(slot) + KEY;
+    return Arrays.copyOfRange(slab(slot), start, start + field(slot, KEY_LENGTH));
+  }
+
+  private byte[] value(long slot) {
+    int start = offset(slot) + KEY + field(slot, KEY_LENGTH);
+    return Arrays.copyOfRange(slab(slot), start, start + field(slot, VALUE_LENGTH));
+  }
+
+  private int field(long slot, int field) {
+    return (int) INT.get(slab(slot), offset(slot) + field);
+  }
+
+  private byte[] slab(long slot) {
+    return slabs.get((int) slot >>> OFFSET_BITS);
+  }
+
+  private static int offset(long slot) {
+    return (int) slot & OFFSET_MASK;
+  }
+
+  private static int hashIn(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+}

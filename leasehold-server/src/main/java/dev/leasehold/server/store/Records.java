@@ -1,0 +1,132 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+
+/**
+ * Version 1 of the records in a shard's {@link Storage}. The first byte of a key gives its kind.
+ *
+ * <pre>
+ * 0                             the {@link Summary}, as of the last snapshot
+ * 1 key 0                       a {@link ClaimRecord}, which only claims write
+ * 1 key 1                       a {@link RowRecord}, which only commits write
+ * 2 issue-time key request-id   an archived receipt; the expired ones form one range
+ * </pre>
+ */
+final class Records {
+  static final int FORMAT_VERSION = 1;
+
+  static final byte[] SUMMARY = {0};
+  static final byte[] KEYS = {1};
+  static final byte[] RECEIPTS = {2};
+  static final byte[] END = {3};
+
+  private static final byte CLAIM = 0;
+  private static final byte ROW = 1;
+
+  private Records() {}
+
+  static byte[] claimKey(Key key) {
+    return Wire.toBytes(
+        out -> {
+          Encodings.putKey(out.writeBytes(KEYS), key);
+          out.writeByte(CLAIM);
+        });
+  }
+
+  /** Returns the key of the row record that goes with a claim record. */
+  static byte[] rowKey(byte[] claimKey) {
+    byte[] rowKey = claimKey.clone();
+    rowKey[rowKey.length - 1] = ROW;
+    return rowKey;
+  }
+
+  static byte[] receiptKey(Key key, RequestId id) {
+    return Wire.toBytes(
+        out -> {
+          Encodings.putKey(out.writeBytes(receiptsFrom(id.issuedAtMillis())), key);
+          Encodings.putRequestId(out, id);
+        });
+  }
+
+  /** Returns the least key of any receipt that was issued at this time or later. */
+  static byte[] receiptsFrom(long millis) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(RECEIPTS).putLong(millis).array();
+  }
+
+  static boolean isClaim(byte[] recordKey) {
+    return recordKey[0] == KEYS[0] && recordKey[recordKey.length - 1] == CLAIM;
+  }
+
+  static boolean isRow(byte[] recordKey) {
+    return recordKey[0] == KEYS[0] && recordKey[recordKey.length - 1] == ROW;
+  }
+
+  /** Returns the key that a claim, row or receipt record is about. */
+  static Key keyOf(byte[] recordKey) {
+    int prefix = recordKey[0] == RECEIPTS[0] ? 1 + Long.BYTES : 1;
+    return Encodings.getKey(Unpooled.wrappedBuffer(recordKey).skipBytes(prefix));
+  }
+
+  /** Reads a format's version, and refuses any but this build's. */
+  static void checkVersion(ByteBuf in, String what) {
+    int version = in.readUnsignedByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedException(
+          what + " has format version " + version + ", and this build reads " + FORMAT_VERSION);
+    }
+  }
+
+  /**
+   * A key's last claim.
+   *
+   * @param version the key's version, for as long as it has no row record
+   * @param claimedMillis the shard's time at the claim
+   */
+  record ClaimRecord(long epoch, long version, long claimedMillis) {
+    byte[] toBytes() {
+      return Wire.toBytes(
+          out -> {
+            Wire.putNumber(out, epoch);
+            Wire.putNumber(out, version);
+            Wire.putNumber(out, claimedMillis);
+          });
+    }
+
+    static ClaimRecord of(byte[] bytes) {
+      ByteBuf in = Unpooled.wrappedBuffer(bytes);
+      return new ClaimRecord(Wire.getNumber(in), Wire.getNumber(in), Wire.getNumber(in));
+    }
+  }
+
+  /** A key's row, and the commit that wrote it. */
+  record RowRecord(long member, long sequence, int showOldMillis, Row row) {
+    private static final int MOST_BYTES_IN_NUMBERS = 64;
+
+    byte[] toBytes() {
+      byte[] value = row.value();
+      ByteBuf out =
+          Unpooled.buffer(
+              MOST_BYTES_IN_NUMBERS + row.ledger().length + (value == null ? 0 : value.length));
+      Wire.putNumber(out, member);
+      Wire.putNumber(out, sequence);
+      Wire.putNumber(out, showOldMillis);
+      Encodings.putRow(out, row);
+      return ByteBufUtil.getBytes(out);
+    }
+
+    static RowRecord of(byte[] bytes) {
+      ByteBuf in = Unpooled.wrappedBuffer(bytes);
+      return new RowRecord(
+          Wire.getNumber(in), Wire.getNumber(in), (int) Wire.getNumber(in), Encodings.getRow(in));
+    }
+  }
+}

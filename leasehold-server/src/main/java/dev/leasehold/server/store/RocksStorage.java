@@ -1,0 +1,204 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.server.replication.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Snapshot;
+
+/**
+ * Storage in RocksDB, behind a large write buffer. The role's thread writes only to the buffer,
+ * where a row that is written again replaces itself. A full buffer is frozen, and one worker thread
+ * moves it to the database. That thread also takes checkpoints and views, in the order in which
+ * they were asked for, so each holds exactly what had been written by then.
+ */
+public final class RocksStorage implements Storage {
+  private static final byte[] DELETED = {};
+  private static final int MOST_FROZEN = 2;
+
+  private final Path folder;
+  private final long bufferBytes;
+  private final ExecutorService worker =
+      Executors.newSingleThreadExecutor(task -> new Thread(task, "leasehold-store-writer"));
+
+  /** The buffers that may not be in the database yet, newest first. */
+  private final List<RecordTable> frozen = new CopyOnWriteArrayList<>();
+
+  /** Each drain follows the one before, so after a failure none runs and all fail. */
+  private CompletableFuture<?> lastDrain = CompletableFuture.completedFuture(null);
+
+  private RecordTable buffer = new RecordTable(ThreadLocalRandom.current().nextLong(), 0);
+  private Database.@Nullable Range expired;
+  private Database database;
+  private long checkpoints;
+
+  /**
+   * Starts empty, and deletes what the folder held. It must be on the file system of the snapshots,
+   * which share files with it.
+   */
+  public RocksStorage(Path folder) throws IOException {
+    this(folder, ShardRole.TABLE_BYTES);
+  }
+
+  RocksStorage(Path folder, long bufferBytes) throws IOException {
+    this.folder = folder;
+    this.bufferBytes = bufferBytes;
+    Folders.delete(folder);
+    this.database = new Database(Files.createDirectories(databaseFolder()), true, bufferBytes);
+  }
+
+  private Path databaseFolder() {
+    return folder.resolve("database");
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] value = buffer.get(key);
+    for (Iterator<RecordTable> older = frozen.iterator(); value == null && older.hasNext(); ) {
+      value = older.next().get(key);
+    }
+    if (value == null) {
+      return database.get(key);
+    }
+    return value.length == 0 ? null : value;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    buffer.put(key, value);
+    if (buffer.bytes() >= bufferBytes) {
+      freeze();
+    }
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    put(key, DELETED);
+  }
+
+  @Override
+  public void expire(byte[] from, byte[] to) {
+    expired = new Database.Range(from, to);
+  }
+
+  @Override
+  public boolean congested() {
+    return frozen.size() >= MOST_FROZEN && buffer.bytes() >= bufferBytes / 2;
+  }
+
+  private void freeze() {
+    if (frozen.size() >= MOST_FROZEN || lastDrain.isDone()) {
+      lastDrain.join();
+    }
+    RecordTable full = buffer;
+    Database.Range range = expired;
+    frozen.add(0, full);
+    buffer = full.successor();
+    expired = null;
+    lastDrain =
+        lastDrain.thenRunAsync(
+            () -> {
+              database.write(full.entries().iterator(), range);
+              frozen.remove(full);
+              database.flush();
+            },
+            worker);
+  }
+
+  /** Runs work on the database when it holds all that has been written, and nothing later. */
+  private <T> CompletableFuture<T> whenDrained(Supplier<T> work) {
+    freeze();
+    CompletableFuture<T> result = lastDrain.thenApplyAsync(unused -> work.get(), worker);
+    lastDrain = result;
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<List<Entry>> scan(byte[] from, byte[] to) {
+    return CompletableFuture.supplyAsync(
+        () -> database.scan(new Database.Range(from, to), null), worker);
+  }
+
+  @Override
+  public View view() {
+    CompletableFuture<Snapshot> pinned = whenDrained(() -> database.pin());
+    return new View() {
+      private CompletableFuture<?> lastUse = pinned;
+
+      @Override
+      public CompletableFuture<List<Entry>> scan(byte[] from, byte[] to) {
+        Database.Range range = new Database.Range(from, to);
+        CompletableFuture<List<Entry>> page =
+            lastUse.thenApplyAsync(unused -> database.scan(range, pinned.join()), worker);
+        lastUse = page;
+        return page;
+      }
+
+      @Override
+      public void close() {
+        lastDrain =
+            lastDrain.runAfterBothAsync(lastUse, () -> database.unpin(pinned.join()), worker);
+      }
+    };
+  }
+
+  @Override
+  public Role.Snapshot snapshot() {
+    Path checkpoint = folder.resolve("checkpoint-" + checkpoints++);
+    CompletableFuture<Path> taken = whenDrained(() -> database.checkpoint(checkpoint));
+    return directory -> {
+      try {
+        Folders.move(taken.join(), directory);
+      } catch (CompletionException e) {
+        throw new IOException("The store could not take a checkpoint in " + folder, e.getCause());
+      }
+    };
+  }
+
+  @Override
+  public void restore(Path directory) throws IOException {
+    lastDrain.join();
+    buffer = buffer.successor();
+    expired = null;
+    // On the worker, since a scan may still be using the old database.
+    CompletableFuture<?> replaced = CompletableFuture.runAsync(() -> replace(directory), worker);
+    try {
+      replaced.join();
+    } catch (CompletionException e) {
+      throw new IOException("The store could not open the snapshot " + directory, e.getCause());
+    }
+  }
+
+  private void replace(Path snapshot) {
+    try {
+      database.close();
+      Folders.delete(databaseFolder());
+      Folders.share(snapshot, Files.createDirectory(databaseFolder()), Database::isImmutable);
+      database = new Database(databaseFolder(), false, bufferBytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!worker.isShutdown()) {
+      lastDrain
+          .handleAsync((result, failure) -> database, worker)
+          .thenAccept(Database::close)
+          .join();
+      worker.shutdown();
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.store.Records.ClaimRecord;
+import dev.leasehold.server.store.Records.RowRecord;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's keys: their epochs, rows and archived receipts. It knows nothing of locks. */
+final class Rows {
+  private static final byte[] NO_LEDGER = {};
+
+  private final Storage storage;
+  private final Summary summary;
+  private final Heads heads;
+  private final Clock clock;
+  private final Audit audit;
+
+  Rows(Storage storage, Summary summary, Heads heads, Clock clock, Audit audit) {
+    this.storage = storage;
+    this.summary = summary;
+    this.heads = heads;
+    this.clock = clock;
+    this.audit = audit;
+  }
+
+  @Nullable Head head(Key key) {
+    return heads.get(Records.claimKey(key));
+  }
+
+  /** Whether a claim at this epoch must fail. It may equal a stored epoch, but no purged one. */
+  boolean fences(@Nullable Head head, long epoch) {
+    return head == null ? epoch <= summary.epochFloor : epoch < head.epoch();
+  }
+
+  void claim(long index, Key key, @Nullable Head head, long epoch) {
+    Head raised =
+        head == null
+            ? new Head(Records.claimKey(key), epoch, summary.versionFloor, 0)
+            : new Head(head.claimKey(), epoch, head.version(), head.landedNanos());
+    heads.put(raised);
+    storage.put(
+        raised.claimKey(), new ClaimRecord(epoch, raised.version(), summary.timeMillis).toBytes());
+    audit.claimed(index, key, epoch, raised.version());
+  }
+
+  /** Returns the answer to a claim that was just applied. */
+  Store.Claim claimed(Key key, boolean accepted) {
+    Head head = head(key);
+    return new Store.Claim(
+        accepted ? rowOf(head, stored(head)) : null,
+        head == null ? summary.epochFloor : head.epoch(),
+        summary.horizonMillis);
+  }
+
+  /** Returns the heads of a commit's keys if all are at its epochs and versions, or else null. */
+  Head @Nullable [] fit(Commit commit) {
+    Head[] fitting = new Head[commit.writes().size()];
+    for (int i = 0; i < fitting.length; i++) {
+      Commit.Write write = commit.writes().get(i);
+      Head head = head(write.key());
+      if (head == null
+          || head.epoch() != write.epoch()
+          || head.version() != write.row().version() - 1) {
+        return null;
+      }
+      fitting[i] = head;
+    }
+    return fitting;
+  }
+
+  /** Writes a commit, given what {@link #fit} returned for it. */
+  void write(long index, Commit commit, Head[] fitting) {
+    long now = clock.nanos();
+    for (int i = 0; i < fitting.length; i++) {
+      Commit.Write write = commit.writes().get(i);
+      byte[] claimKey = fitting[i].claimKey();
+      Row row = write.row();
+      heads.put(new Head(claimKey, write.epoch(), row.version(), now));
+      storage.put(
+          Records.rowKey(claimKey),
+          new RowRecord(commit.member(), commit.sequence(), commit.showOldMillis(), row).toBytes());
+      for (Receipt receipt : write.archive()) {
+        if (receipt.id().issuedAtMillis() > summary.horizonMillis) {
+          storage.put(
+              Records.receiptKey(write.key(), receipt.id()),
+              Wire.toBytes(out -> Encodings.putReceipt(out, receipt)));
+        }
+      }
+    }
+    audit.committed(index, commit);
+  }
+
+  /** Whether this commit is the last commit of any of its keys. */
+  boolean landed(Commit commit) {
+    for (Commit.Write write : commit.writes()) {
+      Head head = head(write.key());
+      RowRecord last =
+          head != null && head.version() == write.row().version() ? stored(head) : null;
+      if (last != null
+          && last.member() == commit.member()
+          && last.sequence() == commit.sequence()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Store.Reading read(Key key) {
+    Head head = head(key);
+    RowRecord last = stored(head);
+    long waitNanos = 0;
+    if (head != null && last != null) {
+      long ageNanos = Timing.surelyWithin(clock.nanos() - head.landedNanos());
+      waitNanos = Math.max(0, last.showOldMillis() * Timing.MILLISECOND_NANOS - ageNanos);
+    }
+    return new Store.Reading(rowOf(head, last), waitNanos);
+  }
+
+  Store.Lookup findReceipt(Key key, RequestId id) {
+    // Replicas drop expired receipts at different times, and all give the same answer.
+    byte[] stored =
+        id.issuedAtMillis() > summary.horizonMillis
+            ? storage.get(Records.receiptKey(key, id))
+            : null;
+    return new Store.Lookup(
+        stored == null ? null : Encodings.getReceipt(Unpooled.wrappedBuffer(stored)),
+        summary.horizonMillis);
+  }
+
+  /** Removes a key that is at this version, has no value, and was last used before the horizon. */
+  void purge(Key key, long version) {
+    Head head = head(key);
+    if (head == null || head.version() != version) {
+      return;
+    }
+    ClaimRecord claim = ClaimRecord.of(Objects.requireNonNull(storage.get(head.claimKey())));
+    if (claim.claimedMillis() <= summary.horizonMillis && isVacant(rowOf(head, stored(head)))) {
+      summary.epochFloor = Math.max(summary.epochFloor, head.epoch());
+      summary.versionFloor = Math.max(summary.versionFloor, version);
+      heads.remove(head.claimKey());
+      storage.delete(head.claimKey());
+      storage.delete(Records.rowKey(head.claimKey()));
+    }
+  }
+
+  /** Whether a row holds neither a value nor a receipt that must still be kept. */
+  boolean isVacant(Row row) {
+    return row.value() == null && row.newestRequestMillis() <= summary.horizonMillis;
+  }
+
+  private @Nullable RowRecord stored(@Nullable Head head) {
+    byte[] bytes = head == null ? null : storage.get(Records.rowKey(head.claimKey()));
+    return bytes == null ? null : RowRecord.of(bytes);
+  }
+
+  private Row rowOf(@Nullable Head head, @Nullable RowRecord last) {
+    return last != null
+        ? last.row()
+        : new Row(head == null ? summary.versionFloor : head.version(), 0, NO_LEDGER, null);
+  }
+}

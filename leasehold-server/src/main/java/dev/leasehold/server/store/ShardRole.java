@@ -1,0 +1,152 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.rpc.NotLeader;
+import dev.leasehold.internal.rpc.Probe;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.replication.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard of the bundled store. {@link ShardState} is what the replicas agree on,
+ * and {@link Leader} turns requests into steps of the log.
+ */
+public final class ShardRole implements Role<ShardRole.Batch> {
+  /** Reads the bodies of all that a shard sends or receives. */
+  public static final Message.Reader READER =
+      ShardMessages.READER.or(SpanMessages.READER).or(BackupMessages.READER);
+
+  /** The memory for one write buffer, and for one generation of heads. At most five are in use. */
+  static final long TABLE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 256 << 20);
+
+  private final Env env;
+  private final ReplicatedLog<Batch> log;
+  private final List<List<Address>> shards;
+  private final int shard;
+  private final Duration retention;
+  private final Storage storage;
+  private final Audit audit;
+  private ShardState state;
+  private @Nullable Leader leader;
+
+  /**
+   * Makes an empty replica, which closes the storage and the audit when it is closed.
+   *
+   * @param shards the replicas of every shard
+   * @param shard this one's place in that list
+   * @param retention how long archived receipts are kept
+   */
+  public ShardRole(
+      Env env,
+      ReplicatedLog<Batch> log,
+      List<List<Address>> shards,
+      int shard,
+      Duration retention,
+      Storage storage,
+      Audit audit) {
+    this.env = env;
+    this.log = log;
+    this.shards = shards;
+    this.shard = shard;
+    this.retention = retention;
+    this.storage = storage;
+    this.audit = audit;
+    this.state = new ShardState(storage, env, audit, TABLE_BYTES);
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (message instanceof Request request) {
+      if (leader == null) {
+        env.send(from, new NotLeader(request.call(), log.leader()));
+      } else {
+        leader.handle(new Caller(env, from, request.call()), request.body());
+      }
+    } else if (message instanceof Probe probe) {
+      env.send(from, probe.answer(leader != null, log.leader()));
+    } else if (leader != null) {
+      leader.rpc.receive(from, message);
+    }
+  }
+
+  @Override
+  public void disconnected(Address peer) {
+    if (leader != null) {
+      leader.rpc.disconnected(peer);
+    }
+  }
+
+  @Override
+  public long endTurn() {
+    audit.flush();
+    return leader == null ? Long.MAX_VALUE : leader.endTurn();
+  }
+
+  @Override
+  public void apply(long index, byte[] entry, @Nullable Batch attachment) {
+    if (leader != null && attachment != null) {
+      leader.apply(index, attachment, entry.length);
+      return;
+    }
+    ByteBuf in = Unpooled.wrappedBuffer(entry);
+    Records.checkVersion(in, "An entry of the store's log");
+    while (in.isReadable()) {
+      state.apply(index, Messages.get(in, Steps.READER));
+    }
+  }
+
+  @Override
+  public void startedLeading() {
+    leader = new Leader(env, log, state, shards, shard, retention);
+  }
+
+  @Override
+  public void stoppedLeading() {
+    if (leader != null) {
+      leader.resign();
+      leader = null;
+    }
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    state.saveSummary();
+    return storage.snapshot();
+  }
+
+  @Override
+  public void restore(Path directory) throws IOException {
+    storage.restore(directory);
+    if (storage.get(Records.SUMMARY) == null) {
+      throw new IOException(directory + " is not a whole snapshot of a store shard");
+    }
+    state = new ShardState(storage, env, audit, TABLE_BYTES);
+  }
+
+  @Override
+  public void close() {
+    stoppedLeading();
+    storage.close();
+    audit.close();
+  }
+
+  /** The steps of one of the leader's own entries, and what follows each. */
+  public static final class Batch {
+    final List<Proposals.Proposal> proposals;
+
+    Batch(List<Proposals.Proposal> proposals) {
+      this.proposals = proposals;
+    }
+  }
+}

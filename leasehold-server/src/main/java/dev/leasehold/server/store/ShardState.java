@@ -1,0 +1,180 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
+import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.store.BackupMessages.Load;
+import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.server.store.SpanMessages.Prepare;
+import dev.leasehold.server.store.Steps.Decide;
+import dev.leasehold.server.store.Steps.Forget;
+import dev.leasehold.server.store.Steps.Purge;
+import dev.leasehold.server.store.Steps.Tick;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What every replica of a shard agrees on, and how each step of the log changes it. */
+final class ShardState {
+  final Summary summary;
+  final Rows rows;
+  final Storage storage;
+  private final Map<Key, Attempt> locks = new HashMap<>();
+
+  /** Takes up whatever state the storage holds. */
+  ShardState(Storage storage, Env env, Audit audit, long headBytes) {
+    byte[] stored = storage.get(Records.SUMMARY);
+    this.storage = storage;
+    this.summary = stored == null ? new Summary() : Summary.of(stored);
+    this.rows = new Rows(storage, summary, new Heads(storage, env, headBytes), env.clock(), audit);
+    summary.prepared.forEach(this::lock);
+  }
+
+  /** Makes the storage hold the whole state, as a snapshot or a backup needs. */
+  void saveSummary() {
+    storage.put(Records.SUMMARY, summary.toBytes());
+  }
+
+  @Nullable Attempt lockOn(Key key) {
+    return locks.isEmpty() ? null : locks.get(key);
+  }
+
+  Outcome apply(long index, Message step) {
+    if (step instanceof CommitWrites commit) {
+      Outcome outcome = ifFits(commit.commit(), heads -> rows.write(index, commit.commit(), heads));
+      return !outcome.accepted() && rows.landed(commit.commit()) ? Outcome.ACCEPTED : outcome;
+    } else if (step instanceof ClaimKey claim) {
+      return claim(index, claim.key(), claim.epoch());
+    } else if (step instanceof Prepare prepare) {
+      return prepare(prepare.attempt(), prepare.part());
+    } else if (step instanceof Decide decide) {
+      return decide(index, decide);
+    } else if (step instanceof Load load) {
+      return load(load);
+    } else if (step instanceof Finish finish) {
+      finish(index, finish);
+    } else if (step instanceof Forget forget) {
+      summary.decided.remove(forget.attempt());
+    } else if (step instanceof Tick tick) {
+      advance(tick.timeMillis(), tick.horizonMillis());
+    } else if (step instanceof Purge purge) {
+      if (lockOn(purge.key()) == null && !summary.loading) {
+        rows.purge(purge.key(), purge.version());
+      }
+    } else {
+      throw new MalformedException("a log entry holds a step with tag " + step.tag());
+    }
+    return Outcome.ACCEPTED;
+  }
+
+  private Outcome claim(long index, Key key, long epoch) {
+    if (summary.loading) {
+      return Outcome.REFUSED;
+    }
+    Head head = rows.head(key);
+    if (rows.fences(head, epoch)) {
+      return Outcome.REFUSED;
+    }
+    Attempt blocker = lockOn(key);
+    if (blocker != null) {
+      return new Outcome(false, blocker);
+    }
+    summary.used = true;
+    rows.claim(index, key, head, epoch);
+    return Outcome.ACCEPTED;
+  }
+
+  /** A copy that comes after the attempt was committed and finished no longer fits. */
+  private Outcome prepare(Attempt attempt, Commit part) {
+    if (summary.prepared.containsKey(attempt)) {
+      return Outcome.ACCEPTED;
+    }
+    return ifFits(
+        part,
+        heads -> {
+          summary.prepared.put(attempt, part);
+          lock(attempt, part);
+        });
+  }
+
+  private Outcome decide(long index, Decide decide) {
+    return ifFits(
+        decide.part(),
+        heads -> {
+          rows.write(index, decide.part(), heads);
+          summary.decided.put(decide.attempt(), decide.others());
+        });
+  }
+
+  private void finish(long index, Finish finish) {
+    Commit part = summary.prepared.remove(finish.attempt());
+    if (part == null) {
+      return;
+    }
+    part.writes().forEach(write -> locks.remove(write.key()));
+    if (finish.committed()) {
+      rows.write(index, part, Objects.requireNonNull(rows.fit(part), "A locked key has changed"));
+    }
+  }
+
+  private Outcome ifFits(Commit commit, Consumer<Head[]> action) {
+    for (Commit.Write write : commit.writes()) {
+      Attempt blocker = lockOn(write.key());
+      if (blocker != null) {
+        // To wait is to abort the blocker if it is undecided, which a stale copy must not do.
+        return isStale(commit) ? Outcome.REFUSED : new Outcome(false, blocker);
+      }
+    }
+    Head[] heads = rows.fit(commit);
+    if (heads == null) {
+      return Outcome.REFUSED;
+    }
+    action.accept(heads);
+    return Outcome.ACCEPTED;
+  }
+
+  private boolean isStale(Commit commit) {
+    for (Commit.Write write : commit.writes()) {
+      Head head = rows.head(write.key());
+      if (head == null
+          || head.epoch() != write.epoch()
+          || head.version() >= write.row().version()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void lock(Attempt attempt, Commit part) {
+    part.writes().forEach(write -> locks.put(write.key(), attempt));
+  }
+
+  private void advance(long timeMillis, long horizonMillis) {
+    summary.timeMillis = Math.max(summary.timeMillis, timeMillis);
+    if (horizonMillis > summary.horizonMillis) {
+      summary.horizonMillis = horizonMillis;
+      storage.expire(Records.RECEIPTS, Records.receiptsFrom(horizonMillis + 1));
+    }
+  }
+
+  private Outcome load(Load load) {
+    if (summary.backup == load.backup() && !summary.loading) {
+      return load.last() ? Outcome.ACCEPTED : Outcome.REFUSED;
+    }
+    if (summary.used || (summary.backup != 0 && summary.backup != load.backup())) {
+      return Outcome.REFUSED;
+    }
+    summary.backup = load.backup();
+    summary.loading = !load.last();
+    summary.versionFloor = Math.max(summary.versionFloor, load.versionFloor());
+    advance(0, load.horizonMillis());
+    load.entries().forEach(entry -> storage.put(entry.key(), entry.value()));
+    return Outcome.ACCEPTED;
+  }
+}

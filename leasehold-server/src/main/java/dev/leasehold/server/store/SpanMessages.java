@@ -1,0 +1,65 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Commit;
+import io.netty.buffer.ByteBuf;
+
+/** What shards ask each other about a commit that spans them. Each is answered by a verdict. */
+final class SpanMessages {
+  private static final int PREPARE = 88;
+  private static final int FINISH = 89;
+  private static final int RESOLVE = 90;
+
+  static final Message.Reader READER =
+      (tag, in) ->
+          switch (tag) {
+            case PREPARE -> new Prepare(Attempt.read(in), ShardMessages.getCommit(in));
+            case FINISH -> new Finish(Attempt.read(in), in.readBoolean());
+            case RESOLVE -> new Resolve(Attempt.read(in));
+            default -> null;
+          };
+
+  private SpanMessages() {}
+
+  /** Asks a shard to check its part, and to lock those keys until it knows the outcome. */
+  record Prepare(Attempt attempt, Commit part) implements Message {
+    @Override
+    public int tag() {
+      return PREPARE;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      attempt.write(out);
+      ShardMessages.putCommit(out, part);
+    }
+  }
+
+  /** Gives a shard the outcome. */
+  record Finish(Attempt attempt, boolean committed) implements Message {
+    @Override
+    public int tag() {
+      return FINISH;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      attempt.write(out);
+      out.writeBoolean(committed);
+    }
+  }
+
+  /** Asks the home whether an attempt committed, and to abort it if it is still undecided. */
+  record Resolve(Attempt attempt) implements Message {
+    @Override
+    public int tag() {
+      return RESOLVE;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      attempt.write(out);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log entry is a format version and then steps. A step is either a request as it arrived (a
+ * claim, commit, prepare, finish or load) or one of these, which only a shard's own leader makes.
+ */
+final class Steps {
+  private static final int DECIDE = 108;
+  private static final int FORGET = 109;
+  private static final int TICK = 110;
+  private static final int PURGE = 111;
+
+  static final Message.Reader READER = ShardRole.READER.or(Steps::read);
+
+  private Steps() {}
+
+  private static @Nullable Message read(int tag, ByteBuf in) {
+    return switch (tag) {
+      case DECIDE -> new Decide(Attempt.read(in), ShardMessages.getCommit(in), getShards(in));
+      case FORGET -> new Forget(Attempt.read(in));
+      case TICK -> new Tick(in.readLong(), in.readLong());
+      case PURGE -> new Purge(Encodings.getKey(in), Wire.getNumber(in));
+      default -> null;
+    };
+  }
+
+  static void putShards(ByteBuf out, List<Integer> shards) {
+    Wire.putList(out, shards, (to, shard) -> Wire.putNumber(to, shard));
+  }
+
+  static List<Integer> getShards(ByteBuf in) {
+    return Wire.getList(in, item -> Math.toIntExact(Wire.getNumber(item)));
+  }
+
+  /** Commits an attempt that all other shards have prepared, if the home's own part fits. */
+  record Decide(Attempt attempt, Commit part, List<Integer> others) implements Message {
+    @Override
+    public int tag() {
+      return DECIDE;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      attempt.write(out);
+      ShardMessages.putCommit(out, part);
+      putShards(out, others);
+    }
+  }
+
+  /** Drops the decision on an attempt that all other shards have finished. */
+  record Forget(Attempt attempt) implements Message {
+    @Override
+    public int tag() {
+      return FORGET;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      attempt.write(out);
+    }
+  }
+
+  /** Raises the shard's time and its horizon to at least these. */
+  record Tick(long timeMillis, long horizonMillis) implements Message {
+    /** Changes nothing, but shows that its proposer led, and that all before it is applied. */
+    static final Tick BARRIER = new Tick(0, 0);
+
+    @Override
+    public int tag() {
+      return TICK;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      out.writeLong(timeMillis).writeLong(horizonMillis);
+    }
+  }
+
+  /** Removes a key, if it is still idle and at this version. */
+  record Purge(Key key, long version) implements Message {
+    @Override
+    public int tag() {
+      return PURGE;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      Wire.putNumber(out, version);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.replication.Role;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's sorted map from bytes to bytes, and all the I/O that a shard does. It need not
+ * survive a crash, since the log and the snapshots do. A failure is thrown, and never looks like an
+ * absent record. Nobody changes an array after passing it in or out, and no value is empty.
+ */
+public interface Storage extends AutoCloseable {
+  /** The most records in one page of a scan. */
+  int PAGE_RECORDS = 2000;
+
+  /** A page ends with the record that takes it past this size. */
+  int PAGE_BYTES = 1 << 20;
+
+  byte @Nullable [] get(byte[] key);
+
+  void put(byte[] key, byte[] value);
+
+  void delete(byte[] key);
+
+  /** Lets the storage drop a range when it suits. The range contains all those given before. */
+  void expire(byte[] from, byte[] to);
+
+  /** Reads the first page of a range, which may miss recent changes. It excludes {@code to}. */
+  CompletableFuture<List<Entry>> scan(byte[] from, byte[] to);
+
+  /** Returns all the records as they are now. */
+  View view();
+
+  /** Whether writes come faster than the disk takes them, so that more would soon block. */
+  boolean congested();
+
+  /** Does the work of {@link Role#snapshot}. */
+  Role.Snapshot snapshot();
+
+  /** Does the work of {@link Role#restore}. */
+  void restore(Path directory) throws IOException;
+
+  @Override
+  void close();
+
+  /** The records as they were at one moment. */
+  interface View extends AutoCloseable {
+    /** Reads the first page of a range, which excludes {@code to}. */
+    CompletableFuture<List<Entry>> scan(byte[] from, byte[] to);
+
+    @Override
+    void close();
+  }
+
+  /** One record. */
+  record Entry(byte[] key, byte[] value) {
+    static void put(ByteBuf out, Entry entry) {
+      Wire.putBytes(out, entry.key);
+      Wire.putBytes(out, entry.value);
+    }
+
+    static Entry get(ByteBuf in) {
+      return new Entry(Wire.getBytes(in), Wire.getBytes(in));
+    }
+
+    /** Takes one page of records from a source that ends with null. */
+    static List<Entry> page(Supplier<@Nullable Entry> source) {
+      List<Entry> page = new ArrayList<>();
+      for (int bytes = 0; page.size() < PAGE_RECORDS && bytes < PAGE_BYTES; ) {
+        Entry next = source.get();
+        if (next == null) {
+          break;
+        }
+        page.add(next);
+        bytes += next.key.length + next.value.length;
+      }
+      return page;
+    }
+
+    /** Returns the least key that is above this one. */
+    byte[] nextKey() {
+      return Arrays.copyOf(key, key.length + 1);
+    }
+  }
+}

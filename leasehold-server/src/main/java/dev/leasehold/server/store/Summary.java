@@ -1,0 +1,84 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Commit;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** The replicated state that belongs to no one key. It is stored only when a snapshot is taken. */
+final class Summary {
+  /** The wall time that leaders have put in the log. It never goes back. */
+  long timeMillis;
+
+  long horizonMillis;
+
+  /** The highest epoch of any purged key. A claim of a key with no record must exceed it. */
+  long epochFloor;
+
+  /** The highest version of any purged key. A key with no record has this version. */
+  long versionFloor;
+
+  /** Whether any key has ever been claimed. */
+  boolean used;
+
+  /** The backup that has been loaded, or is being loaded; 0 if none. */
+  long backup;
+
+  /** Whether that backup is still incomplete. */
+  boolean loading;
+
+  /** This shard's parts of attempts whose outcome it has not applied. */
+  final Map<Attempt, Commit> prepared = new LinkedHashMap<>();
+
+  /** Attempts that committed here, with the other shards, until all of those have finished. */
+  final Map<Attempt, List<Integer>> decided = new LinkedHashMap<>();
+
+  byte[] toBytes() {
+    return Wire.toBytes(
+        out -> {
+          out.writeByte(Records.FORMAT_VERSION);
+          out.writeLong(timeMillis).writeLong(horizonMillis);
+          out.writeLong(epochFloor).writeLong(versionFloor);
+          out.writeBoolean(used).writeLong(backup).writeBoolean(loading);
+          putMap(out, prepared, ShardMessages::putCommit);
+          putMap(out, decided, Steps::putShards);
+        });
+  }
+
+  static Summary of(byte[] bytes) {
+    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    Records.checkVersion(in, "The store's data");
+    Summary summary = new Summary();
+    summary.timeMillis = in.readLong();
+    summary.horizonMillis = in.readLong();
+    summary.epochFloor = in.readLong();
+    summary.versionFloor = in.readLong();
+    summary.used = in.readBoolean();
+    summary.backup = in.readLong();
+    summary.loading = in.readBoolean();
+    getMap(in, summary.prepared, ShardMessages::getCommit);
+    getMap(in, summary.decided, Steps::getShards);
+    return summary;
+  }
+
+  private static <V> void putMap(ByteBuf out, Map<Attempt, V> map, BiConsumer<ByteBuf, V> put) {
+    Wire.putNumber(out, map.size());
+    map.forEach(
+        (attempt, value) -> {
+          attempt.write(out);
+          put.accept(out, value);
+        });
+  }
+
+  private static <V> void getMap(ByteBuf in, Map<Attempt, V> map, Function<ByteBuf, V> get) {
+    for (int left = Wire.getCount(in); left > 0; left--) {
+      map.put(Attempt.read(in), get.apply(in));
+    }
+  }
+}
