@@ -17,5 +17,18 @@
       <artifactId>leasehold-server</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only StoreContract needs these, and whoever extends it has them. -->
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter</artifactId>
+      <version>6.1.3</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.assertj</groupId>
+      <artifactId>assertj-core</artifactId>
+      <version>3.27.7</version>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>
