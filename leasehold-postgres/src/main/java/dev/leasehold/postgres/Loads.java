@@ -1,0 +1,148 @@
+package dev.leasehold.postgres;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends claims, reads and look-ups through the procedure {@code load}, and purges between them. */
+final class Loads implements Lane.Work<Loads.Ask> {
+  private static final long MAX_PURGE_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int PURGE_ROWS = 2000;
+
+  private final UUID lineage;
+  private final Duration retention;
+
+  Loads(UUID lineage, Duration retention) {
+    this.lineage = lineage;
+    this.retention = retention;
+  }
+
+  static Ask claim(Key key, long epoch, Consumer<Store.Claim> caller) {
+    return new Ask(key, epoch, null, true) {
+      @Override
+      void read(ByteBuf in, long horizonMillis) {
+        answer(
+            caller,
+            in.readBoolean()
+                ? new Store.Claim(getRow(in.skipBytes(Integer.BYTES)), epoch, horizonMillis)
+                : new Store.Claim(null, in.readLong(), horizonMillis));
+      }
+    };
+  }
+
+  static Ask read(Key key, Consumer<Store.Reading> caller) {
+    return new Ask(key, 0, null, false) {
+      @Override
+      void read(ByteBuf in, long horizonMillis) {
+        // The server has only a wall clock, which can jump, so no time has surely passed.
+        long waitNanos = TimeUnit.MILLISECONDS.toNanos(in.skipBytes(1).readInt());
+        answer(caller, new Store.Reading(getRow(in), waitNanos));
+      }
+    };
+  }
+
+  static Ask lookUp(Key key, RequestId id, Consumer<Store.Lookup> caller) {
+    return new Ask(key, id.issuedAtMillis(), Schema.requestBytes(id), false) {
+      @Override
+      void read(ByteBuf in, long horizonMillis) {
+        byte[] found = getSized(in);
+        Receipt receipt =
+            found == null ? null : Encodings.getReceipt(Unpooled.wrappedBuffer(found));
+        answer(caller, new Store.Lookup(receipt, horizonMillis));
+      }
+    };
+  }
+
+  private static Row getRow(ByteBuf in) {
+    return new Row(
+        in.readLong(), in.readLong(), Objects.requireNonNull(getSized(in)), getSized(in));
+  }
+
+  private static byte @Nullable [] getSized(ByteBuf in) {
+    int length = in.readInt();
+    return length < 0 ? null : ByteBufUtil.getBytes(in.readSlice(length));
+  }
+
+  @Override
+  public void send(Session session, List<Ask> offered) throws SQLException {
+    List<Ask> batch = offered.stream().sorted(Comparator.comparing(ask -> ask.key)).toList();
+    boolean[] claims = new boolean[batch.size()];
+    for (int i = 0; i < claims.length; i++) {
+      claims[i] = batch.get(i).isClaim;
+    }
+    ByteBuf in =
+        Unpooled.wrappedBuffer(
+            session.call(
+                byte[].class,
+                "load",
+                lineage,
+                session.lane(),
+                Lane.BATCH_BYTES,
+                Columns.bytes(batch, ask -> Schema.keyBytes(ask.key)),
+                Columns.numbers(batch, ask -> ask.number),
+                Columns.bytes(batch, ask -> ask.request),
+                claims));
+    long horizonMillis = in.readLong();
+    for (int i = 0; in.isReadable(); i++) {
+      batch.get(i).read(in, horizonMillis);
+    }
+  }
+
+  @Override
+  public long tidy(Session session) throws SQLException {
+    boolean more =
+        session.call(
+            Boolean.class,
+            "purge",
+            lineage,
+            session.lane(),
+            System.currentTimeMillis(),
+            retention.toMillis(),
+            PURGE_ROWS);
+    return more ? 0 : Math.min(MAX_PURGE_GAP_NANOS, TimeUnit.NANOSECONDS.convert(retention) / 4);
+  }
+
+  /** One question about one key. */
+  abstract static class Ask extends Request {
+    private final Key key;
+    private final long number;
+    private final byte @Nullable [] request;
+    private final boolean isClaim;
+
+    /** The number is a claim's epoch, or a request's issue time. */
+    Ask(Key key, long number, byte @Nullable [] request, boolean isClaim) {
+      this.key = key;
+      this.number = number;
+      this.request = request;
+      this.isClaim = isClaim;
+    }
+
+    /** Takes its part of the procedure's answer. */
+    abstract void read(ByteBuf in, long horizonMillis);
+
+    @Override
+    final long bytes() {
+      return Lane.ROW_BYTES;
+    }
+
+    @Override
+    public final String toString() {
+      return "to load " + key;
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.leasehold.postgres;
+
+import dev.leasehold.store.Call;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A call that waits for a batch. The engine thread makes it, cancels it and gets its reply. */
+abstract class Request implements Call {
+  private volatile boolean cancelled;
+  private @Nullable Runnable reply;
+
+  /** Returns about how many bytes it adds to a batch. */
+  abstract long bytes();
+
+  /** The server refuses this request, whatever it is sent with. It stays unanswered by default. */
+  void refused() {}
+
+  @Override
+  public final void cancel() {
+    cancelled = true;
+  }
+
+  final boolean isCancelled() {
+    return cancelled;
+  }
+
+  final <T> void answer(Consumer<T> caller, T answer) {
+    reply = () -> caller.accept(answer);
+  }
+
+  final boolean isAnswered() {
+    return reply != null;
+  }
+
+  final void deliver() {
+    if (reply != null && !cancelled) {
+      reply.run();
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.leasehold.postgres;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGStatement;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection, made when it is needed and used by one thread. It leaves no state in the server
+ * between statements, as a pooler in transaction mode requires.
+ */
+final class Session implements AutoCloseable {
+  /** How long the server may be silent before it counts as gone. */
+  static final int PATIENCE_SECONDS = 5;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+  private final Connector connector;
+  private final long lane = ThreadLocalRandom.current().nextLong();
+  private volatile @Nullable Connection connection;
+
+  Session(Connector connector) {
+    this.connector = connector;
+  }
+
+  /** Returns the number that names this session to the server, across its connections. */
+  long lane() {
+    return lane;
+  }
+
+  /** Calls a procedure of the schema, and returns its last parameter once that is durable. */
+  <T> T call(Class<T> answer, String procedure, Object... arguments) throws SQLException {
+    String call = "CALL leasehold." + procedure + "(" + "?, ".repeat(arguments.length) + "NULL)";
+    return query(answer, call, arguments);
+  }
+
+  <T> T query(Class<T> answer, String sql, Object... arguments) throws SQLException {
+    try (PreparedStatement statement = connection().prepareStatement(sql)) {
+      // A named statement would be lost when a pooler changes the server connection.
+      statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+      for (int i = 0; i < arguments.length; i++) {
+        statement.setObject(i + 1, arguments[i]);
+      }
+      try (ResultSet result = statement.executeQuery()) {
+        refuseWarning(statement.getWarnings());
+        result.next();
+        return answer.cast(result.getObject(1));
+      }
+    }
+  }
+
+  void execute(String sql) throws SQLException {
+    try (Statement statement = connection().createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /**
+   * A commit whose wait for the standby was cancelled reports success, with a warning. Its text is
+   * translated and its code is the general one, so every warning makes the outcome unknown.
+   */
+  private static void refuseWarning(@Nullable SQLWarning first) throws SQLException {
+    for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+      if (String.valueOf(warning.getSQLState()).startsWith("01")) {
+        throw warning;
+      }
+    }
+  }
+
+  private Connection connection() throws SQLException {
+    Connection open = connection;
+    if (open == null) {
+      open = connector.connect();
+      connection = open;
+      open.setAutoCommit(true);
+      open.setNetworkTimeout(Runnable::run, (int) TimeUnit.SECONDS.toMillis(PATIENCE_SECONDS));
+    }
+    return open;
+  }
+
+  /** Returns the server's own sentence, without the place in a procedure that it came from. */
+  static String reason(SQLException failure) {
+    ServerErrorMessage said = failure instanceof PSQLException e ? e.getServerErrorMessage() : null;
+    return String.valueOf(said != null ? said.getMessage() : failure.getMessage());
+  }
+
+  /** From another thread: ends the statement that is waiting, if there is one. */
+  void abort() {
+    Connection open = connection;
+    try {
+      if (open != null) {
+        open.abort(Runnable::run);
+      }
+    } catch (SQLException e) {
+      LOG.debug("Could not abort a connection", e);
+    }
+  }
+
+  /** Drops the connection. The next statement makes a new one. */
+  @Override
+  public void close() {
+    Connection open = connection;
+    connection = null;
+    try {
+      if (open != null) {
+        open.close();
+      }
+    } catch (SQLException e) {
+      LOG.debug("Could not close a connection", e);
+    }
+  }
+
+  /** Makes a connection. */
+  @FunctionalInterface
+  interface Connector {
+    Connection connect() throws SQLException;
+  }
+}
