@@ -1,0 +1,35 @@
+package dev.leasehold.lab.peers;
+
+import dev.leasehold.lab.load.Backend;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+
+/** The systems that a studio might pick instead of Leasehold, as backends of the lab. */
+public final class Peers {
+  private Peers() {}
+
+  /** Returns the peer of that name: postgres, valkey or hazelcast. */
+  public static Backend.Provider provider(String name) {
+    return switch (name) {
+      case "postgres" -> new PostgresProvider();
+      case "valkey" -> new ValkeyProvider();
+      case "hazelcast" -> new HazelcastProvider();
+      default ->
+          throw new IllegalArgumentException(
+              "There is no backend '"
+                  + name
+                  + "'; there are leasehold, postgres, valkey and hazelcast");
+    };
+  }
+
+  /** Returns a script that lies beside these classes. */
+  static String script(String name) {
+    try (var in = Objects.requireNonNull(Peers.class.getResourceAsStream(name))) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
