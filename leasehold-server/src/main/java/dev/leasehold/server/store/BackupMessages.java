@@ -29,7 +29,7 @@ final class BackupMessages {
                 new Load(
                     in.readLong(),
                     Wire.getList(in, Entry::get),
-                    in.readBoolean(),
+                    Wire.getEnum(in, List.of(Load.Stage.values())),
                     in.readLong(),
                     in.readLong());
             default -> null;
@@ -118,8 +118,15 @@ final class BackupMessages {
   }
 
   /** Adds records to an unused shard, which serves no member from the first load to the last. */
-  record Load(long backup, List<Entry> entries, boolean last, long versionFloor, long horizonMillis)
+  record Load(long backup, List<Entry> entries, Stage stage, long versionFloor, long horizonMillis)
       implements Message {
+    enum Stage {
+      /** Changes nothing, so that no shard is closed to members when another would refuse. */
+      CHECK,
+      ADD,
+      LAST
+    }
+
     @Override
     public int tag() {
       return LOAD;
@@ -128,7 +135,7 @@ final class BackupMessages {
     @Override
     public void write(ByteBuf out) {
       Wire.putList(out.writeLong(backup), entries, Entry::put);
-      out.writeBoolean(last).writeLong(versionFloor).writeLong(horizonMillis);
+      out.writeByte(stage.ordinal()).writeLong(versionFloor).writeLong(horizonMillis);
     }
   }
 }

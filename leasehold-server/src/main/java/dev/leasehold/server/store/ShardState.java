@@ -164,14 +164,18 @@ final class ShardState {
   }
 
   private Outcome load(Load load) {
+    boolean last = load.stage() == Load.Stage.LAST;
     if (summary.backup == load.backup() && !summary.loading) {
-      return load.last() ? Outcome.ACCEPTED : Outcome.REFUSED;
+      return last || !summary.used ? Outcome.ACCEPTED : Outcome.REFUSED;
     }
     if (summary.used || (summary.backup != 0 && summary.backup != load.backup())) {
       return Outcome.REFUSED;
     }
+    if (load.stage() == Load.Stage.CHECK) {
+      return Outcome.ACCEPTED;
+    }
     summary.backup = load.backup();
-    summary.loading = !load.last();
+    summary.loading = !last;
     summary.versionFloor = Math.max(summary.versionFloor, load.versionFloor());
     advance(0, load.horizonMillis());
     load.entries().forEach(entry -> storage.put(entry.key(), entry.value()));

@@ -1,0 +1,117 @@
+package dev.leasehold.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.store.Storage.Entry;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStorageTest {
+  private static final byte[] FIRST = {0};
+  private static final byte[] END = {-1};
+
+  @TempDir Path folder;
+
+  /** A small buffer makes the records pass through every stage, again and again. */
+  @Test
+  void itAgreesWithASortedMapThroughFlushesViewsAndSnapshots() throws IOException {
+    Random random = new Random(1);
+    Storage model = new MemoryStorage();
+    try (Storage rocks = new RocksStorage(folder.resolve("live"), 256 << 10);
+        Storage copy = new RocksStorage(folder.resolve("copy"), 256 << 10)) {
+      for (int round = 0; round < 3; round++) {
+        change(random, model, rocks);
+        List<String> expected = all(model.view());
+        Storage.View view = rocks.view();
+        Role.Snapshot snapshot = rocks.snapshot();
+        change(random, model, rocks);
+        assertThat(all(view)).isEqualTo(expected);
+        Path written = Files.createDirectory(folder.resolve("snapshot" + round));
+        snapshot.writeTo(written);
+        for (int again = 0; again < 2; again++) {
+          copy.restore(written);
+          assertThat(all(copy.view())).isEqualTo(expected);
+          copy.put(new byte[] {9}, new byte[] {9});
+          copy.view().close();
+        }
+      }
+    }
+  }
+
+  @Test
+  void anExpiredRangeIsGoneAfterTheNextFlush() throws IOException {
+    try (Storage rocks = new RocksStorage(folder.resolve("live"))) {
+      rocks.put(new byte[] {1}, new byte[] {1});
+      rocks.put(new byte[] {2}, new byte[] {2});
+      rocks.expire(new byte[] {1}, new byte[] {2});
+      assertThat(all(rocks.view())).containsExactly("02=02");
+    }
+  }
+
+  @Test
+  void aDamagedFileIsAFailureAndNoAbsentRecord() throws IOException {
+    Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
+    try (Storage rocks = new RocksStorage(folder.resolve("live"))) {
+      rocks.put(new byte[] {1}, new byte[] {1});
+      rocks.snapshot().writeTo(snapshot);
+    }
+    try (Stream<Path> files = Files.list(snapshot)) {
+      Path table = files.filter(Database::isImmutable).findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[4] ^= 1;
+      Files.write(table, bytes);
+    }
+    try (Storage rocks = new RocksStorage(folder.resolve("live"))) {
+      rocks.restore(snapshot);
+      assertThatThrownBy(() -> rocks.get(new byte[] {1})).hasMessageContaining("checksum");
+      assertThatThrownBy(() -> rocks.scan(FIRST, END).join()).hasMessageContaining("checksum");
+    }
+  }
+
+  @Test
+  void anEmptyFolderIsNoSnapshot() throws IOException {
+    try (Storage rocks = new RocksStorage(folder.resolve("live"))) {
+      Path empty = Files.createDirectory(folder.resolve("empty"));
+      assertThatThrownBy(() -> rocks.restore(empty)).isInstanceOf(IOException.class);
+    }
+  }
+
+  private static void change(Random random, Storage model, Storage rocks) {
+    for (int i = 0; i < 6000; i++) {
+      byte[] key = {(byte) (10 + random.nextInt(20)), (byte) random.nextInt(256)};
+      assertThat(rocks.get(key)).isEqualTo(model.get(key));
+      if (random.nextInt(5) == 0) {
+        model.delete(key);
+        rocks.delete(key);
+      } else {
+        byte[] value = new byte[1 + random.nextInt(i == 7 ? 5 << 20 : 200)];
+        random.nextBytes(value);
+        model.put(key, value);
+        rocks.put(key, value);
+      }
+    }
+  }
+
+  private static List<String> all(Storage.View view) {
+    List<String> records = new ArrayList<>();
+    try (view) {
+      List<Entry> page = view.scan(FIRST, END).join();
+      while (!page.isEmpty()) {
+        page.forEach(
+            e -> records.add(ByteBufUtil.hexDump(e.key()) + "=" + ByteBufUtil.hexDump(e.value())));
+        page = view.scan(page.get(page.size() - 1).nextKey(), END).join();
+      }
+    }
+    return records;
+  }
+}

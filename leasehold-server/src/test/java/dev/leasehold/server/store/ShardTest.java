@@ -1,0 +1,159 @@
+package dev.leasehold.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.Limits;
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.rpc.Busy;
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
+import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.server.store.Steps.Purge;
+import dev.leasehold.server.store.Steps.Tick;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What one shard does besides the store's contract. */
+class ShardTest {
+  private static final long IDLE_MILLIS = TestShards.RETENTION.toMillis() + 10_000;
+  private static final long WINDOW_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final TestShards cluster = new TestShards(1);
+  private final TestShards.Shard shard = cluster.shards.get(0);
+  private final Key key = cluster.claimed(0, "key");
+
+  @Test
+  void nothingIsAnsweredBeforeAQuorumHasSpoken() {
+    shard.pause();
+    var claim = cluster.claim(key, 1);
+    var commit = cluster.commit(1, key);
+    var read = cluster.read(key);
+    cluster.pass(1000);
+    assertThat(Arrays.<Object>asList(claim.reply, commit.reply, read.reply)).containsOnlyNulls();
+    shard.resume();
+    assertThat(commit.reply).isTrue();
+  }
+
+  @Test
+  void aFullQueueAnswersBusyAndRecovers() {
+    shard.pause();
+    Row large = new Row(1, 0, new byte[0], new byte[Limits.MAX_VALUE_BYTES]);
+    for (int i = 0; i < 20; i++) {
+      cluster.commit(cluster.commitOf(large, List.of(), key)).call.cancel();
+    }
+    assertThat(cluster.delivered).anyMatch(packet -> packet.message() instanceof Busy);
+    shard.resume();
+    assertThat(cluster.commit(2, key).join()).isTrue();
+  }
+
+  @Test
+  void aReadsWaitShrinksMoreSlowlyThanTimePasses() {
+    cluster.commit(1, key);
+    cluster.pass(50);
+    assertThat(cluster.read(key).reply.waitNanos()).isPositive();
+    cluster.pass(2);
+    assertThat(cluster.read(key).reply.waitNanos()).isZero();
+  }
+
+  @Test
+  void aCommitFromASnapshotIsAsYoungAsTheRestore(@TempDir Path folder) throws IOException {
+    Commit.Write write = cluster.commitOf(1, key).writes().get(0);
+    cluster.commit(new Commit(7, 99, 5000, List.of(write)));
+    cluster.pass(6000);
+    shard.changeLeaderBySnapshot(folder);
+    assertThat(cluster.read(key).join().waitNanos()).isGreaterThan(Duration.ofSeconds(4).toNanos());
+  }
+
+  @Test
+  void aHeadThatWasDroppedFromMemoryComesBackWithItsWait() {
+    ShardState state = new ShardState(new MemoryStorage(), cluster.env(), Audit.NONE, 4096);
+    cluster.pass(1000);
+    state.apply(1, new ClaimKey(key, 1));
+    state.apply(2, new CommitWrites(cluster.commitOf(1, key)));
+    for (int i = 0; i < 1000; i++) {
+      state.apply(3, new ClaimKey(new Key("other", "key" + i), 1));
+    }
+    assertThat(state.rows.read(key).waitNanos()).isEqualTo(WINDOW_NANOS);
+    assertThat(state.apply(4, new CommitWrites(cluster.commitOf(2, key))).accepted()).isTrue();
+  }
+
+  @Test
+  void aStorageFailureIsNeverShownAsAbsence() {
+    Storage storage = new MemoryStorage();
+    storage.put(Records.claimKey(key), new byte[] {-1});
+    ShardState state = new ShardState(storage, cluster.env(), Audit.NONE, 4096);
+    assertThatThrownBy(() -> state.rows.read(key)).isInstanceOf(RuntimeException.class);
+  }
+
+  @Test
+  void anIdleDeletedKeyIsPurgedAndLetsNothingLateIn() {
+    Commit deletion = cluster.commitOf(new Row(1, 0, new byte[0], null), List.of(), key);
+    cluster.commit(deletion);
+    cluster.pass(IDLE_MILLIS);
+    assertThat(shard.count(Records.KEYS, Records.RECEIPTS)).isZero();
+    assertThat(cluster.commit(2, key).reply).isFalse();
+    assertThat(cluster.claim(key, 1).reply).extracting("row", "epoch").containsExactly(null, 1L);
+    assertThat(cluster.claim(key, 2).reply.row().version()).isEqualTo(1);
+    assertThat(cluster.commit(deletion).reply).isFalse();
+  }
+
+  @Test
+  void aKeyWithAValueARecentRequestOrARecentClaimIsNotPurged() {
+    Key valued = cluster.claimed(0, "valued");
+    Key reclaimed = cluster.claimed(0, "reclaimed");
+    cluster.commit(1, valued);
+    cluster.pass(30_000);
+    Row recent = new Row(1, TestShards.START_MILLIS + 30_000, new byte[] {1}, null);
+    cluster.commit(cluster.commitOf(recent, List.of(), key));
+    cluster.claim(reclaimed, 2);
+    cluster.pass(IDLE_MILLIS - 30_000);
+    assertThat(shard.count(Records.KEYS, Records.RECEIPTS)).isEqualTo(5);
+  }
+
+  @Test
+  void aPurgeThatACommitOvertookRemovesNothing() {
+    shard.pause();
+    cluster.commit(1, key);
+    cluster.pass(IDLE_MILLIS);
+    shard.resume();
+    cluster.pass(IDLE_MILLIS);
+    assertThat(cluster.read(key).reply.row().value()).isNotNull();
+    ShardState state = new ShardState(shard.storages.get(1), cluster.env(), Audit.NONE, 4096);
+    state.apply(1, new Tick(Long.MAX_VALUE - 1, Long.MAX_VALUE - 1));
+    state.apply(2, new Purge(key, 0));
+    assertThat(state.rows.read(key).row().value()).isNotNull();
+  }
+
+  @Test
+  void expiredReceiptsLeaveTheStorage() {
+    RequestId id = RequestId.of(1, Instant.ofEpochMilli(TestShards.START_MILLIS));
+    Receipt receipt = new Receipt(id, 0, Receipt.Outcome.APPLIED, null);
+    cluster.commit(
+        cluster.commitOf(new Row(1, 0, new byte[0], new byte[1]), List.of(receipt), key));
+    assertThat(shard.count(Records.RECEIPTS, Records.END)).isEqualTo(1);
+    cluster.pass(IDLE_MILLIS);
+    assertThat(shard.count(Records.RECEIPTS, Records.END)).isZero();
+  }
+
+  @Test
+  void aWallClockThatJumpsNeitherRushesTheHorizonNorTurnsItBack() {
+    cluster.wallSkewMillis = Duration.ofDays(365).toMillis();
+    cluster.pass(12_500);
+    long horizon = shard.summary().horizonMillis;
+    assertThat(horizon).isLessThan(TestShards.START_MILLIS - 30_000);
+    cluster.wallSkewMillis = -Duration.ofDays(365).toMillis();
+    shard.changeLeader(false);
+    cluster.pass(12_500);
+    assertThat(shard.summary().horizonMillis).isEqualTo(horizon);
+  }
+}
