@@ -30,6 +30,9 @@ public final class LeaseKeeper implements Actor {
   /** How often a member renews. */
   public static final long RENEWAL_NANOS = 500 * Timing.MILLISECOND_NANOS;
 
+  /** After a pause of the whole process, the engine only seems hung until its next turn. */
+  private static final long RECHECK_NANOS = 50 * Timing.MILLISECOND_NANOS;
+
   private static final Logger LOG = LoggerFactory.getLogger(LeaseKeeper.class);
 
   private final Env env;
@@ -87,6 +90,7 @@ public final class LeaseKeeper implements Actor {
       } else if (!membership.working()) {
         // Resends would go on renewing the lease.
         cancel();
+        dueNanos = now + RECHECK_NANOS;
       } else if (waiting == null) {
         ask(now, env.clock().wallMillis());
       }

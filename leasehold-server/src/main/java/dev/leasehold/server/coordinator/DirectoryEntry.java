@@ -9,6 +9,7 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.store.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

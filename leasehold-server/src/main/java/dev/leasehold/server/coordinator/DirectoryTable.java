@@ -7,6 +7,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.store.Key;
 import io.netty.buffer.ByteBuf;

@@ -1,6 +1,7 @@
 package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.store.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -3,6 +3,7 @@ package dev.leasehold.server.coordinator;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.disk.Blocks;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;

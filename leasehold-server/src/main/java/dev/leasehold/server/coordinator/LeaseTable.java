@@ -9,6 +9,7 @@ import dev.leasehold.server.coordinator.LeaseEntry.Change;
 import dev.leasehold.server.coordinator.LeaseEntry.End;
 import dev.leasehold.server.coordinator.LeaseEntry.Silence;
 import dev.leasehold.server.coordinator.LeaseEntry.StopRenewing;
+import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

@@ -41,7 +41,10 @@ final class Recalls {
     long now = env.clock().nanos();
     List<Wait> overdue =
         waits.stream().filter(wait -> now - wait.sinceNanos >= PATIENCE_NANOS).toList();
-    Set<Long> cutOff = cutOff(overdue, owners);
+    if (overdue.isEmpty()) {
+      return 0;
+    }
+    Set<Long> cutOff = cutOff(waits, owners);
     Map<Long, Integer> sentTo = new HashMap<>();
     Set<Long> ignoring = new LinkedHashSet<>();
     int sent = 0;
@@ -67,9 +70,9 @@ final class Recalls {
    * Returns the members that wait for most of the fleet. The fault is then their own, and to recall
    * keys for them would only take those keys from everyone else.
    */
-  private static Set<Long> cutOff(List<Wait> overdue, int owners) {
+  private static Set<Long> cutOff(List<Wait> waits, int owners) {
     Map<Long, Set<Long>> awaited = new HashMap<>();
-    for (Wait wait : overdue) {
+    for (Wait wait : waits) {
       for (Waiter waiter : wait.waiters) {
         awaited
             .computeIfAbsent(waiter.member(), member -> new HashSet<>())

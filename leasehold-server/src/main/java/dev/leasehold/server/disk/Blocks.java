@@ -1,4 +1,4 @@
-package dev.leasehold.server.coordinator;
+package dev.leasehold.server.disk;
 
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * A file of blocks, each with a length and a checksum: a snapshot or an audit record. The first
  * block names the format and its version.
  */
-final class Blocks implements Closeable {
-  /** The version of the coordinator's log entries, snapshots and audit files. */
-  static final int VERSION = 1;
+public final class Blocks implements Closeable {
+  /** The version of these files, and of the coordinator's log entries. */
+  public static final int VERSION = 1;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -32,7 +32,7 @@ final class Blocks implements Closeable {
     this.file = file;
   }
 
-  static void checkVersion(String what, int version) {
+  public static void checkVersion(String what, int version) {
     if (version != VERSION) {
       throw new MalformedException(
           what + " of version " + version + "; this build reads version " + VERSION);
@@ -40,7 +40,7 @@ final class Blocks implements Closeable {
   }
 
   /** Opens a file after its last whole block, or starts one. */
-  static Blocks append(Path path, String format) throws IOException {
+  public static Blocks append(Path path, String format) throws IOException {
     Blocks blocks =
         new Blocks(
             path,
@@ -66,7 +66,7 @@ final class Blocks implements Closeable {
     }
   }
 
-  static Blocks read(Path path, String format) throws IOException {
+  public static Blocks read(Path path, String format) throws IOException {
     Blocks blocks = new Blocks(path, FileChannel.open(path));
     try {
       blocks.checkFormat(format);
@@ -88,7 +88,7 @@ final class Blocks implements Closeable {
   }
 
   /** Writes all that is readable as one block. */
-  void write(ByteBuf content) throws IOException {
+  public void write(ByteBuf content) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header.putInt(content.readableBytes()).putInt(checksum(content.nioBuffer())).flip();
     ByteBuffer[] parts = {header, content.nioBuffer()};
@@ -98,7 +98,7 @@ final class Blocks implements Closeable {
   }
 
   /** Returns the next block, or null if the file ends before the block does. */
-  @Nullable ByteBuf next() throws IOException {
+  public @Nullable ByteBuf next() throws IOException {
     long start = file.position();
     long room = file.size() - start - HEADER_BYTES;
     if (room < 0) {
@@ -118,7 +118,7 @@ final class Blocks implements Closeable {
   }
 
   /** Returns the next block, which must be there. */
-  ByteBuf require() throws IOException {
+  public ByteBuf require() throws IOException {
     ByteBuf block = next();
     if (block == null) {
       throw new EOFException(path + " is cut short");
@@ -126,7 +126,7 @@ final class Blocks implements Closeable {
     return block;
   }
 
-  void sync() throws IOException {
+  public void sync() throws IOException {
     file.force(true);
   }
 
