@@ -73,6 +73,10 @@ final class Shape {
       if (!property.couldSerialize()) {
         continue;
       }
+      // Refuses the annotation now, and not at the first write.
+      config
+          .getAnnotationIntrospector()
+          .findPolymorphicTypeInfo(config, property.getPrimaryMember());
       fields.put(property.getName(), of(property.getPrimaryType(), seen));
       List<PropertyName> aliases =
           config.getAnnotationIntrospector().findPropertyAliases(property.getPrimaryMember());

@@ -1,0 +1,184 @@
+package dev.leasehold;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import java.math.BigDecimal;
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CodecsTest {
+  record Item(String name, int count) {}
+
+  record Inventory(long gold, List<Item> items, Map<String, Set<DayOfWeek>> events) {}
+
+  record Tree(Instant planted, List<Tree> branches) {}
+
+  record Box<T>(T content) {}
+
+  record Boxed(Box<Item> box) {}
+
+  record Copied(List<String> names) {
+    Copied {
+      names = List.copyOf(names);
+    }
+  }
+
+  record Thawed(List<String> names) {
+    Thawed {
+      names = new ArrayList<>(names);
+    }
+  }
+
+  record Defaulted(List<String> names) {
+    Defaulted {
+      names = names == null ? new ArrayList<>() : names;
+    }
+  }
+
+  record Annotated(@JsonDeserialize(as = ArrayList.class) List<String> names) {}
+
+  record BoxedList(Box<List<String>> box) {}
+
+  record Blob(List<byte[]> parts) {}
+
+  static final class Bean {
+    public List<String> names = new ArrayList<>();
+  }
+
+  record HoldsBean(Bean bean) {}
+
+  record Exact(ZonedDateTime at, Duration time, BigDecimal price, double ratio, long id) {}
+
+  interface Weapon {}
+
+  record Armed(Weapon weapon) {}
+
+  record Typed(@JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) Object anything) {}
+
+  private static <V> V copy(Codec<V> codec, V value) {
+    return codec.decode(codec.encode(value));
+  }
+
+  @Test
+  void plainValuesReadBackAsTheyWere() {
+    assertThat(copy(Codecs.string(), "é\0😀")).isEqualTo("é\0😀");
+    assertThat(copy(Codecs.int64(), Long.MIN_VALUE + 1)).isEqualTo(Long.MIN_VALUE + 1);
+    assertThat(copy(Codecs.bool(), true)).isTrue();
+    assertThat(Codecs.none().decode(new byte[0])).isNull();
+  }
+
+  @Test
+  void bytesAreCopiedBothWays() {
+    byte[] bytes = {1, 2};
+    assertThat(Codecs.bytes().encode(bytes)).isEqualTo(bytes).isNotSameAs(bytes);
+    assertThat(Codecs.bytes().decode(bytes)).isEqualTo(bytes).isNotSameAs(bytes);
+    assertThat(Codecs.bytes().decodesImmutable()).isFalse();
+  }
+
+  @Test
+  void plainCodecsRefuseBytesThatTheyDidNotWrite() {
+    for (Codec<?> codec : List.of(Codecs.string(), Codecs.int64(), Codecs.bool(), Codecs.none())) {
+      assertThatThrownBy(() -> codec.decode(new byte[] {-1})).isInstanceOf(CodecException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "null", "{", "[]", "{} {}", "{\"count\":1.5}", "{\"count\":3000000000}"})
+  void jsonThatDoesNotHoldTheClassExactlyIsRefused(String json) {
+    assertThatThrownBy(() -> Codecs.json(Item.class).decode(json.getBytes(UTF_8)))
+        .isInstanceOf(CodecException.class);
+  }
+
+  @Test
+  void halfOfASurrogatePairIsRefused() {
+    String half = "a\ud83d";
+    assertThatThrownBy(() -> Codecs.string().encode(half)).isInstanceOf(CodecException.class);
+    assertThatThrownBy(() -> Codecs.json(Copied.class).encode(new Copied(List.of(half))))
+        .isInstanceOf(CodecException.class);
+    Inventory inKey = new Inventory(0, List.of(), Map.of(half, Set.of()));
+    assertThatThrownBy(() -> Codecs.json(Inventory.class).encode(inKey))
+        .isInstanceOf(CodecException.class);
+  }
+
+  @Test
+  void timesNumbersAndMapKeysReadBackExactly() {
+    Exact exact =
+        new Exact(
+            ZonedDateTime.parse("2027-01-05T12:00:00.123456789+01:00[Europe/Paris]"),
+            Duration.ofNanos(-1),
+            new BigDecimal("1.10"),
+            -0.0,
+            Long.MAX_VALUE);
+    assertThat(copy(Codecs.json(Exact.class), exact)).isEqualTo(exact);
+    Inventory keys =
+        new Inventory(0, List.of(), Map.of("😀\0", Set.of(), "k".repeat(60_000), Set.of()));
+    assertThat(copy(Codecs.json(Inventory.class), keys)).isEqualTo(keys);
+  }
+
+  @Test
+  void codecsOfTheSameKindAndClassAreEqual() {
+    assertThat(Codecs.json(Item.class))
+        .isEqualTo(Codecs.json(Item.class))
+        .isNotEqualTo(Codecs.json(Tree.class));
+    assertThat(Codecs.string()).isEqualTo(Codecs.string()).isNotEqualTo(Codecs.int64());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {Item.class, Inventory.class, Tree.class, Boxed.class, Copied.class, Exact.class})
+  void aDeeplyImmutableRecordIsShared(Class<?> type) {
+    assertThat(Codecs.json(type).decodesImmutable()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        Thawed.class,
+        Defaulted.class,
+        Annotated.class,
+        BoxedList.class,
+        Box.class,
+        Blob.class,
+        Bean.class,
+        HoldsBean.class,
+        List.class,
+        int[].class
+      })
+  void whateverMightChangeIsNotShared(Class<?> type) {
+    assertThat(Codecs.json(type).decodesImmutable()).isFalse();
+  }
+
+  @Test
+  void aRecordsCollectionsAreUnmodifiableAtEveryDepthAndABeansAreNot() {
+    Inventory read =
+        copy(
+            Codecs.json(Inventory.class),
+            new Inventory(1, List.of(new Item("a", 1)), Map.of("raid", Set.of(DayOfWeek.MONDAY))));
+    for (Collection<?> held :
+        List.of(read.items(), read.events().keySet(), read.events().get("raid"))) {
+      assertThatThrownBy(held::clear).isInstanceOf(UnsupportedOperationException.class);
+    }
+    assertThat(copy(Codecs.json(Bean.class), new Bean()).names.add("ada")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Weapon.class, Armed.class, Typed.class})
+  void polymorphicTypingIsRefusedAtOnce(Class<?> type) {
+    assertThatThrownBy(() -> Codecs.json(type)).isInstanceOf(IllegalArgumentException.class);
+  }
+}
