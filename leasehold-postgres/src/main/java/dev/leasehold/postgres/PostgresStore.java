@@ -32,6 +32,8 @@ public final class PostgresStore implements Store.Provider {
     defaults.setProperty("ApplicationName", "leasehold");
     defaults.setProperty("targetServerType", "primary");
     defaults.setProperty("hostRecheckSeconds", "0");
+    // A deposed primary that still runs must not be the only host that is ever tried.
+    defaults.setProperty("loadBalanceHosts", "true");
     defaults.setProperty("connectTimeout", "2");
     defaults.setProperty("socketTimeout", Integer.toString(Session.PATIENCE_SECONDS));
     String trimmed = url.strip();

@@ -1,0 +1,165 @@
+package dev.leasehold.postgres;
+
+import static dev.leasehold.postgres.TestMember.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Store;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Nothing acknowledged is lost, and nothing is shown that could be. */
+@Timeout(180)
+class DurabilityTest {
+  @RegisterExtension static final TestServer SERVER = new TestServer();
+
+  private static final String WAITING_FOR_STANDBY =
+      " from pg_stat_activity where wait_event = 'SyncRep'";
+
+  @Test
+  void aStreamOfCommitsLandsOnceEachThroughRestartsAndPromotions() throws Exception {
+    TestMember owner = SERVER.member("owner");
+    owner.create("ada", "1");
+    AtomicLong acknowledged = new AtomicLong(1);
+    AtomicBoolean stop = new AtomicBoolean();
+    CompletableFuture<Void> stream =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!stop.get()) {
+                long version = acknowledged.get() + 1;
+                // A lost predecessor would make this fail its check of the version.
+                assertThat(owner.commit(write("ada", 1, version, "" + version)).join()).isTrue();
+                acknowledged.set(version);
+              }
+            });
+    for (int round = 0; round < 4; round++) {
+      if (round % 2 == 0) {
+        SERVER.postgres.restart();
+      } else {
+        SERVER.postgres.promoteStandby();
+      }
+      long before = acknowledged.get();
+      TestServer.await(() -> stream.isDone() || acknowledged.get() > before + 20);
+    }
+    stop.set(true);
+    stream.get();
+    assertThat(SERVER.member("reader").read("ada").get()).isEqualTo("" + acknowledged.get());
+  }
+
+  @Test
+  void aCommitCancelledWhileItWaitsForTheStandbyIsShownToNobody() throws Exception {
+    TestMember owner = SERVER.member("owner");
+    TestMember reader = SERVER.member("reader");
+    TestMember finder = SERVER.member("finder");
+    TestMember claimer = SERVER.member("claimer");
+    owner.create("ada", "old");
+    owner.create("bo", "old");
+    Receipt receipt = TestMember.receiptOfNow();
+    SERVER.postgres.stopStandby();
+    var commit = owner.commit(write("ada", 1, 2, "new", receipt), write("bo", 1, 2, "new"));
+    cancelWaitsUntilEachHasResent("owner CALL leasehold.commit");
+    assertThat(SERVER.sql("select version from leasehold.rows")).containsExactly("2", "2");
+
+    var read = reader.read("ada");
+    var lookUp = finder.findReceipt("ada", receipt);
+    var claim = claimer.claim("bo", 2);
+    cancelWaitsUntilEachHasResent(
+        "reader CALL leasehold.load", "finder CALL leasehold.load", "claimer CALL leasehold.load");
+    assertThat(List.of(commit, read, lookUp, claim)).noneMatch(CompletableFuture::isDone);
+
+    // The standby never got the commit, so its resend and the claim race on the new primary.
+    SERVER.postgres.promoteStandby();
+    String outcome = commit.get() ? "new" : "old";
+    assertThat(TestMember.valueOf(claim.get().row())).isEqualTo(outcome);
+    assertThat(read.get()).isIn("old", outcome);
+    assertThat(reader.read("ada").get()).isEqualTo(outcome);
+    assertThat(finder.findReceipt("ada", receipt).get().receipt() != null).isEqualTo(commit.get());
+  }
+
+  @Test
+  void aCommitThatARestartMadeVisibleIsAcknowledgedOnlyOnceTheStandbyHasIt() throws Exception {
+    TestMember owner = SERVER.member("owner");
+    owner.create("ada", "old");
+    SERVER.postgres.stopStandby();
+    var commit = owner.commit(write("ada", 1, 2, "new"));
+    awaitCommitWaitingForStandby();
+    SERVER.postgres.restart();
+    assertThat(SERVER.sql("select version from leasehold.rows")).containsExactly("2");
+    awaitCommitWaitingForStandby();
+    assertThat(commit).isNotDone();
+
+    SERVER.postgres.startStandby();
+    assertThat(commit.get()).isTrue();
+    SERVER.postgres.promoteStandby();
+    assertThat(owner.read("ada").get()).isEqualTo("new");
+  }
+
+  @Test
+  void resendsLeaveNoPileOfServerProcessesWhileTheStandbyIsAway() throws Exception {
+    TestMember owner = SERVER.member("owner");
+    SERVER.postgres.stopStandby();
+    // It fails its check, so it holds no row's lock for its resends to queue behind.
+    var commit = owner.commit(write("unclaimed", 1, 1, "new"));
+    String commits =
+        "select wait_event from pg_stat_activity where query like 'CALL leasehold.commit%'";
+    TestServer.await(() -> SERVER.sql(commits).containsAll(List.of("SyncRep", "advisory")));
+    assertThat(SERVER.sql(commits)).containsOnlyOnce("SyncRep");
+    SERVER.postgres.startStandby();
+    assertThat(commit.get()).isFalse();
+  }
+
+  @Test
+  void aRestoreKeepsWhatTheBackupHeldAndShutsOutEarlierMembersAndRequests() throws Exception {
+    TestMember leftover = SERVER.member("leftover");
+    leftover.create("ada", "backed up");
+    Path backup = SERVER.folder.resolve("backup");
+    SERVER.postgres.backUp(backup);
+    Receipt lost = TestMember.receiptOfNow();
+    assertThat(leftover.commit(write("ada", 1, 2, "lost", lost)).get()).isTrue();
+
+    SERVER.postgres.restore(backup);
+    SERVER.sql("call leasehold.after_restore()");
+
+    var late = leftover.commit(write("ada", 1, 2, "from before the restore"));
+    TestServer.await(() -> SERVER.log().contains("restored or replaced"));
+    TestMember fresh = SERVER.member("fresh");
+    assertThat(TestMember.valueOf(fresh.claim("ada", 2).get().row())).isEqualTo("backed up");
+    Store.Lookup retry = fresh.findReceipt("ada", lost).get();
+    assertThat(retry.receipt()).isNull();
+    assertThat(retry.horizonMillis()).isGreaterThanOrEqualTo(lost.id().issuedAtMillis());
+    assertThat(fresh.commit(write("ada", 2, 2, "new")).get()).isTrue();
+    assertThat(late).isNotDone();
+  }
+
+  private static void awaitCommitWaitingForStandby() throws Exception {
+    TestServer.await(
+        () ->
+            !SERVER
+                .sql("select pid" + WAITING_FOR_STANDBY + " and query like '%.commit(%'")
+                .isEmpty());
+  }
+
+  /** A call seen waiting in two server processes was cancelled, got no reply, and was resent. */
+  private static void cancelWaitsUntilEachHasResent(String... calls) throws Exception {
+    Set<String> cancelled = new HashSet<>();
+    TestServer.await(
+        () -> {
+          cancelled.addAll(
+              SERVER.sql(
+                  "select application_name || ' ' || split_part(query, '(', 1) || ' ' || pid,"
+                      + " pg_cancel_backend(pid)"
+                      + WAITING_FOR_STANDBY));
+          return Arrays.stream(calls)
+              .allMatch(call -> cancelled.stream().filter(c -> c.startsWith(call)).count() > 1);
+        });
+  }
+}

@@ -1,0 +1,109 @@
+package dev.leasehold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** Which databases and settings the store takes, and which it refuses. */
+@Timeout(180)
+class OpeningTest {
+  @RegisterExtension static final TestServer SERVER = new TestServer();
+
+  @ParameterizedTest
+  @CsvSource({
+    "fsync,off",
+    "full_page_writes,off",
+    "synchronous_commit,off",
+    "synchronous_commit,local",
+    "synchronous_commit,remote_write"
+  })
+  void aSettingThatLosesWritesStopsNewAndRunningMembers(String name, String value)
+      throws Exception {
+    TestMember running = SERVER.member("running");
+    running.create("ada", "old");
+    CompletableFuture<Boolean> commit;
+    try {
+      configure(name, value);
+      String reason = "With " + name + " = " + value;
+      assertThatThrownBy(() -> SERVER.member("new")).hasMessageContaining(reason);
+      commit = running.commit(TestMember.write("ada", 1, 2, "new"));
+      TestServer.await(() -> SERVER.log().matches("(?s).*" + reason + ".*CALL leasehold.commit.*"));
+      assertThat(commit).isNotDone();
+    } finally {
+      configure(name, "on");
+    }
+    assertThat(commit.get()).isTrue();
+  }
+
+  private static void configure(String name, String value) throws Exception {
+    SERVER.sql("alter system set " + name + " = " + value);
+    SERVER.sql("select pg_reload_conf()");
+    TestServer.await(() -> SERVER.sql("show " + name).contains(value));
+  }
+
+  @Test
+  void anUnloggedTableIsRefused() throws Exception {
+    SERVER.member("first");
+    SERVER.sql("alter table leasehold.receipts set unlogged");
+    assertThatThrownBy(() -> SERVER.member("second")).hasMessageContaining("unlogged");
+  }
+
+  @Test
+  void anotherClusterIsRefused() {
+    SERVER.member("first");
+    assertThatThrownBy(() -> PostgresStore.at(SERVER.postgres.url()).open("other", Runnable::run))
+        .hasMessageContainingAll(TestServer.CLUSTER, "other");
+  }
+
+  @Test
+  void aNewerFormatIsRefused() throws Exception {
+    SERVER.member("first");
+    SERVER.sql("update leasehold.store set format = 2");
+    assertThatThrownBy(() -> SERVER.member("second")).hasMessageContaining("format 2");
+  }
+
+  @Test
+  void aUrlThatIsNotJdbcIsRefusedWithoutShowingItsPassword() {
+    assertThatThrownBy(() -> PostgresStore.at("postgres://game:secret@127.0.0.1/game"))
+        .hasMessageContaining("jdbc:postgresql://")
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void membersThatStartTogetherCreateOneSchemaWhateverTheDefaultIsolation() throws Exception {
+    PGSimpleDataSource source = new PGSimpleDataSource();
+    source.setUrl(SERVER.postgres.url());
+    source.setOptions(
+        "-c default_transaction_isolation=serializable -c client_min_messages=debug1");
+    Callable<TestMember> start = () -> new TestMember(SERVER.connect(PostgresStore.from(source)));
+    ExecutorService threads = Executors.newCachedThreadPool();
+    List<Future<TestMember>> members = threads.invokeAll(Collections.nCopies(8, start));
+    threads.shutdown();
+    members.get(0).get().create("ada", "sword");
+    for (Future<TestMember> member : members) {
+      assertThat(member.get().read("ada").get()).isEqualTo("sword");
+    }
+  }
+
+  @Test
+  void aUserWhoOwnsOnlyAnEmptySchemaIsEnough() throws Exception {
+    SERVER.sql("create user game; create schema leasehold authorization game");
+    String url = SERVER.postgres.url().replace("user=postgres", "user=game");
+    TestMember member = new TestMember(SERVER.connect(PostgresStore.at(url)));
+    member.create("ada", "sword");
+    assertThat(member.read("ada").get()).isEqualTo("sword");
+  }
+}

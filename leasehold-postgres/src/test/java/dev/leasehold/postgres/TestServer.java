@@ -1,0 +1,128 @@
+package dev.leasehold.postgres;
+
+import dev.leasehold.localpostgres.Launcher;
+import dev.leasehold.localpostgres.LocalPostgres;
+import dev.leasehold.store.Store;
+import dev.leasehold.testkit.StoreClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** A primary and its synchronous standby for a test class, with an empty store for each test. */
+final class TestServer
+    implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+  static final String CLUSTER = "test-cluster";
+
+  private final List<StoreClient> members = new ArrayList<>();
+  private final List<ExecutorService> engines = new ArrayList<>();
+  Path folder;
+  LocalPostgres postgres;
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws Exception {
+    folder = Files.createTempDirectory("leasehold-postgres");
+    postgres = LocalPostgres.start(folder, freePorts(2), List.of(), Launcher.loggingTo(folder));
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) throws SQLException {
+    sql("drop schema if exists leasehold cascade");
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    members.forEach(member -> member.store().close());
+    engines.forEach(ExecutorService::shutdown);
+    members.clear();
+    engines.clear();
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException {
+    if (postgres != null) {
+      postgres.close();
+    }
+    new ProcessBuilder("rm", "-rf", folder.toString()).start().onExit().join();
+  }
+
+  /** Below the ports of outgoing connections, so that none is taken while its server restarts. */
+  static List<Integer> freePorts(int count) {
+    return new Random()
+        .ints(5500, 10_000)
+        .distinct()
+        .limit(1000)
+        .filter(TestServer::isFree)
+        .limit(count)
+        .boxed()
+        .toList();
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+
+  StoreClient connect(Store.Provider provider) {
+    ExecutorService engine = Executors.newSingleThreadExecutor();
+    StoreClient member = new StoreClient(provider.open(CLUSTER, engine), engine);
+    synchronized (members) {
+      engines.add(engine);
+      members.add(member);
+    }
+    return member;
+  }
+
+  /** Connects a member whose connections carry its name. */
+  TestMember member(String name) {
+    return new TestMember(connect(PostgresStore.at(postgres.url() + "&ApplicationName=" + name)));
+  }
+
+  /** Runs a statement as an operator, and returns the first column of its rows. */
+  List<String> sql(String sql) throws SQLException {
+    List<String> column = new ArrayList<>();
+    try (Connection connection = DriverManager.getConnection(postgres.url());
+        Statement statement = connection.createStatement()) {
+      if (statement.execute(sql)) {
+        ResultSet rows = statement.getResultSet();
+        while (rows.next()) {
+          column.add(rows.getString(1));
+        }
+      }
+    }
+    return column;
+  }
+
+  /** Returns what both servers have logged. */
+  String log() throws IOException {
+    return Files.readString(folder.resolve("postgres-0.log"))
+        + Files.readString(folder.resolve("postgres-1.log"));
+  }
+
+  /** Waits for a condition, for as long as the test's own timeout allows. */
+  static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(10);
+    }
+  }
+}
