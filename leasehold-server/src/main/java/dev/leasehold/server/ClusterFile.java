@@ -2,27 +2,30 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.server.replication.Replica;
+import dev.leasehold.server.replication.ReplicaClient;
+import dev.leasehold.server.replication.disk.DiskFiles;
 import java.io.IOException;
-import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The settings that all of a cluster's servers share, kept as a properties file.
  *
  * @param generation raised by each rebuild of the coordinator; epochs and member ids carry it
- * @param coordinators the coordinator processes; each also uses the next {@code directories} ports
+ * @param coordinators the coordinator processes; a directory partition listens on each next port
  * @param shards the processes of each shard of the bundled store; none if another store is used
  */
 public record ClusterFile(
@@ -31,11 +34,13 @@ public record ClusterFile(
     List<Address> coordinators,
     int directories,
     List<List<Address>> shards,
-    Duration receiptRetention) {
+    Duration receiptRetention,
+    Protection protection) {
   /** The most directory partitions, so that a process stays within ten ports. */
-  public static final int MAX_DIRECTORIES = 9;
+  public static final int MAX_DIRECTORIES = Replica.RAFT_PORT_OFFSET - 1;
 
   private static final String FORMAT = "1";
+  private static final Duration DEFAULT_RETENTION = Duration.ofHours(24);
 
   public ClusterFile {
     coordinators = List.copyOf(coordinators);
@@ -57,12 +62,18 @@ public record ClusterFile(
               + size
               + " replicas; list 3 or 5, or 1 for a trial");
       for (Address replica : group.replicas()) {
-        require(replica.port() >= 1 && replica.port() <= 65535, replica + " has no valid port");
-        String other = users.put(replica, group.name());
         require(
-            other == null,
-            "%s would serve both '%s' and '%s' (a coordinator also uses the next %d ports)"
-                .formatted(replica, other, group.name(), directories));
+            !replica.host().matches("0\\.0\\.0\\.0|::"),
+            replica + " names no host; list the one that others call, and use server --bind");
+        for (int port : List.of(replica.port(), replica.port() + Replica.RAFT_PORT_OFFSET)) {
+          require(port >= 1 && port <= 65535, replica + " must have a port from 1 to 65526");
+          Address used = new Address(replica.host(), port);
+          String other = users.put(used, group.name());
+          require(
+              other == null,
+              "%s would serve both '%s' and '%s'; a server uses up to ten ports, so list servers on one host ten ports apart"
+                  .formatted(used, other, group.name()));
+        }
       }
     }
   }
@@ -71,12 +82,42 @@ public record ClusterFile(
   public static ClusterFile create(
       List<Address> coordinators, int directories, List<List<Address>> shards) {
     return new ClusterFile(
-        UUID.randomUUID().toString(), 1, coordinators, directories, shards, Duration.ofHours(24));
+        UUID.randomUUID().toString(),
+        1,
+        coordinators,
+        directories,
+        shards,
+        DEFAULT_RETENTION,
+        Protection.LOOPBACK);
   }
 
   /** Returns these settings with another time for which callers' request ids are kept. */
   public ClusterFile withReceiptRetention(Duration retention) {
-    return new ClusterFile(clusterId, generation, coordinators, directories, shards, retention);
+    return new ClusterFile(
+        clusterId, generation, coordinators, directories, shards, retention, protection);
+  }
+
+  public ClusterFile withProtection(Protection other) {
+    return new ClusterFile(
+        clusterId, generation, coordinators, directories, shards, receiptRetention, other);
+  }
+
+  ClusterFile nextGeneration() {
+    return new ClusterFile(
+        clusterId, generation + 1, coordinators, directories, shards, receiptRetention, protection);
+  }
+
+  ClusterFile replacing(Address old, Address successor) {
+    UnaryOperator<List<Address>> swap =
+        group -> group.stream().map(server -> server.equals(old) ? successor : server).toList();
+    return new ClusterFile(
+        clusterId,
+        generation,
+        swap.apply(coordinators),
+        directories,
+        shards.stream().map(swap).toList(),
+        receiptRetention,
+        protection);
   }
 
   /** Returns every group: the leases, then the directory's partitions, then the shards. */
@@ -116,58 +157,77 @@ public record ClusterFile(
     return new Layout(clusterId, coordinators, partitions, shards);
   }
 
+  /** Returns every server's address. */
+  public List<Address> servers() {
+    return Stream.concat(coordinators.stream(), shards.stream().flatMap(List::stream)).toList();
+  }
+
+  /** Returns a client for this cluster's replicas, which the caller closes. */
+  public ReplicaClient client() {
+    return new ReplicaClient(clusterId, protection.load());
+  }
+
   /** Writes a new file, and fails if there is one already. */
   public void write(Path file) throws IOException {
-    StringBuilder text = new StringBuilder();
-    text.append("# A Leasehold cluster. Give every server the same file.\n");
-    text.append("format=").append(FORMAT);
-    text.append("\ncluster-id=").append(clusterId);
-    text.append("\ngeneration=").append(generation);
-    text.append("\ncoordinators=").append(join(coordinators));
-    text.append("\ndirectories=").append(directories);
+    Files.writeString(file, text(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+  }
+
+  void overwrite(Path file) throws IOException {
+    DiskFiles.replace(file.toRealPath(), text());
+  }
+
+  private String text() {
+    List<String> lines = new ArrayList<>();
+    lines.add("# A Leasehold cluster. Give every server the same file.");
+    lines.add("format=" + FORMAT);
+    lines.add("cluster-id=" + clusterId);
+    lines.add("generation=" + generation);
+    lines.add("coordinators=" + join(coordinators));
+    lines.add("directories=" + directories);
     for (int i = 0; i < shards.size(); i++) {
-      text.append("\nshard.").append(i).append('=').append(join(shards.get(i)));
+      lines.add("shard." + i + "=" + join(shards.get(i)));
     }
-    text.append("\nreceipt-retention=");
-    text.append(receiptRetention.toString().substring(2).toLowerCase(Locale.ROOT)).append('\n');
-    Files.writeString(file, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    long seconds = receiptRetention.toSeconds();
+    lines.add("receipt-retention=" + (seconds % 3600 == 0 ? seconds / 3600 + "h" : seconds + "s"));
+    lines.add("security=" + protection.mode().name().toLowerCase(Locale.ROOT));
+    for (int i = 0; i < protection.tlsFiles().size(); i++) {
+      String path = protection.tlsFiles().get(i).toString().replace("\\", "\\\\");
+      lines.add(Protection.TLS_SETTINGS.get(i) + "=" + path);
+    }
+    return String.join("\n", lines) + "\n";
   }
 
   /**
-   * Reads a file.
+   * Reads a file. A relative path in it starts from the file's folder.
    *
    * @throws IllegalArgumentException naming the file and the setting that is wrong
    */
   public static ClusterFile read(Path file) throws IOException {
-    Properties settings = new Properties();
-    settings.load(new StringReader(Files.readString(file)));
     try {
-      require(take(settings, "format").equals(FORMAT), "this build reads only format=" + FORMAT);
+      SettingsText text = new SettingsText(Files.readString(file));
+      require(text.take("format", FORMAT::equals), "this build reads only format=" + FORMAT);
       List<List<Address>> shards = new ArrayList<>();
-      while (settings.containsKey("shard." + shards.size())) {
-        shards.add(Address.parseList(take(settings, "shard." + shards.size())));
+      while (text.has("shard." + shards.size())) {
+        shards.add(text.take("shard." + shards.size(), Address::parseList));
       }
       ClusterFile cluster =
           new ClusterFile(
-              take(settings, "cluster-id"),
-              Integer.parseInt(take(settings, "generation")),
-              Address.parseList(take(settings, "coordinators")),
-              Integer.parseInt(take(settings, "directories")),
+              text.take("cluster-id", id -> id),
+              text.take("generation", SettingsText::number),
+              text.take("coordinators", Address::parseList),
+              text.take("directories", SettingsText::number),
               shards,
-              Duration.parse("PT" + take(settings, "receipt-retention")));
-      require(settings.isEmpty(), "unknown settings " + settings.keySet());
+              text.has("receipt-retention")
+                  ? text.take("receipt-retention", SettingsText::time)
+                  : DEFAULT_RETENTION,
+              Protection.read(text, file));
+      text.requireAllTaken();
       return cluster;
-    } catch (IllegalArgumentException | DateTimeParseException e) {
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(file + " is not UTF-8 text; save it as UTF-8", e);
+    } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
-  }
-
-  private static String take(Properties settings, String name) {
-    Object value = settings.remove(name);
-    if (value == null) {
-      throw new IllegalArgumentException(name + " is missing");
-    }
-    return value.toString().strip();
   }
 
   private static String join(List<Address> group) {

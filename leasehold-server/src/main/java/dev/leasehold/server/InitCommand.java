@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -38,15 +39,59 @@ final class InitCommand implements Callable<Integer> {
       description = "Directory partitions, on the ports after each coordinator's. Default: 1.")
   int directories = 1;
 
+  @Option(
+      names = "--plaintext",
+      description = "Allows other machines to connect, with no protection at all.")
+  boolean plaintext;
+
+  @CommandLine.ArgGroup(exclusive = false)
+  @Nullable Tls tls;
+
+  /** Where each server keeps its files for mutual TLS. */
+  static final class Tls {
+    @Option(
+        names = "--tls-cert",
+        required = true,
+        paramLabel = "PEM",
+        description = "A server's certificate.")
+    Path certificate;
+
+    @Option(
+        names = "--tls-key",
+        required = true,
+        paramLabel = "PEM",
+        description = "Its private key.")
+    Path key;
+
+    @Option(
+        names = "--tls-ca",
+        required = true,
+        paramLabel = "PEM",
+        description = "The authority to trust.")
+    Path authority;
+  }
+
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster =
         ClusterFile.create(
-            Address.parseList(coordinators),
-            directories,
-            shards.stream().map(Address::parseList).toList());
+                Address.parseList(coordinators),
+                directories,
+                shards.stream().map(Address::parseList).toList())
+            .withProtection(protection());
     cluster.write(config);
     System.out.println("Wrote " + config + " for the new cluster " + cluster.clusterId());
     return 0;
+  }
+
+  private Protection protection() {
+    if (tls == null) {
+      return plaintext ? Protection.PLAINTEXT : Protection.LOOPBACK;
+    }
+    if (plaintext) {
+      throw new IllegalArgumentException("Give the TLS files or --plaintext, not both");
+    }
+    return Protection.tls(
+        tls.certificate.toAbsolutePath(), tls.key.toAbsolutePath(), tls.authority.toAbsolutePath());
   }
 }

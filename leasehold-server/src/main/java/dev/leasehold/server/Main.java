@@ -1,7 +1,9 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.replication.disk.DamagedDiskException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import picocli.CommandLine;
@@ -10,7 +12,14 @@ import picocli.CommandLine;
 @CommandLine.Command(
     name = "leasehold",
     description = "Sets up, runs and inspects a Leasehold cluster's servers.",
-    subcommands = {InitCommand.class, CertsCommand.class})
+    subcommands = {
+      InitCommand.class,
+      ServerCommand.class,
+      ReplaceCommand.class,
+      TrustDiskCommand.class,
+      RebuildCoordinatorCommand.class,
+      CertsCommand.class
+    })
 public final class Main {
   @CommandLine.Option(
       names = {"-h", "--help"},
@@ -22,6 +31,12 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // JRaft narrates each heartbeat that fails; the replicas log what an operator needs.
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.com.alipay", "error");
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
     System.exit(commandLine().execute(args));
   }
 
@@ -32,7 +47,8 @@ public final class Main {
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> {
               if (!(failure instanceof IllegalArgumentException
-                  || failure instanceof IOException)) {
+                  || failure instanceof IOException
+                  || failure instanceof UncheckedIOException)) {
                 throw failure;
               }
               command.getErr().println("error: " + describe(failure));
@@ -40,14 +56,19 @@ public final class Main {
             });
   }
 
-  private static String describe(Exception failure) {
+  static String describe(Throwable failure) {
+    if (failure instanceof UncheckedIOException) {
+      return String.valueOf(failure.getMessage());
+    }
     if (failure instanceof NoSuchFileException missing) {
       return missing.getFile() + " does not exist";
     }
     if (failure instanceof FileAlreadyExistsException present) {
       return present.getFile() + " exists already, and was left as it is";
     }
-    return failure.getClass() == IOException.class || failure instanceof IllegalArgumentException
+    return failure.getClass() == IOException.class
+            || failure instanceof DamagedDiskException
+            || failure instanceof IllegalArgumentException
         ? String.valueOf(failure.getMessage())
         : failure.toString();
   }

@@ -1,0 +1,91 @@
+package dev.leasehold.server;
+
+import dev.leasehold.server.replication.disk.DiskFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** A server's folder, which one process holds at a time and which serves one purpose for life. */
+final class DataFolder implements Closeable {
+  private static final String IDENTITY = "identity";
+  private static final Set<String> BEFORE_FIRST_USE = Set.of("lock", "identity.next", "lost+found");
+
+  /** Closing any channel to a file would release this process's lock on it, so none is opened. */
+  private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
+
+  final Path path;
+  private final FileChannel lock;
+
+  private DataFolder(Path path, FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  /** Takes a folder that is empty, or that was last used with the same identity lines. */
+  static DataFolder take(Path folder, List<String> identity) throws IOException {
+    Path path = DiskFiles.createFolder(folder).toRealPath();
+    if (!Files.exists(path.resolve(IDENTITY))) {
+      requireEmpty(path);
+    }
+    if (!HELD_HERE.add(path)) {
+      throw inUse(path);
+    }
+    FileChannel lock = null;
+    try {
+      lock = DiskFiles.open(path.resolve("lock"));
+      if (lock.tryLock() == null) {
+        throw inUse(path);
+      }
+      check(path, identity);
+      return new DataFolder(path, lock);
+    } catch (IOException e) {
+      if (lock != null) {
+        lock.close();
+      }
+      HELD_HERE.remove(path);
+      throw e;
+    }
+  }
+
+  private static void requireEmpty(Path path) throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      if (!files.allMatch(file -> BEFORE_FIRST_USE.contains(file.getFileName().toString()))) {
+        throw new IOException(path + " is neither empty nor a Leasehold server's data folder");
+      }
+    }
+  }
+
+  private static void check(Path path, List<String> identity) throws IOException {
+    Path file = path.resolve(IDENTITY);
+    if (!Files.exists(file)) {
+      DiskFiles.replace(file, String.join("\n", identity) + "\n");
+    }
+    List<String> found = Files.readAllLines(file);
+    for (int i = 0; i < identity.size(); i++) {
+      String line = i < found.size() ? found.get(i) : "nothing";
+      if (!line.equals(identity.get(i))) {
+        throw new IOException(
+            "%s was written with %s, but this server has %s. Give it its own folder, or an empty one."
+                .formatted(path, line, identity.get(i)));
+      }
+    }
+  }
+
+  private static IOException inUse(Path path) {
+    return new IOException(path + " is in use by another server");
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lock.isOpen()) {
+      lock.close();
+      HELD_HERE.remove(path);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.leasehold.server;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.replication.ReplicaClient;
+import dev.leasehold.server.replication.ReplicaStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+
+@CommandLine.Command(
+    name = "rebuild-coordinator",
+    description =
+        "Raises the generation, so that the coordinators can start from empty folders without"
+            + " reusing an epoch or a member id. Stop all of them first. The store is not touched.")
+@SuppressWarnings("NullAway.Init") // picocli sets the options
+final class RebuildCoordinatorCommand implements Callable<Integer> {
+  @Mixin ConfigOption config;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterFile cluster = config.read();
+    try (ReplicaClient client = cluster.client()) {
+      List<Address> running =
+          client.statuses(cluster.coordinators()).stream().map(ReplicaStatus::replica).toList();
+      if (!running.isEmpty()) {
+        throw new IOException("Stop every coordinator first; these still answer: " + running);
+      }
+    }
+    // The new coordinator will know nothing of the leases that the old one granted.
+    TimeUnit.NANOSECONDS.sleep(Timing.surelyAfter(Timing.LEASE_NANOS));
+    ClusterFile rebuilt = cluster.nextGeneration();
+    rebuilt.overwrite(config.path);
+    System.out.printf(
+        "%s now has generation %d. Start each coordinator with this file and an empty folder.%n",
+        config.path, rebuilt.generation());
+    return 0;
+  }
+}

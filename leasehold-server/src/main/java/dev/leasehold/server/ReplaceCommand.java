@@ -1,0 +1,66 @@
+package dev.leasehold.server;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.replication.ReplicaClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@CommandLine.Command(
+    name = "replace",
+    description =
+        "Puts a server on a new address in a dead one's place, while the cluster serves. It edits"
+            + " the cluster file and waits for the new server. It is safe to run again.")
+@SuppressWarnings("NullAway.Init") // picocli sets the options
+final class ReplaceCommand implements Callable<Integer> {
+  private static final Duration LIMIT = Duration.ofHours(1);
+
+  @Mixin ConfigOption config;
+
+  @Option(
+      names = "--old",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "The dead server.")
+  Address old;
+
+  @Option(
+      names = "--new",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "Its successor.")
+  Address successor;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterFile cluster = config.read();
+    List<Group> groups = cluster.groupsOf(old);
+    if (groups.isEmpty() && cluster.groupsOf(successor).isEmpty()) {
+      throw new IllegalArgumentException(old + " is not one of " + cluster.servers());
+    }
+    if (!groups.isEmpty()) {
+      if (groups.get(0).replicas().size() == 1) {
+        throw new IllegalArgumentException(
+            old + " is its group's only replica, so none can fill a new one");
+      }
+      cluster = cluster.replacing(old, successor);
+      cluster.overwrite(config.path);
+    }
+    System.out.printf(
+        "%s now lists %s. Start a server there with this file and an empty folder.%n",
+        config.path, successor);
+    try (ReplicaClient client = cluster.client()) {
+      for (Group group : cluster.groupsOf(successor)) {
+        client.setReplicas(group.replicas(), LIMIT);
+        client.awaitCaughtUp(group.replicaIn(successor), LIMIT);
+        System.out.println(group.name() + " is now " + group.replicas());
+      }
+    }
+    System.out.println("Done. Give the other servers this file before their next start.");
+    return 0;
+  }
+}

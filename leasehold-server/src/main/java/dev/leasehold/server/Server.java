@@ -1,0 +1,110 @@
+package dev.leasehold.server;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.replication.Network;
+import dev.leasehold.server.replication.Replica;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that the cluster file gives one address: a coordinator's replicas, or a shard's. */
+public final class Server implements AutoCloseable {
+  private final List<Replica<?>> replicas = new ArrayList<>();
+  private final ArrayDeque<Closeable> files = new ArrayDeque<>();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  private Server() {}
+
+  /** Starts a server that listens on the host that it is listed with, and keeps no audit. */
+  public static Server start(ClusterFile cluster, Address self, Path data) throws IOException {
+    return start(cluster, self, data, null, null);
+  }
+
+  /**
+   * Starts a server, and returns without waiting for its peers.
+   *
+   * @param bindHost the interface to listen on, if not the host in {@code self}
+   * @param audit a file to which every grant, claim and commit is added
+   */
+  public static Server start(
+      ClusterFile cluster, Address self, Path data, @Nullable String bindHost, @Nullable Path audit)
+      throws IOException {
+    List<Group> groups = cluster.groupsOf(self);
+    if (groups.isEmpty()) {
+      throw new IllegalArgumentException(
+          "The cluster file lists no server at " + self + ", only " + cluster.servers());
+    }
+    int generation = groups.get(0).kind() == Group.Kind.SHARD ? 0 : cluster.generation();
+    Network network =
+        new Network(cluster.clusterId(), generation, cluster.protection().load(), bindHost);
+    Server server = new Server();
+    try {
+      DataFolder folder = DataFolder.take(data, identity(cluster, self, groups.get(0)));
+      server.files.push(folder);
+      Roles roles =
+          new Roles(cluster, network, audit, server.files::push, server.failure::complete);
+
+      roles.start(groups, self, folder.path, server.replicas::add);
+      return server;
+    } catch (IOException | RuntimeException e) {
+      server.abort();
+      throw e;
+    }
+  }
+
+  /** The numbers of shards and partitions decide where each key is, so they may never change. */
+  private static List<String> identity(ClusterFile cluster, Address self, Group first) {
+    List<String> lines = new ArrayList<>();
+    lines.add("format=1");
+    lines.add("cluster-id=" + cluster.clusterId());
+    lines.add("group=" + first.name());
+    lines.add("address=" + self);
+    lines.add("replicas=" + first.replicas().size());
+    lines.add("shards=" + cluster.shards().size());
+    if (first.kind() != Group.Kind.SHARD) {
+      lines.add("generation=" + cluster.generation());
+      lines.add("directories=" + cluster.directories());
+    }
+    return lines;
+  }
+
+  /** Completes once every replica here has caught up with its group. */
+  public CompletableFuture<Void> ready() {
+    return CompletableFuture.allOf(
+        replicas.stream().map(Replica::ready).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Completes with the cause if a replica here stops because its disk or its role failed. */
+  public CompletableFuture<Throwable> failure() {
+    return failure.copy();
+  }
+
+  /** Hands over each group that this server leads, and stops. */
+  @Override
+  public synchronized void close() {
+    replicas.forEach(Replica::close);
+    closeFiles();
+  }
+
+  /** Stops without a word to anyone, as a crash would. */
+  public synchronized void abort() {
+    replicas.forEach(Replica::abort);
+    closeFiles();
+  }
+
+  private void closeFiles() {
+    try {
+      while (!files.isEmpty()) {
+        files.pop().close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.leasehold.server;
+
+import dev.leasehold.internal.actor.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@CommandLine.Command(name = "server", description = "Runs what the cluster file gives one address.")
+@SuppressWarnings("NullAway.Init") // picocli sets the options
+final class ServerCommand implements Callable<Integer> {
+  @Mixin ConfigOption config;
+
+  @Option(
+      names = "--listen",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "This server's address, as the cluster file lists it.")
+  Address listen;
+
+  @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its own folder.")
+  Path data;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description = "The interface to listen on, such as 0.0.0.0, if not the listed host.")
+  @Nullable String bindHost;
+
+  @Option(
+      names = "--audit",
+      paramLabel = "FILE",
+      description = "Adds every grant, claim and commit to this file, for the lab's checker.")
+  @Nullable Path audit;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterFile cluster = config.read();
+    Server server = Server.start(cluster, listen, data, bindHost, audit);
+    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "stop"));
+    CompletableFuture<Throwable> failure = server.failure();
+    CompletableFuture.anyOf(
+            server.ready().exceptionallyCompose(e -> new CompletableFuture<>()), failure)
+        .join();
+    if (!failure.isDone()) {
+      String groups =
+          cluster.groupsOf(listen).stream().map(Group::name).collect(Collectors.joining(", "));
+      System.out.println("ready " + listen + " " + groups);
+    }
+    Throwable cause = failure.join();
+    LoggerFactory.getLogger(Server.class).error("A replica failed", cause);
+    System.err.println("error: this server stops: " + Main.describe(cause));
+    // No clean stop: it would need the disk or the role that has just failed.
+    Runtime.getRuntime().halt(1);
+    return 1;
+  }
+}

@@ -1,0 +1,173 @@
+package dev.leasehold.server.replication;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import dev.leasehold.internal.actor.Address;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes what JRaft decides to the role's thread, in order. */
+final class Applier<T> extends StateMachineAdapter {
+  /** The most bytes of entries that wait for the role's thread. */
+  private static final int BACKLOG_BYTES = 32 << 20;
+
+  /** The most bytes in one task, so that a replica that is catching up still takes turns. */
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /** What an entry costs beyond its data, on the heap and in the log. */
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+  final Snapshots snapshots;
+  private final Node raft;
+  private final RoleHost<T> host;
+  private final Executor background;
+  private final Consumer<Throwable> onFailure;
+  private final Semaphore backlog = new Semaphore(BACKLOG_BYTES);
+
+  private record Committed(long index, byte[] entry, @Nullable Closure proposal) {}
+
+  Applier(
+      Node raft,
+      RoleHost<T> host,
+      Snapshots snapshots,
+      Executor background,
+      Consumer<Throwable> onFailure) {
+    this.raft = raft;
+    this.host = host;
+    this.snapshots = snapshots;
+    this.background = background;
+    this.onFailure = onFailure;
+  }
+
+  boolean isBacklogged() {
+    return backlog.hasQueuedThreads();
+  }
+
+  void caughtUp() {
+    onRoleThread(host::caughtUp);
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    while (entries.hasNext()) {
+      List<Committed> batch = new ArrayList<>();
+      int bytes = 0;
+      for (; entries.hasNext() && bytes < BATCH_BYTES; entries.next()) {
+        byte[] entry = bytesOf(entries.getData());
+        batch.add(new Committed(entries.getIndex(), entry, entries.done()));
+        bytes += entry.length + ENTRY_OVERHEAD_BYTES;
+      }
+      int permits = Math.min(bytes, BACKLOG_BYTES);
+      backlog.acquireUninterruptibly(permits);
+      host.env.execute(
+          () -> {
+            host.guard(() -> batch.forEach(c -> host.apply(c.index, c.entry, c.proposal)));
+            backlog.release(permits);
+          });
+      if (snapshots.isDueAfter(bytes)) {
+        background.execute(() -> raft.snapshot(null));
+      }
+    }
+  }
+
+  private static byte[] bytesOf(ByteBuffer data) {
+    if (data.hasArray() && data.arrayOffset() == 0 && data.array().length == data.remaining()) {
+      return data.array();
+    }
+    byte[] bytes = new byte[data.remaining()];
+    data.get(data.position(), bytes);
+    return bytes;
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    captureThen(
+        snapshot -> {
+          try {
+            snapshots.write(Objects.requireNonNull(snapshot), writer);
+            done.run(Status.OK());
+          } catch (IOException | RuntimeException e) {
+            onFailure.accept(e);
+            done.run(new Status(-1, "no snapshot"));
+          }
+        });
+  }
+
+  /** Passes null if the role has failed, so that JRaft never waits for ever. */
+  private void captureThen(Consumer<Role.@Nullable Snapshot> write) {
+    host.env.execute(
+        () -> {
+          AtomicReference<Role.@Nullable Snapshot> captured = new AtomicReference<>();
+          host.guard(() -> captured.set(host.role().snapshot()));
+          background.execute(() -> write.accept(captured.get()));
+        });
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    try {
+      Path folder = snapshots.open(reader);
+      long index = reader.load().getLastIncludedIndex();
+      return CompletableFuture.supplyAsync(
+              () -> host.guard(() -> host.restore(index, folder)), host.env)
+          .join();
+    } catch (IOException | RuntimeException e) {
+      onFailure.accept(e);
+      return false;
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    onRoleThread(() -> host.startedLeading(term));
+  }
+
+  @Override
+  public void onLeaderStop(Status reason) {
+    onRoleThread(host::stoppedLeading);
+  }
+
+  @Override
+  public void onStartFollowing(LeaderChangeContext change) {
+    Address leader = Peers.address(change.getLeaderId().getEndpoint());
+    onRoleThread(() -> host.follow(leader));
+  }
+
+  @Override
+  public void onStopFollowing(LeaderChangeContext change) {
+    onRoleThread(() -> host.follow(null));
+  }
+
+  @Override
+  public void onConfigurationCommitted(Configuration configuration) {
+    List<Address> replicas = Peers.addresses(configuration);
+    onRoleThread(() -> host.setReplicas(replicas));
+  }
+
+  @Override
+  public void onError(RaftException error) {
+    onFailure.accept(new IOException("Raft failed: " + error.getStatus(), error));
+  }
+
+  private void onRoleThread(RoleHost.Step step) {
+    host.env.execute(() -> host.guard(step));
+  }
+}

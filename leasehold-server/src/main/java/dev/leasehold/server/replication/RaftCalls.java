@@ -1,0 +1,133 @@
+package dev.leasehold.server.replication;
+
+import com.alipay.sofa.jraft.error.InvokeTimeoutException;
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.google.protobuf.Message;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** JRaft's calls to its peers that await an answer. It runs on the replica's Raft thread. */
+final class RaftCalls {
+  private final Env env;
+  private final RestartRule rule;
+  private final Supplier<List<Address>> voters;
+  private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
+  private @Nullable Round round;
+  private long lastId;
+  private long sweepNanos = Long.MAX_VALUE;
+
+  private record Waiting(
+      Address peer,
+      InvokeCallback callback,
+      boolean isAppend,
+      long deadlineNanos,
+      @Nullable Election<Runnable> election) {
+    /** Appends go on at once, which saves a wake-up for each. The others may wait for a disk. */
+    void end(@Nullable Message answer, @Nullable Throwable failure) {
+      if (isAppend) {
+        callback.complete(answer, failure);
+      } else {
+        callback.executor().execute(() -> callback.complete(answer, failure));
+      }
+    }
+  }
+
+  private record Round(
+      long term, boolean preVote, Set<Address> asked, Election<Runnable> election) {}
+
+  /** Takes the peers whose votes an election asks for, from {@code voters}. */
+  RaftCalls(Env env, RestartRule rule, Supplier<List<Address>> voters) {
+    this.env = env;
+    this.rule = rule;
+    this.voters = voters;
+    this.lastId = env.random().nextLong();
+  }
+
+  void call(Address peer, Message request, InvokeCallback callback, long timeoutMillis) {
+    long now = env.clock().nanos();
+    Election<Runnable> election = null;
+    if (request instanceof RequestVoteRequest vote) {
+      // A pre-vote at or below the floor may go out: its answers raise this replica's term.
+      if (vote.getPreVote() ? !rule.polled() : !rule.mayVote(vote.getTerm())) {
+        return;
+      }
+      election = electionOf(vote, peer, now);
+    }
+    long deadlineNanos = now + timeoutMillis * Timing.MILLISECOND_NANOS;
+    Waiting call =
+        new Waiting(
+            peer, callback, request instanceof AppendEntriesRequest, deadlineNanos, election);
+    if (request instanceof ReadIndexRequest) {
+      // JRaft would have the new leader confirm a read for a replica that has stopped leading.
+      call.end(null, new RemotingException("not the leader"));
+      return;
+    }
+    waiting.put(++lastId, call);
+    sweepNanos = Math.min(sweepNanos, deadlineNanos);
+    env.send(Peers.raftAddress(peer), new RaftMessages.RaftCall(lastId, request));
+  }
+
+  private Election<Runnable> electionOf(RequestVoteRequest vote, Address peer, long now) {
+    if (round == null
+        || round.term != vote.getTerm()
+        || round.preVote != vote.getPreVote()
+        || round.asked.contains(peer)) {
+      Election<Runnable> election = new Election<>(voters.get(), rule.caughtUp(), now);
+      round = new Round(vote.getTerm(), vote.getPreVote(), new HashSet<>(), election);
+    }
+    round.asked.add(peer);
+    return round.election;
+  }
+
+  void answered(RaftMessages.Result result) {
+    Waiting call = waiting.remove(result.id());
+    if (call == null) {
+      return;
+    }
+    Runnable deliver = () -> call.end(result.body(), null);
+    if (call.election != null
+        && result.body() instanceof RequestVoteResponse vote
+        && vote.getGranted()) {
+      call.election
+          .granted(call.peer, result.caughtUp(), deliver, env.clock().nanos())
+          .forEach(Runnable::run);
+    } else {
+      deliver.run();
+    }
+  }
+
+  void disconnected(Address peer) {
+    fail(call -> call.peer.equals(peer), () -> new RemotingException("disconnected"));
+  }
+
+  /** Fails the calls that are overdue, and returns when to look again. */
+  long endTurn() {
+    long now = env.clock().nanos();
+    if (now >= sweepNanos) {
+      fail(call -> now >= call.deadlineNanos, InvokeTimeoutException::new);
+      sweepNanos =
+          waiting.values().stream().mapToLong(Waiting::deadlineNanos).min().orElse(Long.MAX_VALUE);
+    }
+    return sweepNanos;
+  }
+
+  private void fail(Predicate<Waiting> which, Supplier<Throwable> reason) {
+    List<Waiting> failed = waiting.values().stream().filter(which).toList();
+    waiting.values().removeIf(which);
+    failed.forEach(call -> call.end(null, reason.get()));
+  }
+}

@@ -1,0 +1,246 @@
+package dev.leasehold.server.replication;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.disk.VoteFile;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stands between a JRaft node and its peers, and lets through only what the {@link RestartRule}
+ * allows. It has a thread and a port of its own, so that a busy role delays no heartbeat.
+ */
+final class RaftLink implements Actor {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLink.class);
+  private static final long POLL_NANOS = 40 * Timing.MILLISECOND_NANOS;
+  private static final long EXPLAIN_NANOS = 5000 * Timing.MILLISECOND_NANOS;
+
+  final RaftCalls calls;
+  private final Env env;
+  private final ReplicaSettings settings;
+  private final NodeImpl raft;
+  private final VoteFile votes;
+  private final Applier<?> applier;
+  private final Executor background;
+  private final RestartRule rule;
+  private boolean started;
+  private boolean announced;
+  private long pollNanos;
+  private long explainNanos;
+
+  RaftLink(
+      Env env,
+      ReplicaSettings settings,
+      NodeImpl raft,
+      VoteFile votes,
+      Applier<?> applier,
+      Executor background) {
+    this.env = env;
+    this.settings = settings;
+    this.raft = raft;
+    this.votes = votes;
+    this.applier = applier;
+    this.background = background;
+    long now = env.clock().nanos();
+    this.rule =
+        new RestartRule(
+            settings.self(), settings.replicas(), votes.getTerm(), env.random().nextLong(), now);
+    this.calls = new RaftCalls(env, rule, this::voters);
+    this.explainNanos = now + EXPLAIN_NANOS;
+  }
+
+  /** The JRaft node has loaded its disk, or is about to be shut down. */
+  void setStarted(boolean started) {
+    this.started = started;
+  }
+
+  void trustDisk() {
+    rule.trustDisk();
+  }
+
+  /** While a replica is being replaced, the voters of the old and the new list are both asked. */
+  private List<Address> voters() {
+    Set<Address> voters = new LinkedHashSet<>(Peers.addresses(raft.getCurrentConf()));
+    voters.addAll(rule.peers());
+    voters.remove(settings.self());
+    return List.copyOf(voters);
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (message instanceof RaftMessages.Result result) {
+      calls.answered(result);
+    } else if (message instanceof RaftMessages.RaftCall call) {
+      handle(call.body(), new Answerer(from, call.id(), rule.caughtUp()));
+    } else if (message instanceof RaftMessages.Report report) {
+      rule.reported(Peers.replicaAt(from), report);
+    } else if (message instanceof RaftMessages.Poll poll && started) {
+      env.send(from, report(poll.nonce()));
+    }
+  }
+
+  private RaftMessages.Report report(long nonce) {
+    // If the term is the same before and after, a leader has led it throughout.
+    long termBefore = votes.getTerm();
+    boolean leading = raft.isLeader();
+    long lastIndex = raft.getLastLogIndex();
+    long term = votes.getTerm();
+    return new RaftMessages.Report(
+        nonce,
+        rule.caughtUp(),
+        leading && term == termBefore,
+        term,
+        lastIndex,
+        Peers.addresses(raft.getCurrentConf()));
+  }
+
+  private void handle(com.google.protobuf.Message request, Answerer answerer) {
+    RpcRequestClosure done = new RpcRequestClosure(answerer);
+    com.google.protobuf.Message answer = null;
+    if (!started || !rule.polled()) {
+      answer = busy("starting");
+    } else if (request instanceof AppendEntriesRequest append) {
+      answer = append(append, done);
+    } else if (request instanceof RequestVoteRequest vote) {
+      answer = vote(vote);
+    } else if (request instanceof GetFileRequest file) {
+      applier.snapshots.beingCopied();
+      inBackground(done, () -> FileService.getInstance().handleGetFile(file, done));
+    } else if (request instanceof InstallSnapshotRequest install
+        && rule.mayFollow(install.getTerm())) {
+      inBackground(done, () -> raft.handleInstallSnapshot(install, done));
+    } else if (request instanceof TimeoutNowRequest handOver && rule.caughtUp()) {
+      answer = raft.handleTimeoutNowRequest(handOver, done);
+    } else {
+      answer = busy("catching up");
+    }
+    if (answer != null) {
+      done.sendResponse(answer);
+    }
+  }
+
+  private com.google.protobuf.@Nullable Message append(
+      AppendEntriesRequest request, RpcRequestClosure done) {
+    if (!rule.mayFollow(request.getTerm())) {
+      return AppendEntriesResponse.newBuilder().setSuccess(false).setTerm(rule.floorTerm()).build();
+    }
+    // JRaft holds every entry in memory until it is applied.
+    return request.getEntriesCount() > 0 && applier.isBacklogged()
+        ? busy("applying")
+        : raft.handleAppendEntriesRequest(request, done);
+  }
+
+  private com.google.protobuf.Message vote(RequestVoteRequest request) {
+    // JRaft's leader can grant a pre-vote against itself, to a follower that wakes from a pause.
+    if (!rule.mayVote(request.getTerm()) || (request.getPreVote() && raft.isLeader())) {
+      long term = Math.max(rule.floorTerm(), votes.getTerm());
+      return RequestVoteResponse.newBuilder().setGranted(false).setTerm(term).build();
+    }
+    return request.getPreVote()
+        ? raft.handlePreVoteRequest(request)
+        : raft.handleRequestVoteRequest(request);
+  }
+
+  private void inBackground(
+      RpcRequestClosure done, Supplier<com.google.protobuf.@Nullable Message> work) {
+    background.execute(
+        () -> {
+          com.google.protobuf.Message answer = work.get();
+          if (answer != null) {
+            done.sendResponse(answer);
+          }
+        });
+  }
+
+  private static ErrorResponse busy(String reason) {
+    return ErrorResponse.newBuilder()
+        .setErrorCode(RaftError.EBUSY.getNumber())
+        .setErrorMsg(reason)
+        .build();
+  }
+
+  @Override
+  public void disconnected(Address peer) {
+    calls.disconnected(Peers.replicaAt(peer));
+  }
+
+  @Override
+  public long endTurn() {
+    long callsNanos = calls.endTurn();
+    return announced || !started ? callsNanos : Math.min(callsNanos, catchUp());
+  }
+
+  private long catchUp() {
+    if (raft.isLeader(false)) {
+      rule.trustDisk();
+    }
+    rule.applied(raft.getLastAppliedLogIndex());
+    if (rule.caughtUp()) {
+      announced = true;
+      applier.caughtUp();
+      return Long.MAX_VALUE;
+    }
+    long now = env.clock().nanos();
+    if (now >= pollNanos) {
+      pollNanos = now + POLL_NANOS;
+      rule.toPoll(now).forEach(peer -> env.send(Peers.raftAddress(peer), rule.poll()));
+    }
+    if (now >= explainNanos) {
+      explainNanos = now + EXPLAIN_NANOS;
+      LOG.info("{} is waiting for {}", settings.name(), rule.awaited());
+    }
+    return pollNanos;
+  }
+
+  /** Sends the answer to one call, from any thread. */
+  private final class Answerer implements RpcContext {
+    private final Address caller;
+    private final long id;
+    private final boolean caughtUp;
+
+    Answerer(Address caller, long id, boolean caughtUp) {
+      this.caller = caller;
+      this.id = id;
+      this.caughtUp = caughtUp;
+    }
+
+    @Override
+    public void sendResponse(Object answer) {
+      Message result = new RaftMessages.Result(id, caughtUp, (com.google.protobuf.Message) answer);
+      env.execute(() -> env.send(caller, result));
+    }
+
+    @Override
+    public @Nullable Connection getConnection() {
+      return null;
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return caller.toString();
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.leasehold.server.replication;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** What the replicas of one group send each other. */
+final class RaftMessages {
+  private static final int CALL = 112;
+  private static final int RESULT = 113;
+  private static final int POLL = 114;
+  private static final int REPORT = 115;
+
+  /** JRaft's messages. A position in this list is part of the wire format. */
+  private static final List<com.google.protobuf.Message> BODIES =
+      List.of(
+          RpcRequests.AppendEntriesRequest.getDefaultInstance(),
+          RpcRequests.AppendEntriesResponse.getDefaultInstance(),
+          RpcRequests.RequestVoteRequest.getDefaultInstance(),
+          RpcRequests.RequestVoteResponse.getDefaultInstance(),
+          RpcRequests.InstallSnapshotRequest.getDefaultInstance(),
+          RpcRequests.InstallSnapshotResponse.getDefaultInstance(),
+          RpcRequests.GetFileRequest.getDefaultInstance(),
+          RpcRequests.GetFileResponse.getDefaultInstance(),
+          RpcRequests.TimeoutNowRequest.getDefaultInstance(),
+          RpcRequests.TimeoutNowResponse.getDefaultInstance(),
+          RpcRequests.ErrorResponse.getDefaultInstance());
+
+  private static final List<Class<?>> BODY_CLASSES =
+      BODIES.stream().<Class<?>>map(Object::getClass).toList();
+
+  static final Message.Reader READER =
+      (tag, in) ->
+          switch (tag) {
+            case CALL -> new RaftCall(in.readLong(), getBody(in));
+            case RESULT -> new Result(in.readLong(), in.readBoolean(), getBody(in));
+            case POLL -> new Poll(in.readLong());
+            case REPORT ->
+                new Report(
+                    in.readLong(),
+                    in.readBoolean(),
+                    in.readBoolean(),
+                    in.readLong(),
+                    in.readLong(),
+                    Wire.getList(in, Address::get));
+            default -> null;
+          };
+
+  private RaftMessages() {}
+
+  record RaftCall(long id, com.google.protobuf.Message body) implements Message {
+    @Override
+    public int tag() {
+      return CALL;
+    }
+
+    @Override
+    public boolean mayBeOvertaken() {
+      return false;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      putBody(out.writeLong(id), body);
+    }
+  }
+
+  /** The answer to a call, and whether its sender had caught up when the call arrived. */
+  record Result(long id, boolean caughtUp, com.google.protobuf.Message body) implements Message {
+    @Override
+    public int tag() {
+      return RESULT;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      putBody(out.writeLong(id).writeBoolean(caughtUp), body);
+    }
+  }
+
+  /** Asks for a {@link Report}. The nonce is new at each start, so that no older report counts. */
+  record Poll(long nonce) implements Message {
+    @Override
+    public int tag() {
+      return POLL;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      out.writeLong(nonce);
+    }
+  }
+
+  record Report(
+      long nonce,
+      boolean caughtUp,
+      boolean leading,
+      long term,
+      long lastIndex,
+      List<Address> replicas)
+      implements Message {
+    boolean isAheadOf(Report other) {
+      return term != other.term ? term > other.term : lastIndex > other.lastIndex;
+    }
+
+    @Override
+    public int tag() {
+      return REPORT;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      out.writeLong(nonce).writeBoolean(caughtUp).writeBoolean(leading);
+      Wire.putList(out.writeLong(term).writeLong(lastIndex), replicas, Address::put);
+    }
+  }
+
+  private static void putBody(ByteBuf out, com.google.protobuf.Message body) {
+    int size = body.getSerializedSize();
+    Wire.putNumber(out.writeByte(BODY_CLASSES.indexOf(body.getClass())), size);
+    out.ensureWritable(size);
+    try {
+      CodedOutputStream target =
+          CodedOutputStream.newInstance(out.nioBuffer(out.writerIndex(), size));
+      body.writeTo(target);
+      target.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    out.writerIndex(out.writerIndex() + size);
+  }
+
+  private static com.google.protobuf.Message getBody(ByteBuf in) {
+    int kind = in.readUnsignedByte();
+    if (kind >= BODIES.size()) {
+      throw new MalformedException("a Raft message of kind " + kind);
+    }
+    try {
+      return BODIES
+          .get(kind)
+          .getParserForType()
+          .parseFrom(in.readSlice(Wire.getCount(in)).nioBuffer());
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedException("a Raft message: " + e.getMessage());
+    }
+  }
+}

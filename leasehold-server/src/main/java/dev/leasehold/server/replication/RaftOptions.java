@@ -1,0 +1,55 @@
+package dev.leasehold.server.replication;
+
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import java.util.concurrent.Executor;
+
+/** How JRaft is set up, and how {@link RaftTransport} finds the replica that it serves. */
+final class RaftOptions extends NodeOptions {
+  /** The slots in each of JRaft's queues. It refuses an entry when one is full. */
+  static final int QUEUE_SLOTS = 4096;
+
+  private static final int LEADER_SILENCE_MILLIS = 600;
+
+  final Executor raftThread;
+  final RaftCalls calls;
+
+  RaftOptions(
+      ReplicaSettings settings,
+      LogStorage log,
+      RaftMetaStorage votes,
+      Executor raftThread,
+      RaftCalls calls) {
+    this.raftThread = raftThread;
+    this.calls = calls;
+    setInitialConf(Peers.configuration(settings.replicas()));
+    setSnapshotUri(settings.folder().resolve("snapshots").toString());
+    setServiceFactory(
+        new DefaultJRaftServiceFactory() {
+          @Override
+          public LogStorage createLogStorage(
+              String uri, com.alipay.sofa.jraft.option.RaftOptions options) {
+            return log;
+          }
+
+          @Override
+          public RaftMetaStorage createRaftMetaStorage(
+              String uri, com.alipay.sofa.jraft.option.RaftOptions options) {
+            return votes;
+          }
+        });
+    setElectionTimeoutMs(LEADER_SILENCE_MILLIS);
+    setSnapshotIntervalSecs(1800);
+    setTimerPoolSize(1);
+    setRpcProcessorThreadPoolSize(6);
+    setRpcDefaultTimeout(3000);
+    getRaftOptions().setDisruptorBufferSize(QUEUE_SLOTS);
+    getRaftOptions().setMaxAppendBufferSize(4 << 20);
+    getRaftOptions().setMaxBodySize(1 << 20);
+    getRaftOptions().setMaxReplicatorInflightMsgs(8);
+    getRaftOptions().setMaxByteCountPerRpc(512 << 10);
+    getRaftOptions().setSyncMeta(true);
+  }
+}

@@ -1,0 +1,226 @@
+package dev.leasehold.server.replication;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.disk.DamagedDiskException;
+import dev.leasehold.server.replication.disk.DiskFiles;
+import dev.leasehold.server.replication.disk.FileLog;
+import dev.leasehold.server.replication.disk.VoteFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One running replica: a {@link Role} on one thread and port, Raft's messages on another, and a log
+ * on disk. An entry goes from {@link Reign} through JRaft to {@link FileLog} and {@link RaftCalls},
+ * and once committed comes back through {@link Applier} to {@link RoleHost}.
+ */
+public final class Replica<T> implements AutoCloseable {
+  /** Raft's messages use the port this far above the replica's own. */
+  public static final int RAFT_PORT_OFFSET = 5;
+
+  private static final long HAND_OVER_MILLIS = 700;
+  private static final AtomicInteger STARTS = new AtomicInteger();
+
+  static {
+    // JRaft sizes its shared pools by this; they only pass on heartbeats and failures.
+    System.setProperty("jraft.available_processors", "1");
+  }
+
+  private final ReplicaSettings settings;
+  private final Consumer<Throwable> onFailure;
+  private final RaftPool pool;
+  private final NodeImpl raft;
+  private final Node roleNode;
+  private final Node raftNode;
+  private final FileLog log;
+  private final RoleHost<T> host;
+  private final RaftLink link;
+  private final RaftOptions options;
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile boolean running;
+
+  /** Makes a replica's role, empty. */
+  @FunctionalInterface
+  public interface RoleFactory<T> {
+    Role<T> create(Env env, ReplicatedLog<T> log) throws IOException;
+  }
+
+  /**
+   * Starts a replica from its folder, and returns once it has loaded its own snapshot.
+   *
+   * @param reader reads the role's messages
+   * @param onFailure told once if the replica's disk or role fails later; it then answers nobody
+   */
+  public static <T> Replica<T> start(
+      ReplicaSettings settings,
+      Network network,
+      Message.Reader reader,
+      RoleFactory<T> role,
+      Consumer<Throwable> onFailure)
+      throws IOException {
+    Replica<T> replica = new Replica<>(settings, network, reader, onFailure);
+    try {
+      replica.load(role);
+      return replica;
+    } catch (IOException | RuntimeException e) {
+      replica.close();
+      throw e;
+    }
+  }
+
+  private Replica(
+      ReplicaSettings settings,
+      Network network,
+      Message.Reader reader,
+      Consumer<Throwable> onFailure)
+      throws IOException {
+    this.settings = settings;
+    this.onFailure = onFailure;
+    this.pool = new RaftPool(settings.group());
+    Path folder = DiskFiles.createFolder(settings.folder());
+    VoteFile votes = new VoteFile(folder.resolve("vote"), this::fail);
+    this.log = new FileLog(folder.resolve("log"), settings.segmentBytes(), pool, this::fail);
+    Node bound = null;
+    try {
+      bound = Node.bind(network.forRole(settings, reader).onFailure(this::fail));
+      this.raftNode = Node.bind(network.forRaft(settings).onFailure(this::fail));
+      this.roleNode = bound;
+    } catch (RuntimeException e) {
+      if (bound != null) {
+        bound.abort();
+      }
+      log.shutdown();
+      throw e;
+    }
+    // JRaft keeps pools and nodes in tables for the whole JVM. Peers never compare this name.
+    String name = settings.group() + "-" + STARTS.incrementAndGet();
+    ThreadPoolsFactory.registerThreadPool(name, pool);
+    this.raft = new NodeImpl(name, Peers.id(settings.self()));
+    this.host =
+        new RoleHost<>(roleNode.env(), settings, raft, log, votes, this::trustDisk, this::fail);
+    Applier<T> applier =
+        new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), pool, this::fail);
+    this.link = new RaftLink(raftNode.env(), settings, raft, votes, applier, pool);
+    this.options = new RaftOptions(settings, log, votes, this::onRaftThread, link.calls);
+    options.setFsm(applier);
+  }
+
+  private void load(RoleFactory<T> role) throws IOException {
+    host.createRole(role);
+    roleNode.start(host);
+    raftNode.start(link);
+    pool.sendEntriesOn(raftNode.env());
+    NodeManager.getInstance().addAddress(raft.getServerId().getEndpoint());
+    running = raft.init(options);
+    Throwable cause = failure.get();
+    if (cause != null) {
+      throw cause instanceof IOException io ? io : new IOException(cause.toString(), cause);
+    }
+    if (!running) {
+      throw new DamagedDiskException(
+          "The log and the snapshot in " + settings.folder() + " cannot be used together");
+    }
+    raftNode.env().execute(() -> link.setStarted(true));
+  }
+
+  private void onRaftThread(Runnable task) {
+    if (raftNode.inLoop()) {
+      task.run();
+    } else {
+      raftNode.env().execute(task);
+    }
+  }
+
+  private void trustDisk() {
+    raftNode.env().execute(link::trustDisk);
+  }
+
+  /** Falls silent, so that the others elect a leader and callers go there. */
+  private void fail(Throwable cause) {
+    if (closed.get() || !failure.compareAndSet(null, cause)) {
+      return;
+    }
+    if (running) {
+      host.ready.completeExceptionally(cause);
+      pool.execute(
+          () -> {
+            raftNode.abort();
+            onFailure.accept(cause);
+          });
+      host.env.execute(host::silence);
+    }
+  }
+
+  /** Completes once the replica has caught up with its group. */
+  public CompletableFuture<Void> ready() {
+    return host.ready.copy();
+  }
+
+  /** Hands leadership over, if this replica has it, and stops. */
+  @Override
+  public void close() {
+    stop(failure.get() == null);
+  }
+
+  /** Stops without a word to anyone, as a crash would. */
+  public void abort() {
+    stop(false);
+  }
+
+  private void stop(boolean handOver) {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    try {
+      if (running && handOver) {
+        handOver();
+      }
+      raftNode.abort();
+      pool.sendEntriesOn(null);
+      CompletableFuture<Void> stopped = CompletableFuture.runAsync(host::stop, host.env);
+      if (running) {
+        stopped.join();
+        raft.shutdown();
+        raft.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      NodeManager.getInstance().removeAddress(raft.getServerId().getEndpoint());
+      roleNode.close();
+      host.closeRole();
+      log.shutdown();
+    }
+  }
+
+  private void handOver() throws InterruptedException {
+    if (!raft.isLeader() || !raft.transferLeadershipTo(PeerId.ANY_PEER).isOk()) {
+      return;
+    }
+    // Stay to vote, and to name the new leader to callers.
+    long deadline = Clock.SYSTEM.nanos() + TimeUnit.MILLISECONDS.toNanos(HAND_OVER_MILLIS);
+    host.env.execute(host::stop);
+    while (Clock.SYSTEM.nanos() < deadline && !followsAnother()) {
+      Thread.sleep(5);
+    }
+  }
+
+  private boolean followsAnother() {
+    PeerId leader = raft.getLeaderId();
+    return leader != null && !leader.equals(raft.getServerId());
+  }
+}

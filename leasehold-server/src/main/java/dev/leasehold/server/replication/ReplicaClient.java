@@ -1,0 +1,161 @@
+package dev.leasehold.server.replication;
+
+import dev.leasehold.Security;
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Message;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/** Asks single replicas for their status, and gives them an operator's orders. Calls block. */
+public final class ReplicaClient implements AutoCloseable {
+  private static final long ANSWER_MILLIS = 1000;
+  private static final long RETRY_MILLIS = 20;
+
+  private final Node node;
+  private final Map<Long, Waiting> waiting = new HashMap<>();
+  private final AtomicLong lastId = new AtomicLong();
+
+  public ReplicaClient(String clusterId, Security security) {
+    node =
+        Node.bind(
+            new NodeSettings("replica-client", Envelopes.reader(ReplicaStatus.READER))
+                .clusterId(clusterId)
+                .security(security));
+    node.start(new Answers());
+  }
+
+  /** Returns a replica's status, or nothing if it is down or silent for a second. */
+  public Optional<ReplicaStatus> status(Address replica) {
+    return ask(replica, ReplicaOrder.Kind.STATUS, List.of()).join();
+  }
+
+  /** Returns the status of each replica that answers within a second. */
+  public List<ReplicaStatus> statuses(List<Address> replicas) {
+    return replicas.stream()
+        .map(replica -> ask(replica, ReplicaOrder.Kind.STATUS, List.of()))
+        .toList()
+        .stream()
+        .flatMap(answer -> answer.join().stream())
+        .toList();
+  }
+
+  /** Returns the replica that leads in the highest term, if any says that it leads. */
+  public Optional<Address> leader(List<Address> group) {
+    return statuses(group).stream()
+        .filter(status -> status.state() == ReplicaStatus.State.LEADER)
+        .max(Comparator.comparingLong(ReplicaStatus::term))
+        .map(ReplicaStatus::replica);
+  }
+
+  /** Waits until a group has a leader, and returns it. */
+  public Address awaitLeader(List<Address> group, Duration limit) throws IOException {
+    return await("No replica of " + group + " led", limit, () -> leader(group));
+  }
+
+  /** Waits until a replica has caught up with its group, and so may vote. */
+  public ReplicaStatus awaitCaughtUp(Address replica, Duration limit) throws IOException {
+    return await(
+        replica + " did not catch up",
+        limit,
+        () -> status(replica).filter(status -> status.state() != ReplicaStatus.State.CATCHING_UP));
+  }
+
+  /** Has a group's leader fill the replicas that are new in this list, and then switch to it. */
+  public void setReplicas(List<Address> replicas, Duration limit) throws IOException {
+    await(
+        "The group did not become " + replicas,
+        limit,
+        () ->
+            leader(replicas).flatMap(l -> ask(l, ReplicaOrder.Kind.SET_REPLICAS, replicas).join()));
+  }
+
+  /**
+   * Makes a replica that is catching up vote at once. Acknowledged writes are lost if its disk
+   * lacks them and so do the others that then vote.
+   *
+   * @return its status before the order, or nothing if it does not answer
+   */
+  public Optional<ReplicaStatus> trustDisk(Address replica) {
+    return ask(replica, ReplicaOrder.Kind.TRUST_DISK, List.of()).join();
+  }
+
+  private <R> R await(String otherwise, Duration limit, Supplier<Optional<R>> attempt)
+      throws IOException {
+    long deadline = Clock.SYSTEM.nanos() + limit.toNanos();
+    do {
+      Optional<R> result = attempt.get();
+      if (result.isPresent()) {
+        return result.get();
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
+    } while (Clock.SYSTEM.nanos() < deadline && !Thread.currentThread().isInterrupted());
+    throw new IOException(
+        otherwise
+            + " within "
+            + limit.toSeconds()
+            + " s"
+            + node.lastProblem().map(problem -> ". " + problem).orElse(""));
+  }
+
+  private CompletableFuture<Optional<ReplicaStatus>> ask(
+      Address replica, ReplicaOrder.Kind kind, List<Address> replicas) {
+    CompletableFuture<Optional<ReplicaStatus>> answer = new CompletableFuture<>();
+    long id = lastId.incrementAndGet();
+    node.env()
+        .execute(
+            () -> {
+              waiting.values().removeIf(call -> call.answer.isDone());
+              waiting.put(id, new Waiting(replica, answer));
+              node.env().send(replica, new Request(id, new ReplicaOrder(kind, replicas)));
+            });
+    return answer.completeOnTimeout(Optional.empty(), ANSWER_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    node.abort();
+  }
+
+  private record Waiting(Address replica, CompletableFuture<Optional<ReplicaStatus>> answer) {}
+
+  private final class Answers implements Actor {
+    @Override
+    public void receive(Address from, Message message) {
+      if (message instanceof Reply reply && reply.body() instanceof ReplicaStatus status) {
+        Waiting call = waiting.remove(reply.call());
+        if (call != null) {
+          call.answer.complete(Optional.of(status));
+        }
+      }
+    }
+
+    @Override
+    public void disconnected(Address peer) {
+      waiting.values().stream()
+          .filter(call -> call.replica.equals(peer))
+          .forEach(call -> call.answer.complete(Optional.empty()));
+    }
+
+    @Override
+    public long endTurn() {
+      return Long.MAX_VALUE;
+    }
+  }
+}

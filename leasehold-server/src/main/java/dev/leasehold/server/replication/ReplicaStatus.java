@@ -1,0 +1,56 @@
+package dev.leasehold.server.replication;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/**
+ * What a replica says of itself. A leader that is cut off says that it leads for up to a second.
+ *
+ * @param appliedIndex the index of the last entry that its role has applied
+ * @param replicas its group, as far as it knows
+ */
+public record ReplicaStatus(
+    String group,
+    Address replica,
+    State state,
+    long term,
+    long appliedIndex,
+    List<Address> replicas)
+    implements Message {
+  private static final int TAG = 117;
+
+  static final Message.Reader READER =
+      (tag, in) ->
+          tag == TAG
+              ? new ReplicaStatus(
+                  Wire.getString(in),
+                  Address.get(in),
+                  Wire.getEnum(in, List.of(State.values())),
+                  in.readLong(),
+                  in.readLong(),
+                  Wire.getList(in, Address::get))
+              : null;
+
+  /** A replica's part in its group. */
+  public enum State {
+    CATCHING_UP,
+    FOLLOWER,
+    LEADER
+  }
+
+  @Override
+  public int tag() {
+    return TAG;
+  }
+
+  @Override
+  public void write(ByteBuf out) {
+    Wire.putString(out, group);
+    Address.put(out, replica);
+    out.writeByte(state.ordinal()).writeLong(term).writeLong(appliedIndex);
+    Wire.putList(out, replicas, Address::put);
+  }
+}

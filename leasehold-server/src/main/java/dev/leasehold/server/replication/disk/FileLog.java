@@ -1,0 +1,273 @@
+package dev.leasehold.server.replication.disk;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's log, in preallocated, checksummed files. An append returns once it is synced.
+ *
+ * <p>Nothing written is ever changed. To cut the log's end, to empty it, and after a restart, it
+ * begins a new {@link Segment}, whose header overrides what came before in one atomic write.
+ *
+ * <p>JRaft calls the methods that change the log on one thread, and the others on any.
+ */
+public final class FileLog implements LogStorage {
+  private static final int SCRATCH_BYTES = 1 << 20;
+
+  private final ConcurrentSkipListMap<Long, Segment> byFirstIndex = new ConcurrentSkipListMap<>();
+  private final List<ConfigurationEntry> configurationsFound = new ArrayList<>();
+  private final RecentEntries recent = new RecentEntries();
+  private final ByteBuffer scratch = ByteBuffer.allocateDirect(SCRATCH_BYTES);
+  private final RandomGenerator salts = new SecureRandom();
+  private final SpareFiles spares;
+  private final int segmentBytes;
+  private final Consumer<Throwable> onFailure;
+  private volatile long firstIndex = 1;
+  private volatile long lastIndex;
+  private long sequence;
+
+  /**
+   * Opens a log, or creates it. A torn last batch is dropped.
+   *
+   * @param onFailure told when a later read or write fails; the replica must then stop
+   * @throws DamagedDiskException if entries that had been synced are damaged
+   */
+  public FileLog(Path folder, int segmentBytes, Executor background, Consumer<Throwable> onFailure)
+      throws IOException {
+    this.segmentBytes = segmentBytes;
+    this.onFailure = onFailure;
+    this.spares = new SpareFiles(DiskFiles.createFolder(folder), segmentBytes, background);
+    List<Segment> found = new ArrayList<>();
+    try {
+      try (DirectoryStream<Path> paths =
+          Files.newDirectoryStream(folder, "*" + SpareFiles.SUFFIX)) {
+        for (Path path : paths) {
+          Segment segment = Segment.open(path);
+          if (segment == null) {
+            spares.add(path);
+          } else {
+            found.add(segment);
+          }
+        }
+      }
+      if (!found.isEmpty()) {
+        recover(found);
+      }
+      beginSegment(firstIndex, lastIndex + 1);
+    } catch (IOException e) {
+      for (Segment segment : found) {
+        segment.file.close();
+      }
+      throw e;
+    }
+  }
+
+  private void recover(List<Segment> found) throws IOException {
+    found.sort(Comparator.comparingLong((Segment s) -> s.sequence).reversed());
+    Segment newest = found.get(0);
+    sequence = newest.sequence;
+    firstIndex = newest.logStart;
+    long endIndex = Long.MAX_VALUE;
+    for (Segment segment : found) {
+      if (endIndex <= firstIndex || segment.firstIndex >= endIndex) {
+        free(segment);
+        continue;
+      }
+      segment.recover(endIndex, this::noteConfiguration);
+      if (endIndex != Long.MAX_VALUE && segment.nextIndex() != endIndex) {
+        throw segment.damaged(segment.nextIndex());
+      }
+      byFirstIndex.put(segment.firstIndex, segment);
+      endIndex = segment.firstIndex;
+    }
+    if (endIndex > firstIndex) {
+      throw newest.damaged(firstIndex);
+    }
+    lastIndex = newest.nextIndex() - 1;
+  }
+
+  private void noteConfiguration(LogEntry entry) {
+    if (entry.getPeers() != null && entry.getId().getIndex() >= firstIndex) {
+      Configuration old =
+          new Configuration(Objects.requireNonNullElse(entry.getOldPeers(), List.of()));
+      configurationsFound.add(
+          new ConfigurationEntry(entry.getId(), new Configuration(entry.getPeers()), old));
+    }
+  }
+
+  @Override
+  public boolean init(LogStorageOptions options) {
+    configurationsFound.sort(Comparator.comparing(ConfigurationEntry::getId));
+    configurationsFound.forEach(options.getConfigurationManager()::add);
+    configurationsFound.clear();
+    return true;
+  }
+
+  @Override
+  public long getFirstLogIndex() {
+    return firstIndex;
+  }
+
+  /** Returns the last index that is synced. */
+  @Override
+  public long getLastLogIndex() {
+    return lastIndex;
+  }
+
+  @Override
+  public @Nullable LogEntry getEntry(long index) {
+    if (index > lastIndex) {
+      return null;
+    }
+    LogEntry entry = recent.get(index);
+    if (entry != null) {
+      return entry;
+    }
+    Map.Entry<Long, Segment> holder = byFirstIndex.floorEntry(index);
+    try {
+      return holder == null ? null : holder.getValue().read(index);
+    } catch (IOException e) {
+      onFailure.accept(e);
+      return null;
+    }
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // JRaft's interface still demands it
+  public long getTerm(long index) {
+    LogEntry entry = getEntry(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    return entries.isEmpty() || change(() -> append(entries)) ? entries.size() : 0;
+  }
+
+  private void append(List<LogEntry> entries) throws IOException {
+    long index = entries.get(0).getId().getIndex();
+    if (index != lastIndex + 1) {
+      throw new IOException("Entry " + index + " cannot follow entry " + lastIndex);
+    }
+    long bytesUsed = newest().bytesUsed();
+    if (bytesUsed >= segmentBytes / 4) {
+      freeOldSegments();
+      spares.prepare();
+    }
+    // Without a spare the file grows, which is slower to sync but faster than waiting.
+    if (bytesUsed >= segmentBytes - segmentBytes / 16
+        && (spares.hasReady() || bytesUsed >= 4L * segmentBytes)) {
+      beginSegment(firstIndex, index);
+    }
+    newest().append(entries, scratch);
+    recent.addAll(entries);
+    lastIndex = index + entries.size() - 1;
+  }
+
+  @Override
+  public boolean truncatePrefix(long firstIndexKept) {
+    if (firstIndexKept > lastIndex + 1) {
+      return reset(firstIndexKept);
+    }
+    firstIndex = Math.max(firstIndex, firstIndexKept);
+    return true;
+  }
+
+  @Override
+  public boolean truncateSuffix(long lastIndexKept) {
+    recent.clear();
+    return lastIndexKept >= lastIndex || change(() -> beginSegment(firstIndex, lastIndexKept + 1));
+  }
+
+  @Override
+  public boolean reset(long nextIndex) {
+    recent.clear();
+    return change(
+        () -> {
+          beginSegment(nextIndex, nextIndex);
+          freeOldSegments();
+        });
+  }
+
+  private void beginSegment(long logStart, long nextIndex) throws IOException {
+    Segment next = Segment.begin(spares.take(), ++sequence, logStart, nextIndex, salts.nextLong());
+    firstIndex = logStart;
+    lastIndex = nextIndex - 1;
+    Map<Long, Segment> overridden = byFirstIndex.tailMap(nextIndex);
+    for (Segment segment : overridden.values()) {
+      free(segment);
+    }
+    overridden.clear();
+    byFirstIndex.put(nextIndex, next);
+  }
+
+  /**
+   * Frees what the newest header says is no longer needed. That is a segment later than JRaft says
+   * so, which also spares a reader that checked its index just before the truncation.
+   */
+  private void freeOldSegments() throws IOException {
+    Map<Long, Segment> old = byFirstIndex.headMap(byFirstIndex.floorKey(newest().logStart));
+    for (Segment segment : old.values()) {
+      free(segment);
+    }
+    old.clear();
+  }
+
+  private void free(Segment segment) throws IOException {
+    segment.file.close();
+    spares.add(segment.path);
+  }
+
+  private Segment newest() {
+    return byFirstIndex.lastEntry().getValue();
+  }
+
+  @Override
+  public void shutdown() {
+    change(
+        () -> {
+          for (Segment segment : byFirstIndex.values()) {
+            segment.file.close();
+          }
+          spares.awaitFilled();
+        });
+  }
+
+  private boolean change(Change change) {
+    try {
+      change.run();
+      return true;
+    } catch (IOException e) {
+      onFailure.accept(e);
+      return false;
+    }
+  }
+
+  private interface Change {
+    void run() throws IOException;
+  }
+}

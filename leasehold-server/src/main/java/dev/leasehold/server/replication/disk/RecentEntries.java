@@ -1,0 +1,42 @@
+package dev.leasehold.server.replication.disk;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest entries. JRaft forgets an entry once it is applied, yet fetches all of it for its term
+ * before each next append, and for the slower follower.
+ */
+final class RecentEntries {
+  private static final long MAX_BYTES = 2 << 20;
+
+  private final LongObjectHashMap<LogEntry> byIndex = new LongObjectHashMap<>();
+  private final ArrayDeque<LogEntry> oldestFirst = new ArrayDeque<>();
+  private long bytes;
+
+  synchronized void addAll(List<LogEntry> entries) {
+    for (LogEntry entry : entries) {
+      byIndex.put(entry.getId().getIndex(), entry);
+      oldestFirst.add(entry);
+      bytes += entry.estimatedSize();
+    }
+    while (bytes > MAX_BYTES && oldestFirst.size() > 1) {
+      LogEntry oldest = oldestFirst.remove();
+      byIndex.remove(oldest.getId().getIndex());
+      bytes -= oldest.estimatedSize();
+    }
+  }
+
+  synchronized @Nullable LogEntry get(long index) {
+    return byIndex.get(index);
+  }
+
+  synchronized void clear() {
+    byIndex.clear();
+    oldestFirst.clear();
+    bytes = 0;
+  }
+}

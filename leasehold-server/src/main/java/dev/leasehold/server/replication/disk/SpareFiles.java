@@ -1,0 +1,100 @@
+package dev.leasehold.server.replication.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Log files that are ready for use. Their blocks have been written before, so a sync of new entries
+ * changes none of the file system's own records. Files are reused and never renamed or deleted; the
+ * folder stays at its largest size. Used by the log's writing thread alone.
+ */
+final class SpareFiles {
+  static final String SUFFIX = ".log";
+
+  /** Zeros are synced in small steps, so that the log's own syncs never wait behind many. */
+  private static final int STEP_BYTES = 512 << 10;
+
+  private final Path folder;
+  private final int fileBytes;
+  private final Executor background;
+  private final ArrayDeque<Path> ready = new ArrayDeque<>();
+  private @Nullable Future<Path> filling;
+  private int lastNumber;
+
+  SpareFiles(Path folder, int fileBytes, Executor background) {
+    this.folder = folder;
+    this.fileBytes = fileBytes;
+    this.background = background;
+  }
+
+  void add(Path file) {
+    ready.add(file);
+  }
+
+  /** Whether a file can be had without waiting for its zeros. */
+  boolean hasReady() {
+    return !ready.isEmpty() || (filling != null && filling.isDone());
+  }
+
+  /** Starts to fill a file if there is no spare. */
+  void prepare() {
+    if (ready.isEmpty() && filling == null) {
+      Path file = unusedName();
+      FutureTask<Path> task = new FutureTask<>(() -> fill(file));
+      filling = task;
+      background.execute(task);
+    }
+  }
+
+  Path take() throws IOException {
+    prepare();
+    if (ready.isEmpty()) {
+      awaitFilled();
+    }
+    return ready.remove();
+  }
+
+  void awaitFilled() throws IOException {
+    Future<Path> task = filling;
+    filling = null;
+    try {
+      if (task != null) {
+        ready.add(task.get());
+      }
+    } catch (ExecutionException e) {
+      throw new IOException("Cannot add a log file in " + folder + ": " + e.getCause(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("Interrupted while adding a log file", e);
+    }
+  }
+
+  private Path unusedName() {
+    Path file;
+    do {
+      file = folder.resolve(String.format(Locale.ROOT, "%05d", ++lastNumber) + SUFFIX);
+    } while (Files.exists(file));
+    return file;
+  }
+
+  private Path fill(Path path) throws IOException {
+    try (FileChannel file = DiskFiles.open(path)) {
+      ByteBuffer zeros = ByteBuffer.allocate(Math.min(STEP_BYTES, fileBytes));
+      for (int at = 0; at < fileBytes; at += zeros.capacity()) {
+        DiskFiles.write(file, zeros.clear(), at);
+        file.force(false);
+      }
+    }
+    return path;
+  }
+}

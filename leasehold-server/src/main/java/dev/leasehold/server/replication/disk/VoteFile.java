@@ -1,0 +1,75 @@
+package dev.leasehold.server.replication.disk;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** A replica's term and its vote in that term, synced before either is used. */
+public final class VoteFile implements RaftMetaStorage {
+  private static final int KIND = 0x4C485654; // "LHVT"
+
+  private final Path path;
+  private final Consumer<Throwable> onFailure;
+  private volatile long term;
+  private volatile PeerId vote = PeerId.emptyPeer();
+
+  /** Reads the file, or creates it; {@code onFailure} is told when a later write fails. */
+  public VoteFile(Path path, Consumer<Throwable> onFailure) throws IOException {
+    this.path = path;
+    this.onFailure = onFailure;
+    try (FileChannel file = DiskFiles.open(path)) {
+      ByteBuf in = Sector.read(path, file, KIND);
+      if (in != null) {
+        term = in.readLong();
+        vote = PeerId.parsePeer(Wire.getString(in));
+      }
+    }
+  }
+
+  @Override
+  public boolean setTermAndVotedFor(long newTerm, PeerId newVote) {
+    try (FileChannel file = DiskFiles.open(path)) {
+      Sector.write(file, KIND, out -> Wire.putString(out.writeLong(newTerm), newVote.toString()));
+      term = newTerm;
+      vote = newVote;
+      return true;
+    } catch (IOException e) {
+      onFailure.accept(e);
+      return false;
+    }
+  }
+
+  @Override
+  public boolean setTerm(long newTerm) {
+    return setTermAndVotedFor(newTerm, vote);
+  }
+
+  @Override
+  public boolean setVotedFor(PeerId newVote) {
+    return setTermAndVotedFor(term, newVote);
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public PeerId getVotedFor() {
+    return vote;
+  }
+
+  @Override
+  public boolean init(RaftMetaStorageOptions options) {
+    return true;
+  }
+
+  @Override
+  public void shutdown() {}
+}

@@ -1,0 +1,238 @@
+package dev.leasehold.server.replication;
+
+import static dev.leasehold.server.replication.TestGroup.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.TestPorts;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReplicaGroupTest {
+  private static final int SMALL = 100;
+  private static final int LARGE = TestGroup.SNAPSHOT_BYTES / 10;
+
+  @TempDir Path root;
+  private TestGroup group;
+  private long added;
+
+  @AfterEach
+  void stopGroup() {
+    group.close();
+  }
+
+  private void add(int count, int entryBytes) throws Exception {
+    for (int i = 0; i < count; i++) {
+      group.add(++added, entryBytes);
+    }
+  }
+
+  private void assertNothingLost() throws Exception {
+    group.assertAllHold(LongStream.rangeClosed(1, added).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void aGroupComesBackByItselfAfterEveryReplicaCrashes(int size) throws Exception {
+    group = new TestGroup(root, size);
+    add(50, LARGE);
+    add(3, SMALL);
+    group.killAll();
+    group.startAll();
+    add(1, SMALL);
+    assertNothingLost();
+  }
+
+  @Test
+  void theOthersGoOnWhenTheLeaderDies() throws Exception {
+    group = new TestGroup(root, 3);
+    add(3, SMALL);
+    Address leader = group.leader();
+    group.kill(leader);
+    add(3, SMALL);
+    group.start(leader);
+    assertNothingLost();
+  }
+
+  @Test
+  void aLeaderThatStopsCleanlyLeavesASuccessor() throws Exception {
+    group = new TestGroup(root, 3);
+    add(3, SMALL);
+    Address leader = group.leader();
+    long term = group.client.status(leader).orElseThrow().term();
+    group.stop(leader);
+    assertThat(group.client.statuses(group.addresses)).anyMatch(status -> status.term() > term);
+    add(1, SMALL);
+    assertNothingLost();
+  }
+
+  @Test
+  void aWipedFollowerIsRefilledFromASnapshot() throws Exception {
+    group = new TestGroup(root, 3);
+    add(80, LARGE);
+    Address follower = group.followers().get(0);
+    group.kill(follower);
+    group.wipe(follower);
+    group.start(follower);
+    add(20, LARGE);
+    assertNothingLost();
+    assertThat(group.role(follower).restored).isTrue();
+  }
+
+  /** The write is on two replicas; one of them loses it and the other is stopped. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nobodyLeadsWithoutAWriteThatOneReplicaForgot(boolean wiped) throws Exception {
+    group = new TestGroup(root, 3);
+    add(1, SMALL);
+    Address forgetful = group.followers().get(0);
+    File backup = root.resolve("backup").toFile();
+    group.kill(forgetful);
+    FileUtils.copyDirectory(group.folder(forgetful), backup);
+    group.start(forgetful);
+    group.client.awaitCaughtUp(forgetful, PATIENCE);
+    List<Address> others = new ArrayList<>(group.addresses);
+    others.remove(forgetful);
+    Address behind = group.followers().stream().filter(others::contains).findFirst().orElseThrow();
+    others.remove(behind);
+    Address holder = others.get(0);
+
+    group.kill(behind);
+    add(1, SMALL);
+    group.killAll();
+    group.wipe(forgetful);
+    if (!wiped) {
+      FileUtils.copyDirectory(backup, group.folder(forgetful));
+    }
+    group.start(forgetful);
+    group.start(behind);
+    group.assertLeaderless();
+
+    group.start(holder);
+    assertNothingLost();
+  }
+
+  @Test
+  void anOperatorCanLetARestartedReplicaVoteWhileAnotherIsDead() throws Exception {
+    group = new TestGroup(root, 3);
+    add(2, SMALL);
+    Address restarted = group.followers().get(0);
+    Address leader = group.leader();
+    group.kill(leader);
+    group.kill(restarted);
+    group.start(restarted);
+    assertThat(group.client.status(restarted).orElseThrow().state())
+        .isEqualTo(ReplicaStatus.State.CATCHING_UP);
+
+    assertThat(group.client.trustDisk(restarted)).isPresent();
+    add(1, SMALL);
+    assertNothingLost();
+  }
+
+  @Test
+  void aGroupOfFiveTakesARestartWhileOneReplicaIsDead() throws Exception {
+    group = new TestGroup(root, 5);
+    add(2, SMALL);
+    List<Address> followers = group.followers();
+    group.kill(followers.get(0));
+    group.kill(followers.get(1));
+    group.wipe(followers.get(1));
+    add(2, SMALL);
+    group.start(followers.get(1));
+    assertNothingLost();
+  }
+
+  @Test
+  void aDeadReplicaIsReplacedOnANewAddress() throws Exception {
+    group = new TestGroup(root, 3);
+    add(40, LARGE);
+    Address dead = group.followers().get(0);
+    Address successor = TestPorts.servers(1).get(0);
+    group.kill(dead);
+    group.addresses.set(group.addresses.indexOf(dead), successor);
+    group.start(successor);
+    group.client.setReplicas(group.addresses, PATIENCE);
+    group.client.awaitCaughtUp(successor, PATIENCE);
+
+    group.kill(group.leader());
+    add(1, SMALL);
+    assertNothingLost();
+    group.killAll();
+    group.startAll();
+    assertNothingLost();
+  }
+
+  @Test
+  void aLeaderWithoutAQuorumConfirmsNothing() throws Exception {
+    group = new TestGroup(root, 3);
+    NumbersRole leader = group.role(group.leader());
+    assertThat(leader.confirm().join()).isTrue();
+    group.followers().forEach(group::kill);
+    assertThat(leader.confirm().join()).isFalse();
+  }
+
+  @Test
+  void aBusyRoleCausesNoElection() throws Exception {
+    group = new TestGroup(root, 3);
+    Address leader = group.leader();
+    long term = group.client.status(leader).orElseThrow().term();
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    group.addresses.forEach(address -> group.role(address).env.execute(gate::join));
+    Thread.sleep(2000);
+    gate.complete(null);
+    add(1, SMALL);
+    assertThat(group.client.status(leader).orElseThrow().term()).isEqualTo(term);
+  }
+
+  @Test
+  void aBurstOfEntriesAndAHugeOneAreAppliedInOrder() throws Exception {
+    group = new TestGroup(root, 3);
+    NumbersRole leader = group.role(group.leader());
+    List<CompletableFuture<Boolean>> writes = new ArrayList<>();
+    for (int i = 0; i < 3 * RaftOptions.QUEUE_SLOTS; i++) {
+      writes.add(leader.add(++added, i == 100 ? 20 << 20 : SMALL));
+    }
+    assertThat(writes).allMatch(CompletableFuture::join);
+    assertNothingLost();
+  }
+
+  @Test
+  void aRoleThatThrowsStopsItsReplica() throws Exception {
+    group = new TestGroup(root, 1);
+    Address only = group.leader();
+    CompletableFuture<Boolean> write = group.role(only).add(NumbersRole.POISON, SMALL);
+    while (group.failures.isEmpty()) {
+      Thread.sleep(10);
+    }
+    assertThat(group.failures.get(only)).hasMessage("poison");
+    assertThat(write).isNotDone();
+    assertThat(group.client.status(only)).isEmpty();
+  }
+
+  @Test
+  void aSnapshotThatIsCutShortIsRefused() throws Exception {
+    group = new TestGroup(root, 1);
+    Address only = group.leader();
+    add(50, LARGE);
+    group.stop(only);
+    try (Stream<Path> files = Files.walk(group.folder(only).toPath())) {
+      Files.write(files.filter(f -> f.endsWith("numbers")).findAny().orElseThrow(), new byte[8]);
+    }
+    assertThatThrownBy(() -> group.start(only)).hasMessageContaining("cut short");
+  }
+}
