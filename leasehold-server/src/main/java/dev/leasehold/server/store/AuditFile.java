@@ -2,16 +2,14 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,37 +20,37 @@ import java.util.function.Consumer;
 public final class AuditFile implements Audit {
   private static final List<Kind> KINDS = List.of(Kind.values());
 
-  private final FileChannel channel;
+  private static final String FORMAT = "Leasehold store audit file";
+
+  private final Blocks file;
   private final ByteBuf block = Unpooled.buffer();
 
   /** Opens a file to append to, and cuts off a block that was not written whole. */
-  public AuditFile(Path file) throws IOException {
-    long whole = Files.exists(file) ? Blocks.read(file, unused -> {}) : 0;
-    this.channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    channel.truncate(whole).position(whole);
+  public AuditFile(Path path) throws IOException {
+    this.file = Blocks.append(path, FORMAT);
   }
 
   /** Gives a file's events in log order, each once, although a restart wrote some again. */
-  public static void read(Path file, Consumer<Event> events) throws IOException {
-    long[] lastIndex = {Long.MIN_VALUE};
-    Blocks.read(
-        file,
-        in -> {
-          long seen = lastIndex[0];
-          while (in.isReadable()) {
-            Event event =
-                new Event(
-                    Wire.getNumber(in),
-                    Wire.getEnum(in, KINDS),
-                    Encodings.getKey(in),
-                    Wire.getNumber(in),
-                    Wire.getNumber(in));
-            if (event.index() > seen) {
-              lastIndex[0] = event.index();
-              events.accept(event);
-            }
+  public static void read(Path path, Consumer<Event> events) throws IOException {
+    long lastIndex = Long.MIN_VALUE;
+    try (Blocks file = Blocks.read(path, FORMAT)) {
+      for (ByteBuf in = file.next(); in != null; in = file.next()) {
+        long seen = lastIndex;
+        while (in.isReadable()) {
+          Event event =
+              new Event(
+                  Wire.getNumber(in),
+                  Wire.getEnum(in, KINDS),
+                  Encodings.getKey(in),
+                  Wire.getNumber(in),
+                  Wire.getNumber(in));
+          if (event.index() > seen) {
+            lastIndex = event.index();
+            events.accept(event);
           }
-        });
+        }
+      }
+    }
   }
 
   @Override
@@ -78,7 +76,7 @@ public final class AuditFile implements Audit {
   public void flush() {
     if (block.isReadable()) {
       try {
-        Blocks.write(channel, block);
+        file.write(block);
       } catch (IOException e) {
         throw new UncheckedIOException("The store's audit file cannot be written", e);
       }
@@ -88,7 +86,7 @@ public final class AuditFile implements Audit {
 
   @Override
   public void close() {
-    try (channel) {
+    try (file) {
       flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.disk.Blocks;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -37,7 +38,7 @@ final class Proposals {
   /** Proposes a step. {@code then} runs right after it is applied, before any later step is. */
   void propose(Message step, Consumer<Outcome> then) {
     if (gathered.isEmpty()) {
-      entry.writeByte(Records.FORMAT_VERSION);
+      entry.writeByte(Blocks.VERSION);
     }
     Messages.put(entry, step);
     gathered.add(new Proposal(step, then));

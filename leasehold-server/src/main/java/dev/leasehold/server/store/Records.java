@@ -2,7 +2,6 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
@@ -22,7 +21,6 @@ import java.nio.ByteBuffer;
  * </pre>
  */
 final class Records {
-  static final int FORMAT_VERSION = 1;
 
   static final byte[] SUMMARY = {0};
   static final byte[] KEYS = {1};
@@ -74,15 +72,6 @@ final class Records {
   static Key keyOf(byte[] recordKey) {
     int prefix = recordKey[0] == RECEIPTS[0] ? 1 + Long.BYTES : 1;
     return Encodings.getKey(Unpooled.wrappedBuffer(recordKey).skipBytes(prefix));
-  }
-
-  /** Reads a format's version, and refuses any but this build's. */
-  static void checkVersion(ByteBuf in, String what) {
-    int version = in.readUnsignedByte();
-    if (version != FORMAT_VERSION) {
-      throw new MalformedException(
-          what + " has format version " + version + ", and this build reads " + FORMAT_VERSION);
-    }
   }
 
   /**

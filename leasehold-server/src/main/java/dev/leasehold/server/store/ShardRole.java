@@ -10,6 +10,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.disk.Blocks;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -100,7 +101,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       return;
     }
     ByteBuf in = Unpooled.wrappedBuffer(entry);
-    Records.checkVersion(in, "An entry of the store's log");
+    Blocks.checkVersion("an entry of the store's log", in.readUnsignedByte());
     while (in.isReadable()) {
       state.apply(index, Messages.get(in, Steps.READER));
     }

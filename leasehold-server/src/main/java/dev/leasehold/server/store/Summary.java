@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.store.Commit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -42,7 +43,7 @@ final class Summary {
   byte[] toBytes() {
     return Wire.toBytes(
         out -> {
-          out.writeByte(Records.FORMAT_VERSION);
+          out.writeByte(Blocks.VERSION);
           out.writeLong(timeMillis).writeLong(horizonMillis);
           out.writeLong(epochFloor).writeLong(versionFloor);
           out.writeBoolean(used).writeLong(backup).writeBoolean(loading);
@@ -53,7 +54,7 @@ final class Summary {
 
   static Summary of(byte[] bytes) {
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
-    Records.checkVersion(in, "The store's data");
+    Blocks.checkVersion("the store's data", in.readUnsignedByte());
     Summary summary = new Summary();
     summary.timeMillis = in.readLong();
     summary.horizonMillis = in.readLong();
