@@ -2,8 +2,8 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
-import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.disk.Blocks;
+import dev.leasehold.server.replication.ReplicatedLog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

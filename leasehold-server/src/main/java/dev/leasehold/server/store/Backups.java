@@ -1,0 +1,264 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.disk.Blocks;
+import dev.leasehold.server.store.BackupMessages.Cut;
+import dev.leasehold.server.store.BackupMessages.Held;
+import dev.leasehold.server.store.BackupMessages.Hold;
+import dev.leasehold.server.store.BackupMessages.Load;
+import dev.leasehold.server.store.BackupMessages.Page;
+import dev.leasehold.server.store.BackupMessages.Release;
+import dev.leasehold.server.store.BackupMessages.Scan;
+import dev.leasehold.server.store.Records.ClaimRecord;
+import dev.leasehold.server.store.Records.RowRecord;
+import dev.leasehold.server.store.Storage.Entry;
+import dev.leasehold.store.Row;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Copies a whole store, as it was at one moment, to a file, and fills a new cluster's store from
+ * one. The file is a head, pages of records, an empty page and the floors.
+ */
+public final class Backups {
+  private static final String FORMAT = "Leasehold store backup";
+  private static final int TRIES = 5;
+
+  /** No key takes this many commits in a millisecond, since each waits for the one before. */
+  private static final long VERSIONS_PER_MILLISECOND = 1000;
+
+  /** Added to a backup's age, in case the clocks of the two commands differ. */
+  private static final long CLOCK_MARGIN_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final String clusterId;
+  private final int shardCount;
+  private final Shards shards;
+  private final Clock clock;
+
+  public Backups(String clusterId, int shardCount, Shards shards, Clock clock) {
+    if (shardCount == 0) {
+      throw new IllegalArgumentException(
+          "This cluster does not use the bundled store; use its database's own backups");
+    }
+    this.clusterId = clusterId;
+    this.shardCount = shardCount;
+    this.shards = shards;
+    this.clock = clock;
+  }
+
+  /** Writes a new file, which appears only when it is whole, and returns how many rows it holds. */
+  public long write(Path target) throws IOException {
+    if (Files.exists(target)) {
+      throw new FileAlreadyExistsException(target.toString());
+    }
+    Path folder = Objects.requireNonNull(target.toAbsolutePath().getParent());
+    Path partial = Files.createTempFile(folder, target.getFileName() + ".", ".partial");
+    try {
+      long rows;
+      try (Blocks file = Blocks.append(partial, FORMAT)) {
+        rows = copy(file);
+        file.sync();
+      }
+      Files.move(partial, target);
+      Folders.sync(folder);
+      return rows;
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  private long copy(Blocks file) throws IOException {
+    put(file, new Origin(newId(), clusterId, clock.wallMillis())::write);
+    List<Long> tickets = cut();
+    Summary floors = new Summary();
+    long rows = 0;
+    for (int shard = 0; shard < shardCount; shard++) {
+      List<Entry> page = scan(shard, tickets.get(shard), Records.SUMMARY);
+      Summary summary = Summary.of(page.get(0).value());
+      floors.versionFloor = Math.max(floors.versionFloor, summary.versionFloor);
+      floors.horizonMillis = Math.max(floors.horizonMillis, summary.horizonMillis);
+      page = scan(shard, tickets.get(shard), Records.KEYS);
+      while (!page.isEmpty()) {
+        put(file, new Page(page)::write);
+        rows += rowsIn(page);
+        page = scan(shard, tickets.get(shard), page.get(page.size() - 1).nextKey());
+      }
+    }
+    put(file, new Page(List.of())::write);
+    put(file, out -> out.writeBytes(floors.toBytes()));
+    return rows;
+  }
+
+  /** Has every shard keep a view of the same moment, and returns their tickets. */
+  private List<Long> cut() throws IOException {
+    for (int tries = 0; tries < TRIES; tries++) {
+      // Finds every leader first, so that no shard is held while another is being looked for.
+      callAll(shard -> new Release(0));
+      Hold hold = new Hold(newId());
+      List<Long> tickets =
+          callAll(shard -> hold).stream()
+              .map(answer -> answer instanceof Held held ? held.ticket() : 0L)
+              .toList();
+      boolean cut = allAccept(shard -> new Cut(tickets.get(shard)));
+      boolean unbroken = allAccept(shard -> new Release(tickets.get(shard)));
+      if (cut && unbroken) {
+        return tickets;
+      }
+    }
+    throw new IOException(
+        "The shards could not all be paused at one moment. Try again when none is changing leader"
+            + " or overloaded, and no other backup is starting");
+  }
+
+  private List<Entry> scan(int shard, long ticket, byte[] from) throws IOException {
+    if (shards.call(Map.of(shard, new Scan(ticket, from))).get(shard) instanceof Page page) {
+      return page.entries();
+    }
+    throw new IOException(
+        "Shard "
+            + shard
+            + " changed leader or began another backup. No file was written; try again");
+  }
+
+  /**
+   * Loads a file into a store that no member has used, and returns how many rows it held. It may be
+   * run again after a failure.
+   */
+  public long restore(Path source) throws IOException {
+    // The whole file is checked before any shard is touched.
+    Origin origin = read(source, page -> {}).origin;
+    if (origin.clusterId.equals(clusterId)) {
+      throw new IllegalArgumentException(
+          "The backup was taken from this cluster, whose members may hold newer values. Make a"
+              + " new cluster with init, and restore into that");
+    }
+    long ageMillis = Math.max(0, clock.wallMillis() - origin.takenMillis) + CLOCK_MARGIN_MILLIS;
+    long jump = ageMillis * VERSIONS_PER_MILLISECOND;
+    for (Load.Stage stage : List.of(Load.Stage.CHECK, Load.Stage.ADD)) {
+      load(shard -> new Load(origin.id, List.of(), stage, 0, 0));
+    }
+    Contents contents =
+        read(
+            source,
+            page -> {
+              Map<Integer, List<Entry>> parts = new HashMap<>();
+              for (Entry entry : page) {
+                int shard = Records.keyOf(entry.key()).slot(shardCount);
+                parts.computeIfAbsent(shard, unused -> new ArrayList<>()).add(renew(entry, jump));
+              }
+              load(
+                  s -> new Load(origin.id, parts.getOrDefault(s, List.of()), Load.Stage.ADD, 0, 0));
+            });
+    Summary floors = contents.floors;
+    long versionFloor = floors.versionFloor + jump;
+    load(
+        shard ->
+            new Load(origin.id, List.of(), Load.Stage.LAST, versionFloor, floors.horizonMillis));
+    return contents.rows;
+  }
+
+  /**
+   * Epochs and member ids start again in the new cluster. Versions jump past any that the old one
+   * can have given out since the backup, so that a caller who kept one never sees it again.
+   */
+  private static Entry renew(Entry entry, long jump) {
+    if (Records.isClaim(entry.key())) {
+      ClaimRecord old = ClaimRecord.of(entry.value());
+      return new Entry(
+          entry.key(), new ClaimRecord(0, old.version() + jump, old.claimedMillis()).toBytes());
+    }
+    if (Records.isRow(entry.key())) {
+      Row old = RowRecord.of(entry.value()).row();
+      Row row = new Row(old.version() + jump, old.newestRequestMillis(), old.ledger(), old.value());
+      return new Entry(entry.key(), new RowRecord(0, 0, 0, row).toBytes());
+    }
+    return entry;
+  }
+
+  private static Contents read(Path source, Pages pages) throws IOException {
+    try (Blocks file = Blocks.read(source, FORMAT)) {
+      Origin origin = Origin.read(file.require());
+      long rows = 0;
+      List<Entry> page = Wire.getList(file.require(), Entry::get);
+      while (!page.isEmpty()) {
+        pages.accept(page);
+        rows += rowsIn(page);
+        page = Wire.getList(file.require(), Entry::get);
+      }
+      return new Contents(origin, rows, Summary.of(ByteBufUtil.getBytes(file.require())));
+    }
+  }
+
+  private void load(IntFunction<Message> request) throws IOException {
+    if (!allAccept(request)) {
+      throw new IOException(
+          "The store has been used, or holds another backup. Make a new cluster with init, and"
+              + " restore into it before any member starts");
+    }
+  }
+
+  private boolean allAccept(IntFunction<Message> request) throws IOException {
+    return callAll(request).stream().allMatch(new Verdict(true)::equals);
+  }
+
+  private List<Message> callAll(IntFunction<Message> request) throws IOException {
+    Map<Integer, Message> requests = new HashMap<>();
+    IntStream.range(0, shardCount).forEach(shard -> requests.put(shard, request.apply(shard)));
+    return List.copyOf(new TreeMap<>(shards.call(requests)).values());
+  }
+
+  private static long rowsIn(List<Entry> page) {
+    return page.stream().filter(entry -> Records.isRow(entry.key())).count();
+  }
+
+  private static void put(Blocks file, Consumer<ByteBuf> block) throws IOException {
+    file.write(Unpooled.wrappedBuffer(Wire.toBytes(block)));
+  }
+
+  private static long newId() {
+    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** A way to call the shards' leaders. */
+  @FunctionalInterface
+  public interface Shards {
+    /** Sends each numbered shard its request, all at once, and waits for their answers. */
+    Map<Integer, Message> call(Map<Integer, Message> requests) throws IOException;
+  }
+
+  private interface Pages {
+    void accept(List<Entry> page) throws IOException;
+  }
+
+  private record Contents(Origin origin, long rows, Summary floors) {}
+
+  private record Origin(long id, String clusterId, long takenMillis) {
+    void write(ByteBuf out) {
+      Wire.putString(out.writeLong(id), clusterId);
+      out.writeLong(takenMillis);
+    }
+
+    static Origin read(ByteBuf in) {
+      return new Origin(in.readLong(), Wire.getString(in), in.readLong());
+    }
+  }
+}

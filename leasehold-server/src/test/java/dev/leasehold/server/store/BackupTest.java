@@ -1,0 +1,160 @@
+package dev.leasehold.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.store.BackupMessages.Cut;
+import dev.leasehold.server.store.BackupMessages.Load;
+import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+  private final TestShards source = new TestShards(2);
+  private final TestShards target = new TestShards(3);
+  private final Key a = source.claimed(0, "a");
+  private final Key b = source.claimed(1, "b");
+  private Path file;
+
+  @BeforeEach
+  void nameTheFile(@TempDir Path folder) {
+    file = folder.resolve("backup");
+  }
+
+  @Test
+  void aRestoreKeepsValuesAndReceiptsStartsEpochsAgainAndRepeatsNoVersion() throws IOException {
+    RequestId id = RequestId.of(1, Instant.ofEpochMilli(TestShards.START_MILLIS));
+    Receipt receipt = new Receipt(id, 0, Receipt.Outcome.APPLIED, null);
+    source.commit(
+        source.commitOf(new Row(1, 5, new byte[] {6}, new byte[] {7}), List.of(receipt), a, b));
+    source.claim(a, 900);
+    assertThat(backups(source, request -> {}).write(file)).isEqualTo(2);
+    assertThat(source.commit(2, b).join()).isTrue();
+
+    assertThat(backups(target, request -> {}).restore(file)).isEqualTo(2);
+    for (Key key : List.of(a, b)) {
+      Row row = target.claim(key, 1).join().row();
+      assertThat(row.value()).containsExactly(7);
+      assertThat(row.ledger()).containsExactly(6);
+      assertThat(row.version()).isGreaterThan(1_000_000);
+      assertThat(target.findReceipt(key, id).join().receipt()).isEqualTo(receipt);
+    }
+    assertThat(target.versions(target.key(0, "made later")).get(0)).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void aBackupWaitsForACommitThatOneShardHasNotFinished() throws IOException {
+    source.stop(Finish.class::isInstance);
+    assertThat(source.commit(1, a, b).reply).isTrue();
+    assertThatThrownBy(() -> backups(source, request -> {}).write(file))
+        .hasMessageContaining("could not all be paused");
+    assertThat(file.getParent()).isEmptyDirectory();
+    source.resume();
+    assertThat(backups(source, request -> {}).write(file)).isEqualTo(2);
+  }
+
+  @Test
+  void aCommitBetweenTwoShardsCutsIsInNeither() throws IOException {
+    List<TestShards.Pending<Boolean>> commits = new ArrayList<>();
+    Backups backups = backups(source, betweenCuts(() -> commits.add(source.commit(1, a, b))));
+    assertThat(backups.write(file)).isZero();
+    assertThat(commits.get(0).join()).isTrue();
+  }
+
+  @Test
+  void aHoldThatRunsOutBetweenTwoCutsStartsTheBackupAgain() throws IOException {
+    Backups backups = backups(source, betweenCuts(() -> source.commit(1, a, b).join()));
+    assertThat(backups.write(file)).isEqualTo(2);
+  }
+
+  @Test
+  void aNewLeaderThatCommitsBetweenTwoCutsStartsTheBackupAgain() throws IOException {
+    Runnable interruption =
+        () -> {
+          source.shards.get(0).changeLeader(false);
+          source.commit(1, a, b).join();
+        };
+    assertThat(backups(source, betweenCuts(interruption)).write(file)).isEqualTo(2);
+  }
+
+  @Test
+  void aRestoreRefusesItsOwnClusterAndAUsedOneAndChangesNeither() throws IOException {
+    backups(source, request -> {}).write(file);
+    assertThatThrownBy(() -> backups(source, request -> {}).restore(file))
+        .hasMessageContaining("taken from this cluster");
+    target.claimed(2, "used");
+    assertThatThrownBy(() -> backups(target, request -> {}).restore(file))
+        .hasMessageContaining("has been used");
+    assertThat(target.commit(1, target.claimed(0, "serves")).reply).isTrue();
+  }
+
+  @Test
+  void aFileThatIsCutShortLoadsNothing() throws IOException {
+    backups(source, request -> {}).write(file);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
+    assertThatThrownBy(() -> backups(target, request -> {}).restore(file))
+        .hasMessageContaining("cut short");
+    assertThat(target.shards.get(0).summary().backup).isZero();
+  }
+
+  @Test
+  void aHalfRestoredStoreServesNothingUntilTheRestoreIsRunAgain() throws IOException {
+    source.commit(1, a, b);
+    backups(source, request -> {}).write(file);
+    Consumer<Message> crash =
+        request -> {
+          if (request instanceof Load load && !load.entries().isEmpty()) {
+            throw new IllegalStateException("killed");
+          }
+        };
+    assertThatThrownBy(() -> backups(target, crash).restore(file)).hasMessage("killed");
+    var claim = target.claim(b, 1);
+    var read = target.read(b);
+    target.pass(1000);
+    backups(target, request -> {}).restore(file);
+    assertThat(claim.join().row().value()).isNotNull();
+    assertThat(read.join().row().value()).isNotNull();
+  }
+
+  private static Consumer<Message> betweenCuts(Runnable action) {
+    AtomicInteger cuts = new AtomicInteger();
+    return request -> {
+      if (request instanceof Cut && cuts.incrementAndGet() == 2) {
+        action.run();
+      }
+    };
+  }
+
+  /** Calls one shard after another, and shows each request to {@code before} first. */
+  private Backups backups(TestShards cluster, Consumer<Message> before) {
+    Backups.Shards shards =
+        requests -> {
+          Map<Integer, Message> answers = new HashMap<>();
+          requests.forEach(
+              (shard, request) -> {
+                before.accept(request);
+                answers.put(shard, cluster.call(shard, request).join());
+              });
+          return answers;
+        };
+    String id = cluster.equals(source) ? "old" : "new";
+    return new Backups(id, cluster.shards.size(), shards, cluster.env().clock());
+  }
+}
