@@ -1,6 +1,197 @@
 package dev.leasehold;
 
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.runtime.Hooks;
+import dev.leasehold.internal.runtime.Launch;
+import dev.leasehold.internal.runtime.MemberProcess;
+import dev.leasehold.internal.wire.Text;
+import dev.leasehold.store.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
+
 /** The settings of one member. Each setter rejects a bad value with a message that names it. */
 public final class LeaseholdBuilder {
+  private static final Duration MIN_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
+
+  private final List<Procedure<?, ?>> procedures = new ArrayList<>();
+  private List<Address> coordinators = List.of();
+  private Address listen = new Address("127.0.0.1", 0);
+  private @Nullable Address advertise;
+  private Security security = Security.loopbackOnly();
+  private Store.@Nullable Provider store;
+  private Duration timeout = Duration.ofSeconds(3);
+  private Duration startTimeout = Duration.ofSeconds(30);
+  private long maxMemoryBytes = Runtime.getRuntime().maxMemory() / 3;
+  private int maxInFlight = 32_768;
+  private MovePolicy movePolicy = MovePolicy.ADAPTIVE;
+  private @Nullable Executor callbacks;
+  private Hooks hooks = Hooks.NONE;
+
   LeaseholdBuilder() {}
+
+  /** Sets the coordinator's replicas, such as {@code "c1:7400,c2:7400,c3:7400"}. Required. */
+  public LeaseholdBuilder coordinators(String addresses) {
+    coordinators = Address.parseList(addresses);
+    return this;
+  }
+
+  /**
+   * Lets this process run procedures for others when it owns their keys. One that an owner lacks
+   * still works, at the cost of a round trip: its caller runs it.
+   */
+  public LeaseholdBuilder register(Procedure<?, ?>... added) {
+    for (Procedure<?, ?> procedure : added) {
+      Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
+      require(
+          procedures.stream()
+              .noneMatch(
+                  p -> p.name().equals(procedure.name()) && p.version() == procedure.version()),
+          "Version " + procedure.version() + " of '" + procedure.name() + "' is registered twice");
+      procedures.add(procedure);
+    }
+    return this;
+  }
+
+  /**
+   * Sets where other members reach this one, as host:port. The default is any free loopback port.
+   */
+  public LeaseholdBuilder listen(String address) {
+    listen = Address.parse(address);
+    return this;
+  }
+
+  /**
+   * Sets the address that others dial, if it is not the one listened on. Port 0 means the same
+   * port.
+   */
+  public LeaseholdBuilder advertise(String address) {
+    advertise = Address.parse(address);
+    return this;
+  }
+
+  /** Sets how links are protected. The default allows loopback only. */
+  public LeaseholdBuilder security(Security value) {
+    security = Objects.requireNonNull(value, "security");
+    return this;
+  }
+
+  /** Sets the store, for a cluster that does not run the bundled one. */
+  public LeaseholdBuilder store(Store.Provider provider) {
+    store = Objects.requireNonNull(provider, "store");
+    return this;
+  }
+
+  /** Sets the longest that a call waits, from 100 ms to 5 minutes. The default is 3 s. */
+  public LeaseholdBuilder timeout(Duration value) {
+    require(
+        value.compareTo(MIN_TIMEOUT) >= 0 && value.compareTo(MAX_TIMEOUT) <= 0,
+        "timeout must be from 100 ms to 5 minutes, not " + value);
+    timeout = value;
+    return this;
+  }
+
+  /** Sets how long {@link #start()} waits for the coordinator. The default is 30 s. */
+  public LeaseholdBuilder startTimeout(Duration value) {
+    require(
+        !value.isNegative() && !value.isZero() && value.toDays() < 365,
+        "startTimeout must be positive and under a year, not " + value);
+    startTimeout = value;
+    return this;
+  }
+
+  /**
+   * Caps the memory of owned keys; the least used are given up. The default is a third of the heap.
+   */
+  public LeaseholdBuilder maxMemoryBytes(long value) {
+    require(value > 0, "maxMemoryBytes must be positive, not " + value);
+    maxMemoryBytes = value;
+    return this;
+  }
+
+  /**
+   * Caps the calls in flight; one past it fails at once with {@link NotAppliedException}. A call
+   * counts once more for each 4 KiB that it carries. The default is 32,768.
+   */
+  public LeaseholdBuilder maxInFlight(int value) {
+    require(
+        value > 0 && value <= 1 << 24, "maxInFlight must be from 1 to 16,777,216, not " + value);
+    maxInFlight = value;
+    return this;
+  }
+
+  /**
+   * Sets when this process hands its keys to others. The default is {@link MovePolicy#ADAPTIVE}.
+   */
+  public LeaseholdBuilder movePolicy(MovePolicy value) {
+    movePolicy = Objects.requireNonNull(value, "movePolicy");
+    return this;
+  }
+
+  /**
+   * Sets where futures complete. The default is a small pool, where a callback may block. With
+   * {@code Runnable::run} they complete on the engine's thread, which is quicker but must never be
+   * held up.
+   */
+  public LeaseholdBuilder callbackExecutor(Executor value) {
+    callbacks = Objects.requireNonNull(value, "callbackExecutor");
+    return this;
+  }
+
+  /** For Leasehold's own test kit and lab; its argument's type is not exported. */
+  @SuppressWarnings("exports")
+  public LeaseholdBuilder hooks(Hooks value) {
+    hooks = value;
+    return this;
+  }
+
+  /**
+   * Joins the cluster.
+   *
+   * @throws IllegalStateException if no coordinator admits this process in time
+   */
+  public Leasehold start() {
+    require(!coordinators.isEmpty(), "coordinators(...) is required, such as \"127.0.0.1:7400\"");
+    Executor executor = callbacks != null ? callbacks : CallbackPool.INSTANCE;
+    return MemberProcess.start(
+        new Launch(
+            coordinators,
+            listen,
+            advertise,
+            security,
+            store,
+            startTimeout,
+            new MemberSettings(
+                timeout.toNanos(),
+                maxMemoryBytes,
+                maxInFlight,
+                movePolicy,
+                List.copyOf(procedures),
+                executor,
+                hooks.observer()),
+            hooks));
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+
+  /**
+   * It starts threads only when needed, adds one while a callback waits on a future, and ends idle
+   * ones.
+   */
+  private static final class CallbackPool {
+    static final Executor INSTANCE =
+        new ForkJoinPool(2, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+
+    private CallbackPool() {}
+  }
 }

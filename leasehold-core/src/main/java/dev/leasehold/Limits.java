@@ -14,8 +14,11 @@ public final class Limits {
   /** The most keys in one transaction. */
   public static final int MAX_TRANSACTION_KEYS = 16;
 
-  /** The most bytes that one transaction's new values and result may hold together. */
+  /** The most bytes in one transaction's values together, with its result counted for each key. */
   public static final int MAX_TRANSACTION_BYTES = 16 << 20;
+
+  /** The most keys in one {@code getAll}. */
+  public static final int MAX_GET_ALL_KEYS = 10_000;
 
   private Limits() {}
 }

@@ -1,6 +1,9 @@
 package dev.leasehold;
 
-/** The call did not take effect and never will: it timed out early, or met overload. Retry it. */
+/**
+ * This call did not take effect and never will: it timed out before it ran, or met overload. Retry
+ * it. It says nothing about an earlier call under the same request id.
+ */
 public final class NotAppliedException extends LeaseholdException {
   private static final long serialVersionUID = 1;
 

@@ -91,6 +91,10 @@ public final class LeaseKeeper implements Actor {
         // Resends would go on renewing the lease.
         cancel();
         dueNanos = now + RECHECK_NANOS;
+      } else if (held != null && held.lease.ended()) {
+        // The member gave the lease up. The coordinator will let it run out.
+        cancel();
+        expired(held.lease);
       } else if (waiting == null) {
         ask(now, env.clock().wallMillis());
       }

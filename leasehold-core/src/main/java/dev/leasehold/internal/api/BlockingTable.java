@@ -1,0 +1,133 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Codec;
+import dev.leasehold.Command;
+import dev.leasehold.Owner;
+import dev.leasehold.RequestId;
+import dev.leasehold.Table;
+import dev.leasehold.TableKey;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.owner.Entry;
+import dev.leasehold.internal.value.Value;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A table's blocking calls, and the read path that every local read takes. */
+final class BlockingTable<V> implements Table<V> {
+  final Orders<V> orders;
+
+  private final Gate gate;
+  private final Clock clock;
+  private final Codec<V> codec;
+  private final Map<String, Entry> owned;
+  private final AsyncTable<V> async;
+
+  BlockingTable(Gate gate, String name, Codec<V> codec, Map<String, Entry> owned) {
+    this.gate = gate;
+    this.codec = codec;
+    this.owned = owned;
+    clock = gate.clock;
+    orders = new Orders<>(gate, name, codec);
+    async = new FutureTable<>(gate, orders, this::local);
+  }
+
+  /** Returns a key's value if this process may show it now, with no lock and no allocation. */
+  private @Nullable Value local(String key) {
+    Entry entry = owned.get(key);
+    Value value = entry == null ? null : entry.read(clock);
+    if (value != null) {
+      gate.localReads.increment();
+    }
+    return value;
+  }
+
+  @Override
+  public @Nullable V get(String key) {
+    Value value = local(key);
+    return value != null ? value.decode(codec) : gate.await(orders.get(key));
+  }
+
+  @Override
+  public Map<String, V> getAll(Collection<String> keys) {
+    List<String> distinct = FutureTable.checked(orders, keys);
+    List<Supplier<Value>> reads = new ArrayList<>(distinct.size());
+    for (String key : distinct) {
+      Value value = local(key);
+      Pending<Value, Value> pending = value == null ? gate.begin(orders.get(key)) : null;
+      reads.add(() -> pending == null ? value : gate.await(pending, null));
+    }
+    return FutureTable.present(distinct, i -> reads.get(i).get().decode(codec));
+  }
+
+  @Override
+  public String name() {
+    return orders.table;
+  }
+
+  @Override
+  public TableKey<V> key(String key) {
+    return new TableKey<>(this, key);
+  }
+
+  @Override
+  public AsyncTable<V> async() {
+    return async;
+  }
+
+  @Override
+  public void put(String key, V value, @Nullable RequestId id) {
+    gate.await(orders.put(key, value, id));
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, V value, @Nullable RequestId id) {
+    return gate.await(orders.putIfAbsent(key, value, id));
+  }
+
+  @Override
+  public void delete(String key, @Nullable RequestId id) {
+    gate.await(orders.delete(key, id));
+  }
+
+  @Override
+  public boolean compareAndSet(
+      String key, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
+    return gate.await(orders.compareAndSet(key, expected, value, id));
+  }
+
+  @Override
+  public @Nullable V update(String key, UnaryOperator<@Nullable V> update, @Nullable RequestId id) {
+    return gate.await(orders.update(key, update, id));
+  }
+
+  @Override
+  public <A, R> R apply(String key, Command<V, A, R> command, A argument, @Nullable RequestId id) {
+    return gate.await(orders.invoke(command, List.of(orders.key(key)), argument, id));
+  }
+
+  @Override
+  public void prefer(String key) {
+    gate.await(orders.place(key, true));
+  }
+
+  @Override
+  public void release(String key) {
+    gate.await(orders.place(key, false));
+  }
+
+  @Override
+  public Optional<Owner> owner(String key) {
+    return gate.await(orders.owner(key));
+  }
+
+  boolean isOf(Gate other) {
+    return gate == other;
+  }
+}

@@ -1,0 +1,195 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.RequestId;
+import dev.leasehold.Stats;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.caller.Op;
+import dev.leasehold.internal.caller.Router;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Key;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Where calls cross from their callers' threads to the engine's, within the in-flight limit. */
+public final class Gate {
+  private static final int BYTES_PER_CALL = 4096;
+  private static final long FUTURE_ID_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+  final LongAdder localReads = new LongAdder();
+  final Clock clock;
+
+  private final Context context;
+  private final Router router;
+  private final BooleanSupplier onEngineThread;
+  private final AtomicInteger inFlight = new AtomicInteger();
+  private final AtomicLong sequence = new AtomicLong();
+  private final AtomicBoolean open = new AtomicBoolean(true);
+  private final LongAdder notApplied = new LongAdder();
+  private final LongAdder unknown = new LongAdder();
+  private volatile long member;
+
+  public Gate(Context context, Router router, BooleanSupplier onEngineThread) {
+    this.context = context;
+    this.router = router;
+    this.onEngineThread = onEngineThread;
+    clock = context.env.clock();
+  }
+
+  /** Takes the member id that the library's request ids are made from. */
+  public void admitted(long id) {
+    member = id;
+  }
+
+  /** Refuses further calls, and returns whether the gate was open. */
+  public boolean shut() {
+    return open.getAndSet(false);
+  }
+
+  public boolean isOpen() {
+    return open.get();
+  }
+
+  /** Stamps a write. The parts tell one request from another that reuses a caller's id. */
+  Stamp stamp(@Nullable RequestId id, String kind, List<Key> keys, Value... parts) {
+    if (id == null) {
+      return new Stamp(
+          new RequestId("", member, sequence.incrementAndGet(), clock.wallMillis()), false, 0);
+    }
+    if (id.issuedAtMillis() > clock.wallMillis() + FUTURE_ID_MILLIS) {
+      throw new IllegalArgumentException(
+          "Request id " + id + " is dated more than an hour ahead of this machine's clock");
+    }
+    CRC32C digest = new CRC32C();
+    digest.update(
+        Wire.toBytes(
+            out -> {
+              Wire.putString(out, kind);
+              Wire.putList(out, keys, Encodings::putKey);
+              Wire.putList(out, List.of(parts), Value::put);
+            }));
+    return new Stamp(id, true, digest.getValue() + 1);
+  }
+
+  <A, T> CompletableFuture<T> async(Order<A, T> order) {
+    return submit(order, order.decode(), context.settings.callbacks()).future;
+  }
+
+  /** Makes a call and waits. The answer is decoded on the caller's thread. */
+  <A, T> T await(Order<A, T> order) {
+    return order.decode().apply(await(begin(order), order.stamp()));
+  }
+
+  <A> Pending<A, A> begin(Order<A, ?> order) {
+    if (onEngineThread.getAsBoolean()) {
+      throw new IllegalStateException(
+          "An update, a command or a callback on the engine's thread must not make a blocking call");
+    }
+    return submit(order, Function.identity(), Runnable::run);
+  }
+
+  /** The engine ends each call in time. The wait has its own limit in case the engine hangs. */
+  <A> A await(Pending<A, A> pending, @Nullable Stamp stamp) {
+    try {
+      return pending.future.get(context.settings.timeoutNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      pending.fail(abandoned("The calling thread was interrupted", stamp));
+    } catch (TimeoutException e) {
+      pending.fail(abandoned("The call timed out", stamp));
+    } catch (ExecutionException e) {
+      throw (RuntimeException) Objects.requireNonNull(e.getCause());
+    }
+    try {
+      return pending.future.join();
+    } catch (CompletionException e) {
+      throw (RuntimeException) Objects.requireNonNull(e.getCause());
+    }
+  }
+
+  private static RuntimeException abandoned(String reason, @Nullable Stamp stamp) {
+    return stamp == null
+        ? new NotAppliedException(reason)
+        : new OutcomeUnknownException(reason, stamp.id());
+  }
+
+  private <A, T> Pending<A, T> submit(Order<A, ?> order, Function<A, T> decode, Executor executor) {
+    int limit = context.settings.maxInFlight();
+    int weight = Math.min(limit, 1 + order.bytes() / BYTES_PER_CALL);
+    Pending<A, T> pending = new Pending<>(this, weight, decode, executor);
+    if (inFlight.addAndGet(weight) > limit) {
+      pending.fail(
+          refused("This process has reached its limit of " + limit + " calls in flight", order));
+    } else if (!open.get()) {
+      pending.fail(refused("This member is closed", order));
+    } else {
+      Op op = order.op().apply(pending);
+      long deadlineNanos = clock.nanos() + context.settings.timeoutNanos();
+      context.env.execute(() -> router.start(op, deadlineNanos));
+    }
+    return pending;
+  }
+
+  /** A retry of a call with an unknown outcome leaves that outcome unknown. */
+  private static RuntimeException refused(String reason, Order<?, ?> order) {
+    Stamp stamp = order.stamp();
+    return abandoned(reason, stamp != null && stamp.retriesUnknown() ? stamp : null);
+  }
+
+  /** Returns the calls that have entered and not yet ended, by weight. */
+  public int inFlight() {
+    return inFlight.get();
+  }
+
+  void leave(int weight, @Nullable RuntimeException failure) {
+    inFlight.addAndGet(-weight);
+    if (failure instanceof NotAppliedException) {
+      notApplied.increment();
+    } else if (failure instanceof OutcomeUnknownException) {
+      unknown.increment();
+    }
+  }
+
+  Stats stats() {
+    Counters c = context.counters;
+    return new Stats(
+        c.get(Counters.Counter.OWNED_KEYS),
+        c.get(Counters.Counter.OWNED_BYTES),
+        inFlight.get(),
+        localReads.sum(),
+        c.get(Counters.Counter.DIRECT_READS),
+        c.get(Counters.Counter.WRITES),
+        c.get(Counters.Counter.FORWARDS),
+        c.get(Counters.Counter.SERVED),
+        c.get(Counters.Counter.LOOKUPS),
+        c.get(Counters.Counter.CLAIMS),
+        c.get(Counters.Counter.COMMITS),
+        c.get(Counters.Counter.MOVES),
+        c.get(Counters.Counter.LOANS),
+        c.get(Counters.Counter.EVICTIONS),
+        c.get(Counters.Counter.RENEWALS),
+        c.get(Counters.Counter.EXPIRIES),
+        notApplied.sum(),
+        unknown.sum());
+  }
+}

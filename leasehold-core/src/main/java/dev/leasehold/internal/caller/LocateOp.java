@@ -1,0 +1,75 @@
+package dev.leasehold.internal.caller;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.Owner;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the directory who owns a key, without taking it. */
+public final class LocateOp extends Op {
+  private final Completion<Optional<Owner>> completion;
+  private @Nullable Call lookup;
+
+  public LocateOp(Key key, Completion<Optional<Owner>> completion) {
+    super(key);
+    this.completion = completion;
+  }
+
+  @Override
+  void attempt(Router router) {
+    Context context = router.context;
+    if (!context.joined()) {
+      router.pause(this, Router.TICK_NANOS);
+    } else if (router.host.serves(key)) {
+      found(router, context.self());
+    } else {
+      lookup =
+          context
+              .incarnation()
+              .directory()
+              .locate(
+                  key, placement -> found(router, placement == null ? null : placement.owner()));
+    }
+  }
+
+  private void found(Router router, @Nullable Member owner) {
+    lookup = null;
+    router.end(this);
+    completion.succeed(
+        Optional.ofNullable(owner)
+            .map(
+                member ->
+                    new Owner(
+                        member.id(),
+                        member.address().toString(),
+                        member.id() == router.host.member())));
+  }
+
+  @Override
+  Ask ask(Router router, Member owner) {
+    throw new IllegalStateException("A look-up is never forwarded");
+  }
+
+  @Override
+  void answered(Router router, Result result) {
+    unexpected(result);
+  }
+
+  @Override
+  void ended(Router router) {
+    if (lookup != null) {
+      lookup.cancel();
+    }
+  }
+
+  @Override
+  void giveUp(String reason) {
+    completion.fail(new NotAppliedException(reason));
+  }
+}

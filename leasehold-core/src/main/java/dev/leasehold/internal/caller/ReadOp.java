@@ -1,0 +1,112 @@
+package dev.leasehold.internal.caller;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read that this process's heap could not answer. It goes to the owner and, if the owner is slow
+ * or silent, to the store as well; the first answer wins.
+ */
+public final class ReadOp extends Op {
+  private static final long PATIENCE_NANOS = 100 * Timing.MILLISECOND_NANOS;
+
+  /** Leaves time for the directory to say that a silent owner has left already. */
+  private static final long SILENT_PATIENCE_NANOS = 10 * Timing.MILLISECOND_NANOS;
+
+  private static final int MAX_DIRECT_READS = 4096;
+
+  private final Completion<Value> completion;
+  private long patienceNanos = PATIENCE_NANOS;
+  private @Nullable Call direct;
+  private @Nullable Value stored;
+  private long storedShowsNanos;
+
+  public ReadOp(Key key, Completion<Value> completion) {
+    super(key);
+    this.completion = completion;
+  }
+
+  @Override
+  Ask ask(Router router, Member owner) {
+    return Ask.Plain.READ;
+  }
+
+  @Override
+  void answered(Router router, Result result) {
+    if (result instanceof Result.Found found) {
+      succeed(router, found.value());
+    } else if (result == Result.Plain.NO_LEASE) {
+      readStore(router);
+      router.pause(this, PATIENCE_NANOS);
+    } else {
+      unexpected(result);
+    }
+  }
+
+  @Override
+  void ownerIsSilent() {
+    patienceNanos = SILENT_PATIENCE_NANOS;
+  }
+
+  @Override
+  void tick(Router router, long nowNanos) {
+    if (stored != null && nowNanos >= storedShowsNanos) {
+      succeed(router, stored);
+    } else if (nowNanos - (deadlineNanos - router.context.settings.timeoutNanos())
+        >= patienceNanos) {
+      readStore(router);
+    }
+  }
+
+  /** The store's value is held back until no owner can still be showing the one before it. */
+  private void readStore(Router router) {
+    if (direct != null
+        || stored != null
+        || router.directReads >= MAX_DIRECT_READS
+        || !router.context.hasStore()) {
+      return;
+    }
+    router.directReads++;
+    router.context.count(Counters.Counter.DIRECT_READS);
+    direct =
+        router
+            .context
+            .store()
+            .read(
+                key,
+                reading -> {
+                  direct = null;
+                  router.directReads--;
+                  stored = Value.of(reading.row().value());
+                  long nowNanos = router.context.now();
+                  storedShowsNanos = nowNanos + Timing.surelyAfter(reading.waitNanos());
+                  tick(router, nowNanos);
+                });
+  }
+
+  private void succeed(Router router, Value value) {
+    router.end(this);
+    completion.succeed(value);
+  }
+
+  @Override
+  void ended(Router router) {
+    if (direct != null) {
+      direct.cancel();
+      router.directReads--;
+    }
+  }
+
+  @Override
+  void giveUp(String reason) {
+    completion.fail(new NotAppliedException(reason));
+  }
+}

@@ -1,0 +1,239 @@
+package dev.leasehold.internal.caller;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Roster;
+import dev.leasehold.internal.owner.Entries;
+import dev.leasehold.internal.owner.Host;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.Key;
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The caller's half of a member. It sends each call to the key's owner, which may be this member,
+ * follows redirects, and waits at the directory for an owner that does not answer.
+ */
+public final class Router {
+  /** How often timers are looked at while anything is waiting. */
+  public static final long TICK_NANOS = 10 * Timing.MILLISECOND_NANOS;
+
+  /** An owner that ignores pings for this long is waited out. Its lease lasts far longer anyway. */
+  private static final long SILENT_NANOS = 300 * Timing.MILLISECOND_NANOS;
+
+  /** A call that a living owner has not answered by now was probably lost. */
+  private static final long RESEND_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+
+  /** The owner drops a call this long before its deadline, so the caller hears "not applied". */
+  private static final long ANSWER_NANOS = 60 * Timing.MILLISECOND_NANOS;
+
+  private static final int HINTED_REDIRECTS = 2;
+  private static final int PROMPT_REDIRECTS = 8;
+
+  final Context context;
+  final Host host;
+  final Map<Key, ReserveOp> reserving = new HashMap<>();
+  int directReads;
+
+  private final Roster<Op> ops = new Roster<>();
+  private final LongObjectHashMap<Op> calls = new LongObjectHashMap<>();
+
+  public Router(Context context, Entries entries) {
+    this.context = context;
+    host =
+        new Host(
+            context,
+            entries,
+            (key, mayWait, deadlineNanos, listener) ->
+                start(new BorrowOp(key, mayWait, listener), deadlineNanos));
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public void start(Op op, long deadlineNanos) {
+    op.deadlineNanos = deadlineNanos;
+    ops.add(op);
+    op.attempt(this);
+  }
+
+  /** Ends an op. A response that comes later counts for nothing. */
+  void end(Op op) {
+    op.done = true;
+    ops.remove(op);
+    forget(op);
+    op.ended(this);
+  }
+
+  void route(Op op) {
+    route(op, host.has(op.key) ? null : context.hints.use(op.key), false);
+  }
+
+  private void route(Op op, @Nullable Member owner, boolean confirmed) {
+    if (!context.joined()) {
+      pause(op, TICK_NANOS);
+      return;
+    }
+    Member self = context.self();
+    if (owner == null || owner.id() == self.id() || host.has(op.key)) {
+      if (host.waitsForSilentOwner(op.key)) {
+        op.ownerIsSilent();
+      }
+      send(op, self, true);
+    } else if (context.peers.isSilent(owner)) {
+      op.ownerIsSilent();
+      host.take(op.key, owner);
+      send(op, self, true);
+    } else {
+      send(op, owner, confirmed);
+    }
+  }
+
+  void send(Op op, Member to, boolean confirmed) {
+    long nowNanos = context.now();
+    long leftNanos = op.deadlineNanos - nowNanos;
+    long budgetNanos = leftNanos - Math.min(ANSWER_NANOS, context.settings.timeoutNanos() / 2);
+    if (budgetNanos < Timing.MILLISECOND_NANOS) {
+      giveUp(op, "The call on " + op.key + " timed out");
+      return;
+    }
+    boolean local = context.isSelf(to.address());
+    if (!local) {
+      context.count(Counters.Counter.FORWARDS);
+    }
+    op.call = context.nextNumber();
+    op.callee = to;
+    op.sentNanos = nowNanos;
+    calls.put(op.call, op);
+    context.send(
+        to.address(),
+        new PeerMessage.Forward(
+            op.call,
+            local ? 0 : context.peers.nextSequence(to.address()),
+            context.self().id(),
+            to.id(),
+            op.key,
+            confirmed,
+            host.wantsKeys(),
+            host.load(),
+            (int) (budgetNanos / Timing.MILLISECOND_NANOS),
+            op.ask(this, to)));
+  }
+
+  public void receive(PeerMessage.Response response) {
+    Op op = calls.remove(response.call());
+    if (op == null) {
+      return;
+    }
+    op.call = 0;
+    Result result = response.result();
+    if (result instanceof Result.Redirect redirect) {
+      follow(op, redirect);
+    } else if (result == Result.Plain.GONE) {
+      waitOut(op);
+    } else if (result == Result.Plain.OVERLOADED) {
+      giveUp(op, "The owner of " + op.key + " is overloaded");
+    } else if (result == Result.Plain.EXPIRED) {
+      giveUp(op, "The call on " + op.key + " timed out");
+    } else {
+      op.answered(this, result);
+    }
+  }
+
+  private void follow(Op op, Result.Redirect redirect) {
+    op.inDoubt |= redirect.inDoubt();
+    op.redirects++;
+    // Hints can form a circle, so after a few of them only the directory is believed.
+    Member owner =
+        redirect.confirmed() || op.redirects <= HINTED_REDIRECTS ? redirect.owner() : null;
+    context.hints.put(op.key, owner);
+    if (op.redirects % PROMPT_REDIRECTS == 0) {
+      context.hints.put(op.key, null);
+      pause(op, Math.min(10, op.redirects / PROMPT_REDIRECTS - 1) * TICK_NANOS);
+    } else {
+      route(op, owner, redirect.confirmed());
+    }
+  }
+
+  /**
+   * Stops waiting for an op's callee, and waits for its lease to end or for it to answer a ping.
+   */
+  private void waitOut(Op op) {
+    Member callee = Objects.requireNonNull(op.callee);
+    context.peers.markSilent(callee);
+    forget(op);
+    if (context.joined() && callee.id() == context.self().id()) {
+      pause(op, TICK_NANOS);
+    } else {
+      follow(op, new Result.Redirect(callee, true, false));
+    }
+  }
+
+  public void disconnected(Address peer) {
+    ops.forEach(
+        op -> {
+          if (op.call != 0 && op.callee != null && op.callee.address().equals(peer)) {
+            waitOut(op);
+          }
+        });
+  }
+
+  void pause(Op op, long nanos) {
+    op.retryNanos = context.now() + nanos + 1;
+  }
+
+  void giveUp(Op op, String reason) {
+    end(op);
+    op.giveUp(reason);
+  }
+
+  /** Gives up on the forward that is out, which may still run. */
+  private void forget(Op op) {
+    if (op.call != 0) {
+      calls.remove(op.call);
+      op.call = 0;
+      op.inDoubt = true;
+    }
+  }
+
+  public void tick(long nowNanos) {
+    ops.forEach(op -> tick(op, nowNanos));
+  }
+
+  private void tick(Op op, long nowNanos) {
+    op.tick(this, nowNanos);
+    if (op.done) {
+      return;
+    }
+    if (nowNanos + 2 * TICK_NANOS > op.deadlineNanos) {
+      giveUp(op, "The call on " + op.key + " timed out");
+    } else if (op.retryNanos != 0 && nowNanos >= op.retryNanos) {
+      op.retryNanos = 0;
+      op.attempt(this);
+    } else if (op.call != 0 && op.callee != null && !context.isSelf(op.callee.address())) {
+      if (context.peers.quietNanos(op.callee.address(), op.sentNanos, nowNanos) > SILENT_NANOS) {
+        waitOut(op);
+      } else if (nowNanos - op.sentNanos > RESEND_NANOS) {
+        forget(op);
+        op.attempt(this);
+      }
+    }
+  }
+
+  public boolean busy() {
+    return ops.size() > 0;
+  }
+
+  /** Ends every call, since the member is closing. */
+  public void giveUpAll() {
+    ops.forEach(op -> giveUp(op, "The member closed during the call on " + op.key));
+  }
+}

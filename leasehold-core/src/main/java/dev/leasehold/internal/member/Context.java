@@ -1,0 +1,98 @@
+package dev.leasehold.internal.member;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.Directory;
+import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Store;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** What the caller's half and the owner's half of one member share, on the engine's thread. */
+public final class Context {
+  /** One period under one member id. */
+  public record Incarnation(Lease lease, Directory directory) {}
+
+  public final Env env;
+  public final MemberSettings settings;
+  public final Counters counters = new Counters();
+  public final Peers peers;
+  public final Hints hints;
+
+  private final Queue<PeerMessage> toSelf = new ArrayDeque<>();
+  private @Nullable Incarnation incarnation;
+  private @Nullable Store store;
+  private long lastNumber;
+
+  public Context(Env env, MemberSettings settings) {
+    this.env = env;
+    this.settings = settings;
+    peers = new Peers(env);
+    hints = new Hints(settings.maxMemoryBytes() / 32);
+    // A late message for an earlier process at this address must match nothing of this one's.
+    lastNumber = env.random().nextLong() >>> 2;
+  }
+
+  public long now() {
+    return env.clock().nanos();
+  }
+
+  public void count(Counters.Counter counter) {
+    counters.add(counter, 1);
+  }
+
+  /** Returns a positive number, higher than the last, to name a call, a loan or a commit. */
+  public long nextNumber() {
+    return ++lastNumber;
+  }
+
+  /** Sends a message. One to this member is delivered later in the same turn. */
+  public void send(Address to, PeerMessage message) {
+    if (isSelf(to)) {
+      toSelf.add(message);
+    } else {
+      env.send(to, message);
+    }
+  }
+
+  public boolean isSelf(Address address) {
+    return address.equals(env.self());
+  }
+
+  public @Nullable PeerMessage nextToSelf() {
+    return toSelf.poll();
+  }
+
+  /** Whether the member has an id, which it lacks between an expiry and its next join. */
+  public boolean joined() {
+    return incarnation != null;
+  }
+
+  public Incarnation incarnation() {
+    return Objects.requireNonNull(incarnation, "not joined");
+  }
+
+  public Member self() {
+    return incarnation().lease().member();
+  }
+
+  public void become(@Nullable Incarnation next) {
+    incarnation = next;
+  }
+
+  public Store store() {
+    return Objects.requireNonNull(store, "no store yet");
+  }
+
+  public boolean hasStore() {
+    return store != null;
+  }
+
+  public void use(Store opened) {
+    store = opened;
+  }
+}

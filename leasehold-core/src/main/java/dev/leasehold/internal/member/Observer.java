@@ -1,0 +1,18 @@
+package dev.leasehold.internal.member;
+
+import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.store.Key;
+
+/** Hears which keys a member serves and for how long, so that tests can check promise P5. */
+public interface Observer {
+  Observer NONE = new Observer() {};
+
+  /** The member is about to serve a key. Called on the engine's thread. */
+  default void serving(long member, Key key, long epoch) {}
+
+  /** The member has stopped serving a key. Called on the engine's thread. */
+  default void stopped(long member, Key key, long epoch) {}
+
+  /** The lease was granted or renewed. Called on the lease keeper's thread. */
+  default void renewed(Lease lease) {}
+}

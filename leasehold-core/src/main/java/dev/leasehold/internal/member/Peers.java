@@ -1,0 +1,107 @@
+package dev.leasehold.internal.member;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** What this member knows of the others: when each was last heard, and which do not answer. */
+public final class Peers {
+  private static final long PING_GAP_NANOS = 40 * Timing.MILLISECOND_NANOS;
+  private static final long SILENT_PING_GAP_NANOS = 250 * Timing.MILLISECOND_NANOS;
+  private static final long FORGET_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private final Env env;
+  private final Map<Address, Peer> peers = new HashMap<>();
+  private long sequences;
+
+  private static final class Peer {
+    long heardNanos;
+    long nextPingNanos;
+    long silentMember;
+    long caller;
+    Seen seen = new Seen();
+    long sequence;
+  }
+
+  Peers(Env env) {
+    this.env = env;
+  }
+
+  public void heard(Address address, long nowNanos) {
+    peer(address).heardNanos = nowNanos;
+  }
+
+  /**
+   * Returns for how long a peer has said nothing to a member that has waited since {@code
+   * sinceNanos}, and pings it if that is long, so that one which is only slow gets to say so.
+   */
+  public long quietNanos(Address address, long sinceNanos, long nowNanos) {
+    if (address.equals(env.self())) {
+      return 0;
+    }
+    Peer peer = peer(address);
+    long quietNanos = nowNanos - Math.max(sinceNanos, peer.heardNanos);
+    if (quietNanos >= PING_GAP_NANOS && nowNanos >= peer.nextPingNanos) {
+      peer.nextPingNanos =
+          nowNanos + (peer.silentMember == 0 ? PING_GAP_NANOS : SILENT_PING_GAP_NANOS);
+      env.send(address, new PeerMessage.Ping());
+    }
+    return quietNanos;
+  }
+
+  /** Notes that a member does not answer, until {@link #answered} says otherwise. */
+  public void markSilent(Member member) {
+    peer(member.address()).silentMember = member.id();
+  }
+
+  public boolean isSilent(Member member) {
+    return peer(member.address()).silentMember == member.id();
+  }
+
+  /** Takes a pong, and returns whether that member was thought silent. */
+  public boolean answered(Address address, long member) {
+    Peer peer = peer(address);
+    boolean wasSilent = member != 0 && peer.silentMember == member;
+    if (wasSilent) {
+      peer.silentMember = 0;
+    }
+    return wasSilent;
+  }
+
+  /** Numbers a call to an address. A peer that was forgotten goes on above its old numbers. */
+  public long nextSequence(Address address) {
+    Peer peer = peer(address);
+    peer.sequence = (peer.sequence == 0 ? sequences : peer.sequence) + 1;
+    sequences++;
+    return peer.sequence;
+  }
+
+  /**
+   * Returns whether a call has certainly not come before. A repeated one must not run: its receipt
+   * may have been dropped, and its loans used.
+   */
+  public boolean isNew(Address address, long member, long sequence) {
+    Peer peer = peer(address);
+    if (member > peer.caller) {
+      peer.caller = member;
+      peer.seen = new Seen();
+    }
+    return member == peer.caller && peer.seen.add(sequence);
+  }
+
+  /** Forgets peers that have been quiet for far longer than any connection stays open. */
+  public void forgetIdle(long nowNanos) {
+    peers
+        .values()
+        .removeIf(peer -> nowNanos - Math.max(peer.heardNanos, peer.nextPingNanos) > FORGET_NANOS);
+  }
+
+  private Peer peer(Address address) {
+    return peers.computeIfAbsent(address, unused -> new Peer());
+  }
+}

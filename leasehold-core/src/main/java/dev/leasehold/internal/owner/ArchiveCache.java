@@ -1,0 +1,89 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.store.Receipt;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receipts that a busy key has lately sent to the archive, and the ids that it lately failed to
+ * find there. With it a hot key needs no look-up for a fresh id, and never pauses for one.
+ */
+final class ArchiveCache {
+  private static final int MAX_BYTES = 1 << 20;
+  private static final int RECEIPT_BYTES = 200;
+  private static final int MAX_ABSENT = 4096;
+
+  private final Map<RequestId, Receipt> receipts = new LinkedHashMap<>();
+
+  /** For each id, the {@link #mark()} from when its look-up began. */
+  private final Map<RequestId, Long> absent = new LinkedHashMap<>();
+
+  private List<Receipt> unsent = new ArrayList<>();
+  private long bytes;
+  private long sent;
+  private long durable;
+  private long dropped;
+  private long droppedUpToMillis;
+
+  void add(Receipt receipt) {
+    receipts.put(receipt.id(), receipt);
+    unsent.add(receipt);
+    bytes += weight(receipt);
+  }
+
+  @Nullable Receipt find(RequestId id) {
+    return receipts.get(id);
+  }
+
+  List<Receipt> takeUnsent() {
+    List<Receipt> taken = unsent;
+    unsent = new ArrayList<>();
+    sent += taken.size();
+    return taken;
+  }
+
+  /** Notes that all that was sent is durable, and drops the oldest of it if there is too much. */
+  void committed() {
+    durable = sent;
+    for (Iterator<Receipt> oldest = receipts.values().iterator();
+        bytes > MAX_BYTES && dropped < durable;
+        dropped++) {
+      Receipt receipt = oldest.next();
+      droppedUpToMillis = Math.max(droppedUpToMillis, receipt.id().issuedAtMillis());
+      bytes -= weight(receipt);
+      oldest.remove();
+    }
+  }
+
+  long droppedUpToMillis() {
+    return droppedUpToMillis;
+  }
+
+  /** Returns how many of this cache's receipts a look-up that begins now is sure to see. */
+  long mark() {
+    return durable;
+  }
+
+  void noteAbsent(RequestId id, long mark) {
+    absent.put(id, mark);
+    if (absent.size() > MAX_ABSENT) {
+      absent.remove(absent.keySet().iterator().next());
+    }
+  }
+
+  /** A look-up holds for as long as every receipt that it could have missed is still here. */
+  boolean knownAbsent(RequestId id) {
+    Long mark = absent.get(id);
+    return mark != null && dropped <= mark;
+  }
+
+  private static long weight(Receipt receipt) {
+    byte[] result = receipt.result();
+    return RECEIPT_BYTES + (result == null ? 0 : result.length);
+  }
+}

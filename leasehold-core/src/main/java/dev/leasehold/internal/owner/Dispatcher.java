@@ -1,0 +1,247 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Loan;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Takes each key's jobs in order, as far as the key's state allows. */
+final class Dispatcher {
+  /**
+   * How long other writers wait for a caller that is running a lambda. Safety does not rest on it.
+   */
+  private static final long RESERVATION_NANOS = 20 * Timing.MILLISECOND_NANOS;
+
+  private final Context context;
+  private final Entries entries;
+  private final Agenda agenda;
+  private final Jobs jobs;
+  private final Ownership ownership;
+  private final Lender lender;
+  private final Borrower borrower;
+  private final Committer committer;
+  private final Writer writer;
+  private final List<Work> toCommit = new ArrayList<>();
+
+  Dispatcher(
+      Context context,
+      Entries entries,
+      Agenda agenda,
+      Jobs jobs,
+      Ownership ownership,
+      Lender lender,
+      Borrower borrower) {
+    this.context = context;
+    this.entries = entries;
+    this.agenda = agenda;
+    this.jobs = jobs;
+    this.ownership = ownership;
+    this.lender = lender;
+    this.borrower = borrower;
+    committer = new Committer(context, entries, agenda, jobs, ownership);
+    writer = new Writer(context, entries, agenda, jobs, committer, this::submit);
+  }
+
+  boolean canRun(Ask.Run run) {
+    return writer.logic(run) != null;
+  }
+
+  /** Puts a job in line, for the first time or after a loan or a look-up. */
+  void submit(Job job) {
+    Entry entry = entries.get(job.key());
+    if (!context.joined() || (entry == null && !job.borrowsAll())) {
+      jobs.answer(job, new Result.Redirect(context.hints.use(job.key()), false, false));
+    } else if (job.missingLoan() != null) {
+      borrow(job);
+    } else if (entry == null || job.borrowsAll()) {
+      writer.run(job, (Ask.Write) job.ask(), null);
+    } else {
+      enqueue(job, agenda.open(job.key(), entry));
+    }
+  }
+
+  private void enqueue(Job job, Work work) {
+    if (job.ask() == Ask.Plain.READ) {
+      work.heldReads.add(job);
+    } else if (job.ask() instanceof Ask.Swap swap && work.reservedBy == job.forward.fromMember()) {
+      // The others are waiting for this one, and a reserved key is never lent.
+      writer.run(job, swap, work);
+      if (swap.endsReservation()) {
+        work.reservedBy = 0;
+      }
+    } else {
+      work.queue.add(job);
+      if (work.loan != 0) {
+        yieldToLoan(job);
+      }
+    }
+  }
+
+  /** Looks at every key that is due, and returns whether there was any. */
+  boolean advance() {
+    boolean any = false;
+    for (Work work = agenda.next(); work != null; work = agenda.next()) {
+      any = true;
+      if (work.entry.loaded()) {
+        answerReads(work);
+        runQueue(work);
+        if (work.dropped) {
+          continue;
+        }
+        if (work.open != null && work.sent == null) {
+          toCommit.add(work);
+        } else if (work.idle()) {
+          work.retire();
+          agenda.remove(work);
+        }
+      }
+    }
+    return any;
+  }
+
+  /** Sends the open batches. It comes last in a turn, so that all of the turn's writes fold in. */
+  void commit() {
+    toCommit.forEach(committer::sendOpen);
+    toCommit.clear();
+  }
+
+  void tick(Work work, long nowNanos) {
+    work.queue.removeIf(job -> job.answered);
+    work.heldReads.removeIf(job -> job.answered);
+    if (work.reservedBy != 0 && nowNanos >= work.reservedUntilNanos) {
+      work.reservedBy = 0;
+    }
+    agenda.wake(work);
+  }
+
+  private void answerReads(Work work) {
+    if (work.heldReads.isEmpty()) {
+      return;
+    }
+    Clock clock = context.env.clock();
+    Value value = work.entry.peek(clock);
+    if (value != null || !work.entry.lease().holds(clock.nanos(), clock.wallMillis())) {
+      Result result = value == null ? Result.Plain.NO_LEASE : new Result.Found(value);
+      work.heldReads.forEach(job -> jobs.answer(job, result));
+      work.heldReads.clear();
+    }
+  }
+
+  private void runQueue(Work work) {
+    while (!work.dropped && work.loan == 0 && work.reservedBy == 0) {
+      Job job = work.queue.peek();
+      if (work.heir != null && (job == null || work.jobsBeforeHeir <= 0)) {
+        if (work.settled()) {
+          ownership.handOver(work, work.heir);
+        }
+        return;
+      }
+      if (job == null || !(job.answered || isReady(job, work))) {
+        return;
+      }
+      work.queue.remove();
+      work.jobsBeforeHeir--;
+      if (!job.answered) {
+        start(job, work);
+      }
+    }
+  }
+
+  private boolean isReady(Job job, Work work) {
+    if (job.ask() instanceof Ask.Write) {
+      return work.open == null || !work.open.full();
+    }
+    return job.ask() == Ask.Plain.RESERVE
+        || work.settled()
+        || (job.ask() == Ask.Plain.TAKE && context.isSelf(job.from));
+  }
+
+  private void start(Job job, Work work) {
+    if (job.ask() instanceof Ask.Write write) {
+      if (job.missingLoan() == null) {
+        writer.run(job, write, work);
+      } else {
+        borrow(job);
+      }
+      return;
+    }
+    switch ((Ask.Plain) job.ask()) {
+      case RESERVE -> {
+        work.reservedBy = job.forward.fromMember();
+        work.reservedUntilNanos = context.now() + RESERVATION_NANOS;
+        jobs.answer(job, new Result.Reserved(work.entry.lastWrite, work.draft().value));
+      }
+      case BORROW, BORROW_IF_FREE -> {
+        jobs.answer(job, new Result.Lent(lender.lend(work, job.from)));
+        work.queue.forEach(this::yieldToLoan);
+      }
+      case TAKE -> {
+        if (context.isSelf(job.from)) {
+          jobs.answer(job, Result.Plain.OK);
+        } else {
+          ownership.handOver(work, job.caller());
+          jobs.answer(job, new Result.Redirect(job.caller(), false, false));
+        }
+      }
+      case RELEASE -> {
+        ownership.release(work.key, work.entry);
+        jobs.answer(job, Result.Plain.OK);
+      }
+      case READ -> throw new IllegalStateException("A read is never queued");
+    }
+  }
+
+  /**
+   * Keeps a job that waits for a lent key from holding keys that the borrower may be waiting for.
+   */
+  private void yieldToLoan(Job job) {
+    if (job.ask() == Ask.Plain.BORROW_IF_FREE) {
+      jobs.answer(job, Result.Plain.CONFLICT);
+    } else if (!job.mayWaitFor(job.key())) {
+      jobs.giveBackLoans(job);
+    }
+  }
+
+  /** Borrows a transaction's next key. The key that it runs on goes on working meanwhile. */
+  private void borrow(Job job) {
+    Key key = Objects.requireNonNull(job.missingLoan());
+    borrower.borrow(
+        key,
+        job.mayWaitFor(key),
+        job.expiresNanos,
+        new Borrower.Listener() {
+          @Override
+          public void lent(Address from, Loan loan) {
+            jobs.addLoan(job, new Borrowed(from, loan));
+            resume();
+          }
+
+          @Override
+          public void taken() {
+            jobs.giveBackLoans(job);
+            resume();
+          }
+
+          @Override
+          public void failed() {
+            jobs.answer(job, Result.Plain.EXPIRED);
+          }
+
+          private void resume() {
+            if (job.answered) {
+              jobs.giveBackLoans(job);
+            } else {
+              submit(job);
+            }
+          }
+        });
+  }
+}

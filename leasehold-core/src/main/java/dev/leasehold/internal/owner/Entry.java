@@ -1,0 +1,135 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key under one grant. It is the only state that threads other than the engine's touch, and
+ * they only call {@link #read}. An entry is never reused: a key that is fenced or comes back gets a
+ * new one.
+ */
+public final class Entry {
+  private static final int MAX_USES = 100;
+  private static final int MAX_CREDIT = 3;
+
+  /** Until when, by either clock, the value may be shown. */
+  private record Window(long untilNanos, long untilWallMillis) {}
+
+  private static final Window OPEN = new Window(Long.MAX_VALUE, Long.MAX_VALUE);
+  private static final Window SHUT = new Window(Long.MIN_VALUE, Long.MIN_VALUE);
+
+  /** The lease under which it was taken. A later lease says nothing about this value. */
+  private final Lease lease;
+
+  private volatile Window window = SHUT;
+  private volatile Value value = Value.ABSENT;
+
+  /** Local uses that the engine has not yet taken. Readers race on it; a lost count is harmless. */
+  private byte uses;
+
+  private byte credit;
+
+  /** 0 until the directory has granted the key. */
+  long epoch;
+
+  long version;
+
+  /** Names the newest write, for conditional swaps. */
+  long lastWrite;
+
+  /** The encoded {@link Ledger} while there is no work; null until the key is loaded. */
+  byte @Nullable [] ledger;
+
+  @Nullable Work work;
+  @Nullable Traffic traffic;
+
+  public Entry(Lease lease) {
+    this.lease = lease;
+  }
+
+  /** Returns the committed value for a local caller, or null if it may not be shown now. */
+  public @Nullable Value read(Clock clock) {
+    Value shown = peek(clock);
+    if (shown != null) {
+      used();
+    }
+    return shown;
+  }
+
+  /**
+   * The window is read before the value and written after it, so a window that a later value opened
+   * never lets an earlier value through. The clocks are read in this call, since a pause that ends
+   * the lease also stops any timer.
+   */
+  @Nullable Value peek(Clock clock) {
+    Window shownUntil = window;
+    Value shown = value;
+    long nanos = clock.nanos();
+    long wallMillis = clock.wallMillis();
+    return nanos < shownUntil.untilNanos
+            && wallMillis < shownUntil.untilWallMillis
+            && lease.holds(nanos, wallMillis)
+        ? shown
+        : null;
+  }
+
+  /** Shows a value that the store has made durable. */
+  public void publish(Value committed) {
+    value = committed;
+    window = OPEN;
+  }
+
+  /** Limits how long the old value shows. It is called before a commit is first sent. */
+  public void showBriefly(Clock clock) {
+    long nanos = Timing.surelyWithin(Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS);
+    window =
+        new Window(clock.nanos() + nanos, clock.wallMillis() + nanos / Timing.MILLISECOND_NANOS);
+  }
+
+  /** Holds reads back until the next {@link #publish}. */
+  public void hide() {
+    window = SHUT;
+  }
+
+  Value committed() {
+    return value;
+  }
+
+  Lease lease() {
+    return lease;
+  }
+
+  boolean loaded() {
+    return ledger != null;
+  }
+
+  void used() {
+    if (uses < MAX_USES) {
+      uses++;
+    }
+  }
+
+  /** Returns the local uses since the last call, and credits them against eviction. */
+  int takeUses() {
+    int taken = uses;
+    uses = 0;
+    addCredit(taken);
+    return taken;
+  }
+
+  void addCredit(int amount) {
+    credit = (byte) Math.min(MAX_CREDIT, credit + amount);
+  }
+
+  /** Spends one credit, and returns false if there was none. */
+  boolean spendCredit() {
+    if (credit == 0) {
+      return false;
+    }
+    credit--;
+    return true;
+  }
+}

@@ -1,0 +1,94 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Roster;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A forwarded call, from its arrival until its answer. The caller may be this member. */
+final class Job extends Roster.Item {
+  final Address from;
+  final PeerMessage.Forward forward;
+  final long expiresNanos;
+
+  /** The keys that a transaction has borrowed so far. */
+  final List<Borrowed> loans = new ArrayList<>(0);
+
+  long borrowedSinceNanos;
+
+  /** Whether it has run and only waits for its commit, so that it can no longer expire. */
+  boolean ran;
+
+  boolean answered;
+
+  /** Cancels the look-up that it is waiting for, should it be answered first. */
+  @Nullable Runnable onAnswer;
+
+  Job(Address from, PeerMessage.Forward forward, long nowNanos) {
+    this.from = from;
+    this.forward = forward;
+    expiresNanos = nowNanos + forward.budgetMillis() * Timing.MILLISECOND_NANOS;
+  }
+
+  Key key() {
+    return forward.key();
+  }
+
+  Ask ask() {
+    return forward.ask();
+  }
+
+  Member caller() {
+    return new Member(forward.fromMember(), from);
+  }
+
+  /**
+   * Whether it is a transaction that borrows all of its keys, and so waits on none of this
+   * member's.
+   */
+  boolean borrowsAll() {
+    return ask() instanceof Ask.Run run && run.logic() != null;
+  }
+
+  /** Returns the first key, in the keys' order, that it has yet to borrow. */
+  @Nullable Key missingLoan() {
+    Key missing = null;
+    if (ask() instanceof Ask.Run run) {
+      for (Key key : run.keys()) {
+        if ((borrowsAll() || !key.equals(key()))
+            && loan(key) == null
+            && (missing == null || key.compareTo(missing) < 0)) {
+          missing = key;
+        }
+      }
+    }
+    return missing;
+  }
+
+  @Nullable Borrowed loan(Key key) {
+    for (Borrowed borrowed : loans) {
+      if (borrowed.loan().key().equals(key)) {
+        return borrowed;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * A job waits for a lent key only if that key sorts after all that it holds, so no cycle forms.
+   */
+  boolean mayWaitFor(Key key) {
+    for (Borrowed borrowed : loans) {
+      if (borrowed.loan().key().compareTo(key) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

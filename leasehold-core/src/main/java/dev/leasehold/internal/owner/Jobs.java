@@ -1,0 +1,84 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Roster;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Timing;
+
+/** The jobs that have no answer yet. Each is answered once, and gives back its loans by then. */
+final class Jobs {
+  /** How long a job keeps others' keys while it waits for more. Well under a lender's limit. */
+  private static final long LOAN_PATIENCE_NANOS = 200 * Timing.MILLISECOND_NANOS;
+
+  private static final int JOB_BYTES = 4096;
+
+  private final Context context;
+  private final Roster<Job> waiting = new Roster<>();
+  private long bytes;
+
+  Jobs(Context context) {
+    this.context = context;
+  }
+
+  /** Whether there is no room for another. There is always room for this member's own callers. */
+  boolean full() {
+    return bytes >= 2L * context.settings.maxInFlight() * JOB_BYTES;
+  }
+
+  boolean isEmpty() {
+    return waiting.size() == 0;
+  }
+
+  void admit(Job job) {
+    waiting.add(job);
+    bytes += weight(job);
+  }
+
+  void answer(Job job, Result result) {
+    if (!job.answered) {
+      job.answered = true;
+      if (job.onAnswer != null) {
+        job.onAnswer.run();
+      }
+      giveBackLoans(job);
+      waiting.remove(job);
+      bytes -= weight(job);
+      context.send(job.from, new PeerMessage.Response(job.forward.call(), result));
+    }
+  }
+
+  void addLoan(Job job, Borrowed borrowed) {
+    if (job.loans.isEmpty()) {
+      job.borrowedSinceNanos = context.now();
+    }
+    job.loans.add(borrowed);
+  }
+
+  /** Returns a job's loans unused. It borrows again when its turn comes. */
+  void giveBackLoans(Job job) {
+    for (Borrowed borrowed : job.loans) {
+      borrowed.end(context, false, null);
+    }
+    job.loans.clear();
+  }
+
+  void tick(long nowNanos) {
+    waiting.forEach(
+        job -> {
+          if (!job.ran && nowNanos >= job.expiresNanos) {
+            answer(job, Result.Plain.EXPIRED);
+          } else if (nowNanos - job.borrowedSinceNanos > LOAN_PATIENCE_NANOS) {
+            giveBackLoans(job);
+          }
+        });
+  }
+
+  private static int weight(Job job) {
+    if (job.ask() instanceof Ask.Swap swap) {
+      return JOB_BYTES + swap.value().size();
+    }
+    return JOB_BYTES + (job.ask() instanceof Ask.Run run ? run.argument().size() : 0);
+  }
+}

@@ -1,0 +1,185 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key's memory of the requests that it has run. It is stored in the key's row, so it commits with
+ * the value and follows the key through moves and crashes.
+ *
+ * <p>A receipt starts in the row and is dropped when its caller has the answer. One that may be
+ * asked for later goes to the store's archive instead. Two marks say when a missing receipt proves
+ * nothing: both are issue times of requests, so no clock decides whether a request runs twice.
+ */
+final class Ledger {
+  private static final int FORMAT = 1;
+  private static final long KEEP_GENERATED_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+  /** A caller's id of this age is looked up in any case, so that the store's horizon applies. */
+  private static final long FRESH_MILLIS = 30_000;
+
+  private static final int FEW_RECEIPTS = 8;
+  private static final long CROWDED_ROW_MILLIS = 2_000;
+  private static final int LARGE_RESULT_BYTES = 16 << 10;
+
+  private final Map<RequestId, Receipt> inRow = new LinkedHashMap<>();
+  private long newestMillis;
+
+  /** No archived receipt was issued after this. */
+  private long archivedUpToMillis;
+
+  /** No receipt that was dropped unanswered was issued after this. */
+  private long forgottenUpToMillis;
+
+  /** As {@link #archivedUpToMillis}, for the receipts that {@link #archive} has not seen. */
+  private long archivedEarlierMillis;
+
+  private @Nullable ArchiveCache archive;
+
+  /** Returns the ledger of a row that has none: its past is known only as far as the store's. */
+  static byte[] blank(long horizonMillis) {
+    Ledger ledger = new Ledger();
+    ledger.archivedUpToMillis = horizonMillis;
+    return ledger.encode(Value.ABSENT);
+  }
+
+  @Nullable Receipt find(RequestId id) {
+    Receipt receipt = inRow.get(id);
+    return receipt != null || archive == null ? receipt : archive.find(id);
+  }
+
+  /** Whether a request that {@link #find} lacks could have a receipt in the store's archive. */
+  boolean needsLookup(RequestId id, long wallMillis) {
+    long unseenUpToMillis =
+        Math.max(archivedEarlierMillis, archive == null ? 0 : archive.droppedUpToMillis());
+    boolean possible =
+        id.issuedAtMillis() <= unseenUpToMillis
+            || (!id.generated() && id.issuedAtMillis() < wallMillis - FRESH_MILLIS);
+    return possible && (archive == null || !archive.knownAbsent(id));
+  }
+
+  /** Whether a request that has no receipt may have had one that is gone. */
+  boolean mayHaveForgotten(Stamp stamp, long wallMillis) {
+    long issuedAtMillis = stamp.id().issuedAtMillis();
+    return stamp.id().generated()
+        && (issuedAtMillis <= forgottenUpToMillis
+            || (stamp.supplied() && issuedAtMillis < wallMillis - KEEP_GENERATED_MILLIS));
+  }
+
+  void add(Receipt receipt, boolean supplied) {
+    newestMillis = Math.max(newestMillis, receipt.id().issuedAtMillis());
+    if (supplied) {
+      toArchive(receipt);
+    } else {
+      inRow.put(receipt.id(), receipt);
+    }
+  }
+
+  void settle(RequestId id) {
+    inRow.remove(id);
+  }
+
+  ArchiveCache archive() {
+    if (archive == null) {
+      archive = new ArchiveCache();
+    }
+    return archive;
+  }
+
+  /** Returns the key's part of a commit, after moving out of the row what would bloat it. */
+  Commit.Write seal(Key key, long epoch, long version, Value value, long wallMillis) {
+    // One wrong clock, the owner's or a caller's, must not age everyone's receipts.
+    long nowMillis = Math.min(wallMillis, newestMillis);
+    for (Iterator<Receipt> receipts = inRow.values().iterator(); receipts.hasNext(); ) {
+      Receipt receipt = receipts.next();
+      long ageMillis = nowMillis - receipt.id().issuedAtMillis();
+      byte[] result = receipt.result();
+      if (ageMillis > KEEP_GENERATED_MILLIS) {
+        forgottenUpToMillis = Math.max(forgottenUpToMillis, receipt.id().issuedAtMillis());
+        receipts.remove();
+      } else if ((ageMillis > CROWDED_ROW_MILLIS && inRow.size() > FEW_RECEIPTS)
+          || (result != null && result.length > LARGE_RESULT_BYTES && !isValue(receipt, value))) {
+        toArchive(receipt);
+        receipts.remove();
+      }
+    }
+    return new Commit.Write(
+        key, epoch, row(version, value), archive == null ? List.of() : archive.takeUnsent());
+  }
+
+  /** Notes that the last {@link #seal} is durable. */
+  void committed() {
+    if (archive != null) {
+      archive.committed();
+    }
+  }
+
+  Row row(long version, Value value) {
+    return new Row(version, newestMillis, encode(value), value.bytes());
+  }
+
+  /** An update's result is the row's value until the next write, and is not stored twice. */
+  byte[] encode(Value value) {
+    return Wire.toBytes(
+        out -> {
+          out.writeByte(FORMAT);
+          Wire.putNumber(out, newestMillis);
+          Wire.putNumber(out, archivedUpToMillis);
+          Wire.putNumber(out, forgottenUpToMillis);
+          Wire.putNumber(out, inRow.size());
+          for (Receipt receipt : inRow.values()) {
+            boolean isValue = isValue(receipt, value);
+            Encodings.putReceipt(
+                out.writeBoolean(isValue), isValue ? withResult(receipt, null) : receipt);
+          }
+        });
+  }
+
+  static Ledger decode(byte[] bytes, Value value) {
+    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    int format = in.readUnsignedByte();
+    if (format != FORMAT) {
+      throw new MalformedException("a ledger of format " + format);
+    }
+    Ledger ledger = new Ledger();
+    ledger.newestMillis = Wire.getNumber(in);
+    ledger.archivedUpToMillis = Wire.getNumber(in);
+    ledger.archivedEarlierMillis = ledger.archivedUpToMillis;
+    ledger.forgottenUpToMillis = Wire.getNumber(in);
+    for (int left = Wire.getCount(in); left > 0; left--) {
+      boolean isValue = in.readBoolean();
+      Receipt receipt = Encodings.getReceipt(in);
+      ledger.inRow.put(receipt.id(), isValue ? withResult(receipt, value.bytes()) : receipt);
+    }
+    return ledger;
+  }
+
+  private void toArchive(Receipt receipt) {
+    archivedUpToMillis = Math.max(archivedUpToMillis, receipt.id().issuedAtMillis());
+    archive().add(receipt);
+  }
+
+  private static boolean isValue(Receipt receipt, Value value) {
+    return receipt.result() == value.bytes();
+  }
+
+  private static Receipt withResult(Receipt receipt, byte @Nullable [] result) {
+    return new Receipt(receipt.id(), receipt.fingerprint(), receipt.outcome(), result);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Timing;
+
+/**
+ * Decides when a key is better off with another member: for its traffic, for load, or for health.
+ */
+final class Mover {
+  private static final long SECOND_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+
+  /** Below this many calls a second, a member's load is not worth evening out. */
+  private static final int BUSY_LOAD = 1000;
+
+  private static final int MAX_SHED_KEYS_PER_SECOND = 200;
+
+  /** A store call this late means that this member should be given no more keys. */
+  private static final long SLOW_STORE_NANOS = SECOND_NANOS / 2;
+
+  /** One this late, longer than a change of leader takes, costs it the key if another wants it. */
+  private static final long STUCK_STORE_NANOS = 2 * SECOND_NANOS;
+
+  private final Context context;
+  private final Ownership ownership;
+  private long secondNanos;
+  private long servedBefore;
+  private int load;
+  private int shedLoad;
+  private int shedKeys;
+  private long unhealthyUntilNanos;
+
+  Mover(Context context, Ownership ownership) {
+    this.context = context;
+    this.ownership = ownership;
+  }
+
+  /** Returns the calls a second that this member serves for others. */
+  int load() {
+    return load;
+  }
+
+  boolean healthy() {
+    return unhealthyUntilNanos == 0;
+  }
+
+  /** Counts another member's call, and returns whether to hand it the key afterwards. */
+  boolean shouldMove(Entry entry, PeerMessage.Forward forward) {
+    long nowNanos = context.now();
+    Traffic traffic = entry.traffic;
+    if (traffic == null) {
+      traffic = new Traffic(0, nowNanos);
+      entry.traffic = traffic;
+    }
+    entry.addCredit(1);
+    traffic.local(entry.takeUses());
+    boolean earned = traffic.remote(forward.fromMember(), nowNanos);
+    int rate = traffic.closeWindow(nowNanos);
+    return forward.wantsKey()
+        && switch (context.settings.movePolicy()) {
+          case ALWAYS_MOVE -> true;
+          case NEVER_MOVE -> false;
+          case ADAPTIVE -> earned || (rate > 0 && sheds(rate, forward.load()));
+        };
+  }
+
+  /** A key is shed only if the caller would still be the less busy, so it does not come back. */
+  private boolean sheds(int rate, int callerLoad) {
+    long remaining = (long) load - shedLoad - rate;
+    boolean sheds =
+        load > BUSY_LOAD
+            && shedKeys < MAX_SHED_KEYS_PER_SECOND
+            && shedLoad < load / 4
+            && remaining > callerLoad * 3L / 2 + rate;
+    if (sheds) {
+      shedLoad += rate;
+      shedKeys++;
+    }
+    return sheds;
+  }
+
+  void tick(long nowNanos) {
+    if (nowNanos - secondNanos >= SECOND_NANOS) {
+      long served = context.counters.get(Counters.Counter.SERVED);
+      load = (int) ((served - servedBefore) * SECOND_NANOS / (nowNanos - secondNanos));
+      servedBefore = served;
+      secondNanos = nowNanos;
+      shedLoad = 0;
+      shedKeys = 0;
+    }
+    if (nowNanos > unhealthyUntilNanos) {
+      unhealthyUntilNanos = 0;
+    }
+  }
+
+  /**
+   * Hands over a key whose claim or commit is stuck, since only this member's link may be at fault.
+   * If the shard itself is down, the heir gets stuck too, and soon nobody wants the key.
+   */
+  void tick(Work work, long nowNanos) {
+    boolean claiming = work.taking != null && work.entry.epoch != 0;
+    long waitedNanos =
+        work.sent != null
+            ? nowNanos - work.sent.sentNanos
+            : claiming ? nowNanos - work.takingSinceNanos : 0;
+    if (waitedNanos > SLOW_STORE_NANOS) {
+      unhealthyUntilNanos = nowNanos + 5 * SECOND_NANOS;
+    }
+    if (waitedNanos > STUCK_STORE_NANOS) {
+      work.jobs()
+          .filter(job -> job.forward.wantsKey() && !context.isSelf(job.from))
+          .findFirst()
+          .ifPresent(job -> ownership.handOver(work, job.caller()));
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Roster;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What is going on for one entry. An idle key has none, which keeps it small. */
+final class Work extends Roster.Item {
+  final Key key;
+  final Entry entry;
+
+  /** Everything but reads, in the order of arrival. */
+  final ArrayDeque<Job> queue = new ArrayDeque<>(2);
+
+  /** Reads that came while the value could not be shown. */
+  final List<Job> heldReads = new ArrayList<>(0);
+
+  /** The acquire or claim that is waiting, and since when. */
+  @Nullable Call taking;
+
+  long takingSinceNanos;
+
+  /** The owner whose lease the acquire is waiting out. */
+  @Nullable Member silentOwner;
+
+  /** Writes that have run, and will be sent when {@link #sent} is settled. */
+  @Nullable Batch open;
+
+  @Nullable Batch sent;
+
+  /** The loan that is out; 0 if none is. */
+  long loan;
+
+  @Nullable Address borrower;
+  long lentNanos;
+
+  /** The member that is computing the next value, and until when others wait for it. */
+  long reservedBy;
+
+  long reservedUntilNanos;
+
+  /** The member to hand the key to, once its commits have settled. */
+  @Nullable Member heir;
+
+  /** How many more jobs may start before the key is handed over. */
+  int jobsBeforeHeir;
+
+  private int lookups;
+  boolean scheduled;
+  boolean dropped;
+
+  private @Nullable Draft draft;
+
+  Work(Key key, Entry entry) {
+    this.key = key;
+    this.entry = entry;
+  }
+
+  /** Returns the newest state of a loaded key. */
+  Draft draft() {
+    if (draft == null) {
+      draft = new Draft(key, entry.committed(), Objects.requireNonNull(entry.ledger));
+    }
+    return draft;
+  }
+
+  /** Takes up a ledger that a borrower committed. */
+  void replaceLedger(byte[] ledger) {
+    entry.ledger = ledger;
+    draft = null;
+  }
+
+  /** Arranges to hand the key over after the jobs that are queued, and the one that is arriving. */
+  void bequeath(Member next) {
+    if (heir == null) {
+      heir = next;
+      jobsBeforeHeir = queue.size() + 1;
+    }
+  }
+
+  /** Keeps the draft, with what it has learnt from look-ups, until the returned action has run. */
+  Runnable pin(Agenda agenda) {
+    lookups++;
+    return () -> {
+      lookups--;
+      agenda.wake(this);
+    };
+  }
+
+  /** Returns every job that is waiting for this key. */
+  Stream<Job> jobs() {
+    Stream<Job> committing =
+        Stream.of(sent, open)
+            .filter(Objects::nonNull)
+            .flatMap(batch -> batch.waiters.stream())
+            .map(Batch.Waiter::job);
+    return Stream.concat(committing, Stream.concat(queue.stream(), heldReads.stream()));
+  }
+
+  /** Whether the key is loaded and the store has all that is known of it. */
+  boolean settled() {
+    return entry.loaded() && open == null && sent == null && loan == 0;
+  }
+
+  boolean idle() {
+    return settled()
+        && queue.isEmpty()
+        && heldReads.isEmpty()
+        && reservedBy == 0
+        && heir == null
+        && lookups == 0;
+  }
+
+  /** Folds what is worth keeping back into the entry. */
+  void retire() {
+    if (draft != null) {
+      entry.ledger = draft.ledger.encode(entry.committed());
+    }
+    entry.work = null;
+  }
+}

@@ -1,0 +1,236 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.Codec;
+import dev.leasehold.Limits;
+import dev.leasehold.Procedure;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Logic;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a write on its keys' newest state, unless a receipt shows that it has run before. Refusals
+ * and failures commit like any other outcome: that validates what they saw, and binds a late copy.
+ */
+final class Writer {
+  private final Context context;
+  private final Entries entries;
+  private final Agenda agenda;
+  private final Jobs jobs;
+  private final Committer committer;
+  private final Consumer<Job> resume;
+  private final Map<String, List<Procedure<?, ?>>> procedures = new HashMap<>();
+
+  Writer(
+      Context context,
+      Entries entries,
+      Agenda agenda,
+      Jobs jobs,
+      Committer committer,
+      Consumer<Job> resume) {
+    this.context = context;
+    this.entries = entries;
+    this.agenda = agenda;
+    this.jobs = jobs;
+    this.committer = committer;
+    this.resume = resume;
+    for (Procedure<?, ?> procedure : context.settings.procedures()) {
+      procedures.computeIfAbsent(procedure.name(), unused -> new ArrayList<>()).add(procedure);
+    }
+  }
+
+  /**
+   * Returns the code for a call, or null if this process lacks its procedure or one of its tables.
+   */
+  @Nullable Logic logic(Ask.Run run) {
+    for (Key key : run.keys()) {
+      if (entries.codec(key.table()) == null) {
+        return null;
+      }
+    }
+    for (Procedure<?, ?> procedure : procedures.getOrDefault(run.procedure(), List.of())) {
+      if (procedure.version() == run.version()) {
+        return Logic.of(procedure, run.argument());
+      }
+    }
+    return run.logic();
+  }
+
+  /** Runs a job that has all of its loans. {@code work} is null if it has borrowed every key. */
+  void run(Job job, Ask.Write write, @Nullable Work work) {
+    List<Draft> drafts = drafts(job, work);
+    if (!isFirstRun(job, write.stamp(), drafts, work)) {
+      return;
+    }
+    if (write instanceof Ask.Swap swap) {
+      swap(job, swap, Objects.requireNonNull(work));
+      return;
+    }
+    List<Codec<?>> codecs = new ArrayList<>(drafts.size());
+    List<Value> values = new ArrayList<>(drafts.size());
+    for (Draft draft : drafts) {
+      codecs.add(Objects.requireNonNull(entries.codec(draft.key.table())));
+      values.add(draft.value);
+    }
+    Effect effect = Effect.of(Objects.requireNonNull(logic((Ask.Run) write)), codecs, values);
+    record(
+        job,
+        write.stamp(),
+        drafts,
+        effect,
+        work,
+        new Result.Done(effect.outcome(), effect.result(), effect.cause()));
+  }
+
+  private void swap(Job job, Ask.Swap swap, Work work) {
+    if (swap.after() != 0 && swap.after() != work.entry.lastWrite) {
+      jobs.answer(job, Result.Plain.CONFLICT);
+      return;
+    }
+    Draft draft = work.draft();
+    Value value = swap.outcome() == Receipt.Outcome.APPLIED ? swap.value() : draft.value;
+    record(
+        job,
+        swap.stamp(),
+        List.of(draft),
+        new Effect(swap.outcome(), List.of(value), swap.result(), null),
+        work,
+        Result.Plain.OK);
+  }
+
+  private void record(
+      Job job, Stamp stamp, List<Draft> drafts, Effect effect, @Nullable Work work, Result result) {
+    long resultBytes = (long) effect.result().size() * drafts.size();
+    long valueBytes = 0;
+    for (Value value : effect.values()) {
+      valueBytes += value.size();
+    }
+    if (valueBytes + resultBytes > Limits.MAX_TRANSACTION_BYTES) {
+      jobs.answer(job, Result.Plain.TOO_LARGE);
+      return;
+    }
+    Receipt receipt =
+        new Receipt(stamp.id(), stamp.fingerprint(), effect.outcome(), effect.result().bytes());
+    for (int i = 0; i < drafts.size(); i++) {
+      Draft draft = drafts.get(i);
+      draft.value = effect.values().get(i);
+      // A retry looks at all of its keys, so one receipt would do; a caller's id is on each key so
+      // that its reuse is noticed on any of them.
+      if (stamp.supplied() || draft.key.equals(job.key())) {
+        draft.ledger.add(receipt, stamp.supplied());
+      }
+    }
+    Batch batch = work == null || work.open == null ? new Batch() : work.open;
+    batch.bytes += resultBytes;
+    for (Borrowed borrowed : job.loans) {
+      batch.bytes += borrowed.draft().value.size() + borrowed.loan().row().ledger().length;
+      batch.loans.add(borrowed);
+    }
+    job.loans.clear();
+    batch.await(job, result);
+    if (work == null) {
+      committer.sendBorrowed(batch);
+    } else {
+      work.open = batch;
+      work.entry.lastWrite = job.forward.call();
+    }
+  }
+
+  /**
+   * Returns true if the request has certainly never run. Otherwise it deals with the job itself.
+   */
+  private boolean isFirstRun(Job job, Stamp stamp, List<Draft> drafts, @Nullable Work work) {
+    long wallMillis = context.env.clock().wallMillis();
+    for (Draft draft : drafts) {
+      Receipt receipt = draft.ledger.find(stamp.id());
+      if (receipt != null) {
+        // The receipt may be as uncommitted as the state that it came with.
+        Batch newest = work == null ? null : work.open != null ? work.open : work.sent;
+        jobs.giveBackLoans(job);
+        if (newest == null) {
+          jobs.answer(job, replay(stamp, receipt));
+        } else {
+          newest.await(job, replay(stamp, receipt));
+        }
+        return false;
+      }
+    }
+    for (Draft draft : drafts) {
+      if (draft.ledger.needsLookup(stamp.id(), wallMillis)) {
+        lookUp(job, stamp, draft, work);
+        return false;
+      }
+    }
+    for (Draft draft : drafts) {
+      if (draft.ledger.mayHaveForgotten(stamp, wallMillis)) {
+        jobs.answer(job, Result.Plain.FORGOTTEN);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void lookUp(Job job, Stamp stamp, Draft draft, @Nullable Work work) {
+    ArchiveCache archive = draft.ledger.archive();
+    long mark = archive.mark();
+    Runnable unpin = work == null ? () -> {} : work.pin(agenda);
+    Call lookup =
+        context
+            .store()
+            .findReceipt(
+                draft.key,
+                stamp.id(),
+                found -> {
+                  job.onAnswer = null;
+                  unpin.run();
+                  Receipt receipt = found.receipt();
+                  if (receipt != null) {
+                    jobs.answer(job, replay(stamp, receipt));
+                  } else if (stamp.id().issuedAtMillis() <= found.horizonMillis()) {
+                    jobs.answer(job, Result.Plain.FORGOTTEN);
+                  } else {
+                    archive.noteAbsent(stamp.id(), mark);
+                    resume.accept(job);
+                  }
+                });
+    job.onAnswer =
+        () -> {
+          lookup.cancel();
+          unpin.run();
+        };
+  }
+
+  private static Result replay(Stamp stamp, Receipt receipt) {
+    boolean reused =
+        stamp.fingerprint() != 0
+            && receipt.fingerprint() != 0
+            && stamp.fingerprint() != receipt.fingerprint();
+    return reused
+        ? Result.Plain.ID_REUSED
+        : new Result.Done(receipt.outcome(), Value.of(receipt.result()), null);
+  }
+
+  /** Returns the job's keys, in its caller's order. */
+  private static List<Draft> drafts(Job job, @Nullable Work work) {
+    List<Key> keys = job.ask() instanceof Ask.Run run ? run.keys() : List.of(job.key());
+    List<Draft> drafts = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      Borrowed borrowed = job.loan(key);
+      drafts.add(borrowed != null ? borrowed.draft() : Objects.requireNonNull(work).draft());
+    }
+    return drafts;
+  }
+}

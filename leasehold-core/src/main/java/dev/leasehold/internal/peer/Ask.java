@@ -1,0 +1,130 @@
+package dev.leasehold.internal.peer;
+
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.value.Logic;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link PeerMessage.Forward} asks of a key's owner. */
+public sealed interface Ask {
+  void put(ByteBuf out);
+
+  static Ask get(ByteBuf in) {
+    int kind = in.readUnsignedByte();
+    return switch (kind) {
+      case Run.KIND ->
+          new Run(
+              Stamp.get(in),
+              Wire.getString(in),
+              (int) Wire.getNumber(in),
+              Value.get(in),
+              Wire.getList(in, Encodings::getKey),
+              Wire.getList(in, Loan::get),
+              null);
+      case Swap.KIND -> Swap.get(in);
+      default -> Wire.getEnum(in.readerIndex(in.readerIndex() - 1), Plain.ALL);
+    };
+  }
+
+  /** The asks that need nothing but the key. */
+  enum Plain implements Ask {
+    /** The committed value. */
+    READ,
+    /** The newest value, committed or not, with other writers held back until a {@link Swap}. */
+    RESERVE,
+    /** A loan, after any that is ahead of it. */
+    BORROW,
+    /** A loan, unless the key is lent: the borrower holds keys that sort after it. */
+    BORROW_IF_FREE,
+    /** The key itself. */
+    TAKE,
+    /** That the owner give the key up. */
+    RELEASE;
+
+    private static final List<Plain> ALL = List.of(values());
+
+    @Override
+    public void put(ByteBuf out) {
+      out.writeByte(ordinal());
+    }
+  }
+
+  /** An ask that commits. */
+  sealed interface Write extends Ask {
+    Stamp stamp();
+  }
+
+  /**
+   * Runs a procedure.
+   *
+   * @param keys all of its keys, in the caller's order, the forwarded one among them
+   * @param loans those that the caller owns, lent ahead to save a round trip
+   * @param logic never encoded: the code itself, when a caller runs a transaction that the owner
+   *     lacks
+   */
+  record Run(
+      Stamp stamp,
+      String procedure,
+      int version,
+      Value argument,
+      List<Key> keys,
+      List<Loan> loans,
+      @Nullable Logic logic)
+      implements Write {
+    static final int KIND = 64;
+
+    @Override
+    public void put(ByteBuf out) {
+      Stamp.put(out.writeByte(KIND), stamp);
+      Wire.putString(out, procedure);
+      Wire.putNumber(out, version);
+      Value.put(out, argument);
+      Wire.putList(out, keys, Encodings::putKey);
+      Wire.putList(out, loans, Loan::put);
+    }
+  }
+
+  /**
+   * Commits what a function did in the caller's process.
+   *
+   * @param after the key's newest write must be this one, or the swap conflicts; 0 for any
+   * @param endsReservation whether it is the last that the caller computed from one reservation
+   * @param value the new value; ignored unless the outcome is applied
+   */
+  record Swap(
+      Stamp stamp,
+      long after,
+      boolean endsReservation,
+      Receipt.Outcome outcome,
+      Value value,
+      Value result)
+      implements Write {
+    static final int KIND = 65;
+
+    @Override
+    public void put(ByteBuf out) {
+      Stamp.put(out.writeByte(KIND), stamp);
+      out.writeLong(after).writeBoolean(endsReservation).writeByte(outcome.ordinal());
+      Value.put(out, value);
+      out.writeBoolean(result == value);
+      if (result != value) {
+        Value.put(out, result);
+      }
+    }
+
+    private static Swap get(ByteBuf in) {
+      Stamp stamp = Stamp.get(in);
+      long after = in.readLong();
+      boolean endsReservation = in.readBoolean();
+      Receipt.Outcome outcome = Encodings.getOutcome(in);
+      Value value = Value.get(in);
+      return new Swap(
+          stamp, after, endsReservation, outcome, value, in.readBoolean() ? value : Value.get(in));
+    }
+  }
+}

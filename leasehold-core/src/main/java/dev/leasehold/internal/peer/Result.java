@@ -1,0 +1,119 @@
+package dev.leasehold.internal.peer;
+
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Receipt;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link PeerMessage.Response} says. */
+public sealed interface Result {
+  void put(ByteBuf out);
+
+  static Result get(ByteBuf in) {
+    int kind = in.readUnsignedByte();
+    return switch (kind) {
+      case Found.KIND -> new Found(Value.get(in));
+      case Done.KIND -> new Done(Encodings.getOutcome(in), Value.get(in), null);
+      case Reserved.KIND -> new Reserved(in.readLong(), Value.get(in));
+      case Lent.KIND -> new Lent(Loan.get(in));
+      case Redirect.KIND ->
+          new Redirect(
+              in.readBoolean() ? Member.get(in) : null, in.readBoolean(), in.readBoolean());
+      default -> Wire.getEnum(in.readerIndex(in.readerIndex() - 1), Plain.ALL);
+    };
+  }
+
+  /**
+   * The results that carry nothing. After all but the first, this copy of the call changed nothing.
+   */
+  enum Plain implements Result {
+    /** A swap is committed as it was sent, or the key was taken or released. */
+    OK,
+    /** The member that was addressed is leaving or is no longer here. */
+    GONE,
+    OVERLOADED,
+    /** The call's budget ran out before it started. */
+    EXPIRED,
+    /** The owner lacks the procedure, or one of its tables. */
+    NO_PROCEDURE,
+    /** Another write came before the swap, or the key is lent. */
+    CONFLICT,
+    /** The owner's lease has lapsed, so it cannot vouch for its value. */
+    NO_LEASE,
+    /** The request is too old to tell whether it has run. */
+    FORGOTTEN,
+    /** The request id has a receipt for other arguments. */
+    ID_REUSED,
+    TOO_LARGE;
+
+    private static final List<Plain> ALL = List.of(values());
+
+    @Override
+    public void put(ByteBuf out) {
+      out.writeByte(ordinal());
+    }
+  }
+
+  /** The committed value. */
+  record Found(Value value) implements Result {
+    static final int KIND = 64;
+
+    @Override
+    public void put(ByteBuf out) {
+      Value.put(out.writeByte(KIND), value);
+    }
+  }
+
+  /** A write's durable outcome, from this run or from its receipt. The cause is never encoded. */
+  record Done(Receipt.Outcome outcome, Value result, @Nullable Throwable cause) implements Result {
+    static final int KIND = 65;
+
+    @Override
+    public void put(ByteBuf out) {
+      Value.put(out.writeByte(KIND).writeByte(outcome.ordinal()), result);
+    }
+  }
+
+  /** The newest value, and the name of the write that made it. */
+  record Reserved(long lastWrite, Value value) implements Result {
+    static final int KIND = 66;
+
+    @Override
+    public void put(ByteBuf out) {
+      Value.put(out.writeByte(KIND).writeLong(lastWrite), value);
+    }
+  }
+
+  record Lent(Loan loan) implements Result {
+    static final int KIND = 67;
+
+    @Override
+    public void put(ByteBuf out) {
+      Loan.put(out.writeByte(KIND), loan);
+    }
+  }
+
+  /**
+   * The receiver does not have the key, or has lost it.
+   *
+   * @param owner where to try next, if it knows
+   * @param confirmed whether the directory has just said so
+   * @param inDoubt the write was in a commit whose outcome the receiver does not know
+   */
+  record Redirect(@Nullable Member owner, boolean confirmed, boolean inDoubt) implements Result {
+    static final int KIND = 68;
+
+    @Override
+    public void put(ByteBuf out) {
+      out.writeByte(KIND).writeBoolean(owner != null);
+      if (owner != null) {
+        Member.put(out, owner);
+      }
+      out.writeBoolean(confirmed).writeBoolean(inDoubt);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.leasehold.internal.peer;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * What makes a write happen once.
+ *
+ * @param supplied the caller gave the id, so it may come again long after it was answered
+ * @param fingerprint a digest of the arguments if the id was supplied; otherwise 0
+ */
+public record Stamp(RequestId id, boolean supplied, long fingerprint) {
+  /**
+   * Whether it repeats a call whose outcome was unknown: only then does a caller have the library's
+   * id.
+   */
+  public boolean retriesUnknown() {
+    return supplied && id.generated();
+  }
+
+  static void put(ByteBuf out, Stamp stamp) {
+    Encodings.putRequestId(out, stamp.id);
+    Wire.putNumber(out.writeBoolean(stamp.supplied), stamp.fingerprint);
+  }
+
+  static Stamp get(ByteBuf in) {
+    return new Stamp(Encodings.getRequestId(in), in.readBoolean(), Wire.getNumber(in));
+  }
+}

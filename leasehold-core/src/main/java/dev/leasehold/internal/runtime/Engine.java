@@ -1,0 +1,219 @@
+package dev.leasehold.internal.runtime;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.caller.Router;
+import dev.leasehold.internal.lease.CoordinatorMessages;
+import dev.leasehold.internal.lease.DirectoryClient;
+import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.owner.Entries;
+import dev.leasehold.internal.owner.Host;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.shard.ShardedStore;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Store;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's state machine. It has two halves: the {@link Router} sends this process's calls to
+ * their keys' owners, and the {@link Host} serves the keys that this process owns. A local call
+ * passes between them as the same messages that a remote one would be, so there is one path to get
+ * right.
+ */
+public final class Engine implements Actor {
+  /** Reads every message that an engine or its lease keeper can get. */
+  public static final Message.Reader READER =
+      PeerMessage.READER.or(Envelopes.reader(ShardMessages.READER.or(CoordinatorMessages.READER)));
+
+  private static final long IDLE_TURN_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+  private static final long HUNG_NANOS = 4000 * Timing.MILLISECOND_NANOS;
+  private static final long FORGET_PEERS_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** Bounds a turn, so that local calls cannot keep the sockets waiting. */
+  private static final int MAX_ROUNDS = 16;
+
+  final Context context;
+  final Entries entries;
+  final Router router;
+
+  private final Host host;
+  private final Rpc storeRpc;
+  private @Nullable DirectoryLink directory;
+  private @Nullable Drain drain;
+  private long tickNanos;
+  private long forgetPeersNanos;
+  private volatile long turnNanos;
+
+  /** One incarnation's calls to the directory, which end with it. */
+  private record DirectoryLink(Rpc rpc, DirectoryClient client) {}
+
+  /** One step of closing: what it waits for, for how long at most, and what comes next. */
+  private record Drain(BooleanSupplier drained, long limitNanos, Runnable then) {}
+
+  Engine(Env env, MemberSettings settings) {
+    context = new Context(env, settings);
+    entries = new Entries(context);
+    router = new Router(context, entries);
+    host = router.host();
+    storeRpc = new Rpc(env);
+    turnNanos = env.clock().nanos();
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (message instanceof PeerMessage peerMessage) {
+      context.peers.heard(from, context.now());
+      handle(from, peerMessage);
+    } else if (!storeRpc.receive(from, message)
+        && directory != null
+        && !directory.rpc.receive(from, message)) {
+      directory.client.receive(from, message);
+    }
+  }
+
+  private void handle(Address from, PeerMessage message) {
+    if (message instanceof PeerMessage.Forward forward) {
+      host.receive(from, forward);
+    } else if (message instanceof PeerMessage.Response response) {
+      router.receive(response);
+    } else if (message instanceof PeerMessage.Settled settled) {
+      host.receive(settled);
+    } else if (message instanceof PeerMessage.LoanEnd end) {
+      host.receive(end);
+    } else if (message instanceof PeerMessage.Offer offer) {
+      host.receive(offer);
+    } else if (message instanceof PeerMessage.Ping) {
+      context.send(from, new PeerMessage.Pong(host.member()));
+    } else if (message instanceof PeerMessage.Pong pong
+        && context.peers.answered(from, pong.member())) {
+      host.answered(pong.member());
+    }
+  }
+
+  @Override
+  public void disconnected(Address peer) {
+    storeRpc.disconnected(peer);
+    if (directory != null) {
+      directory.rpc.disconnected(peer);
+    }
+    router.disconnected(peer);
+  }
+
+  @Override
+  public long endTurn() {
+    boolean quiet = settle();
+    long nowNanos = context.now();
+    turnNanos = nowNanos;
+    if (nowNanos >= tickNanos) {
+      tick(nowNanos);
+      quiet = settle();
+    }
+    host.endTurn();
+    if (drain != null && (nowNanos >= drain.limitNanos || drain.drained.getAsBoolean())) {
+      Runnable then = drain.then;
+      drain = null;
+      then.run();
+      quiet = false;
+    }
+    if (context.hasStore()) {
+      context.store().flush();
+    }
+    long nextNanos =
+        !quiet
+            ? nowNanos
+            : router.busy() || host.busy() || drain != null
+                ? tickNanos
+                : nowNanos + IDLE_TURN_NANOS;
+    return Math.min(
+        Math.min(nextNanos, storeRpc.endTurn()),
+        directory == null ? Long.MAX_VALUE : directory.rpc.endTurn());
+  }
+
+  /** Passes messages between the two halves, and returns whether they have come to rest. */
+  private boolean settle() {
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      for (PeerMessage message = context.nextToSelf();
+          message != null;
+          message = context.nextToSelf()) {
+        handle(context.env.self(), message);
+      }
+      if (!host.advance()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void tick(long nowNanos) {
+    tickNanos = nowNanos + Router.TICK_NANOS;
+    host.tick(nowNanos);
+    router.tick(nowNanos);
+    if (nowNanos >= forgetPeersNanos) {
+      forgetPeersNanos = nowNanos + FORGET_PEERS_NANOS;
+      context.peers.forgetIdle(nowNanos);
+    }
+  }
+
+  /** Whether the engine has had a turn of late. Any thread may ask. */
+  boolean working() {
+    return context.now() - turnNanos < HUNG_NANOS;
+  }
+
+  Store bundledStore(Layout layout) {
+    return new ShardedStore(storeRpc, layout.shards());
+  }
+
+  void joined(Lease lease, Layout layout) {
+    left();
+    Rpc rpc = new Rpc(context.env);
+    directory =
+        new DirectoryLink(rpc, new DirectoryClient(rpc, layout, lease.member(), host::recalled));
+    context.become(new Context.Incarnation(lease, directory.client));
+  }
+
+  /** Drops everything that was held under the last lease. */
+  void left() {
+    if (directory != null) {
+      directory.client.close();
+      directory = null;
+    }
+    context.become(null);
+    host.dropAll();
+  }
+
+  /**
+   * Finishes this process's calls while still serving others, then the others' calls while taking
+   * no more, and then drops every key.
+   */
+  void close(BooleanSupplier callsEnded, Runnable done) {
+    drain(
+        callsEnded,
+        context.settings.timeoutNanos(),
+        () -> {
+          host.leave();
+          drain(
+              () -> !host.hasJobs(),
+              IDLE_TURN_NANOS,
+              () -> {
+                left();
+                settle();
+                router.giveUpAll();
+                done.run();
+              });
+        });
+  }
+
+  private void drain(BooleanSupplier drained, long limitNanos, Runnable then) {
+    drain = new Drain(drained, context.now() + limitNanos, then);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.leasehold.internal.runtime;
+
+import dev.leasehold.Leasehold;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.store.Store;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a member its two threads and their sockets. */
+public final class MemberProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberProcess.class);
+
+  /** Beyond the calls' timeout: a second for others' calls, and a lease for the coordinator. */
+  private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final Launch launch;
+  private final Node engineNode;
+  private final Node keeperNode;
+  private final Assembly assembly;
+  private volatile @Nullable Store external;
+
+  private MemberProcess(Launch launch) {
+    this.launch = launch;
+    NodeSettings engineSettings =
+        new NodeSettings("leasehold-engine", Engine.READER)
+            .listen(launch.listen())
+            .security(launch.security())
+            .onFailure(this::failed);
+    engineNode =
+        Node.bind(
+            launch.advertise() == null
+                ? engineSettings
+                : engineSettings.advertise(launch.advertise()));
+    keeperNode =
+        Node.bind(new NodeSettings("leasehold-lease", Engine.READER).security(launch.security()));
+    Hooks hooks = launch.hooks();
+    assembly =
+        new Assembly(
+            hooks.wrap(engineNode.env()),
+            hooks.wrap(keeperNode.env()),
+            launch.coordinators(),
+            launch.settings(),
+            engineNode::inLoop,
+            this::close);
+  }
+
+  /** Starts a member, and returns once it has joined its cluster. */
+  public static Leasehold start(Launch launch) {
+    MemberProcess process = new MemberProcess(launch);
+    try {
+      process.join();
+    } catch (RuntimeException e) {
+      process.abort();
+      throw e;
+    }
+    launch.hooks().started(process);
+    return process.assembly.leasehold();
+  }
+
+  private void join() {
+    Hooks hooks = launch.hooks();
+    engineNode.start(hooks.wrap(assembly.engine()));
+    keeperNode.start(hooks.wrap(assembly.keeper()));
+    Layout layout = await(assembly.admitted(), launch.startTimeout().toNanos());
+    if (layout == null) {
+      throw new IllegalStateException(
+          "No coordinator at "
+              + launch.coordinators()
+              + " admitted this process within "
+              + launch.startTimeout().toMillis()
+              + " ms"
+              + keeperNode.lastProblem().map(problem -> ": " + problem).orElse(""));
+    }
+    engineNode.setClusterId(layout.clusterId());
+    keeperNode.setClusterId(layout.clusterId());
+    Store.Provider provider = launch.store();
+    // Two stores in one cluster would each have their own idea of a key.
+    if ((provider == null) == layout.shards().isEmpty()) {
+      throw new IllegalStateException(
+          provider == null
+              ? "This cluster has no bundled store, so the builder needs store(...)"
+              : "This cluster has a bundled store, so the builder must not be given store(...)");
+    }
+    Store opened = provider == null ? null : provider.open(layout.clusterId(), engineNode.env());
+    external = opened;
+    assembly.useStore(() -> hooks.wrap(opened != null ? opened : assembly.bundledStore(layout)));
+  }
+
+  /** Returns the address that this member's peers know it by. */
+  public Address address() {
+    return engineNode.env().self();
+  }
+
+  private void failed(Throwable cause) {
+    assembly.failed(cause);
+  }
+
+  private void close() {
+    if (engineNode.inLoop()) {
+      throw new IllegalStateException("close() must not be called from an update or a command");
+    }
+    if (await(
+            assembly.close().thenApply(unused -> true),
+            launch.settings().timeoutNanos() + CLOSE_NANOS)
+        == null) {
+      LOG.warn(
+          "Closing without having given up this member's keys; others will wait for its lease");
+      abort();
+      return;
+    }
+    engineNode.close();
+    keeperNode.close();
+    closeStore();
+  }
+
+  /** Stops as a crash would. */
+  public void abort() {
+    assembly.abort();
+    keeperNode.abort();
+    engineNode.abort();
+    closeStore();
+  }
+
+  private void closeStore() {
+    Store store = external;
+    external = null;
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  /** Returns the result, or null if it is not there in time. An interrupt stays pending. */
+  private static <T> @Nullable T await(CompletableFuture<T> future, long nanos) {
+    return future.copy().completeOnTimeout(null, nanos, TimeUnit.NANOSECONDS).join();
+  }
+}

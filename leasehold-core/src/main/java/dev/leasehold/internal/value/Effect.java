@@ -1,0 +1,51 @@
+package dev.leasehold.internal.value;
+
+import dev.leasehold.Codec;
+import dev.leasehold.RefusedException;
+import dev.leasehold.store.Receipt;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one run of a write did.
+ *
+ * @param values the keys' values afterwards, unchanged unless it was applied
+ * @param result the encoded result if it was applied, and otherwise the reason
+ * @param cause what it threw, if it failed in this process
+ */
+public record Effect(
+    Receipt.Outcome outcome, List<Value> values, Value result, @Nullable Throwable cause) {
+  private static final int MAX_REASON_CHARS = 2000;
+
+  /** Runs user code on copies of the values. Whatever it throws fails this write alone. */
+  public static Effect of(Logic logic, List<? extends Codec<?>> codecs, List<Value> values) {
+    try {
+      Sheet sheet = new Sheet(codecs, values);
+      Value result = logic.run(sheet);
+      List<Value> after = new ArrayList<>(values.size());
+      for (int i = 0; i < values.size(); i++) {
+        after.add(sheet.value(i));
+      }
+      return new Effect(Receipt.Outcome.APPLIED, after, result, null);
+    } catch (RefusedException e) {
+      return new Effect(
+          Receipt.Outcome.REFUSED, values, reason(String.valueOf(e.getMessage())), null);
+    } catch (Throwable e) {
+      return new Effect(Receipt.Outcome.FAILED, values, reason(e.toString()), e);
+    }
+  }
+
+  /** Reads the result of a write that was not applied. */
+  public static String reason(Value result) {
+    byte[] bytes = result.bytes();
+    return bytes == null ? "" : new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  private static Value reason(String text) {
+    return Value.of(
+        text.substring(0, Math.min(text.length(), MAX_REASON_CHARS))
+            .getBytes(StandardCharsets.UTF_8));
+  }
+}
