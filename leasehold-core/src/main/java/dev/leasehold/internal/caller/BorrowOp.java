@@ -35,7 +35,7 @@ final class BorrowOp extends Op {
     } else if (result == Result.Plain.CONFLICT) {
       listener.taken();
     } else {
-      unexpected(result);
+      throw unexpected(result);
     }
   }
 

@@ -58,7 +58,7 @@ public final class LocateOp extends Op {
 
   @Override
   void answered(Router router, Result result) {
-    unexpected(result);
+    throw unexpected(result);
   }
 
   @Override

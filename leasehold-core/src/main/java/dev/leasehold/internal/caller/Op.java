@@ -57,8 +57,8 @@ public abstract class Op extends Roster.Item {
   /** Cancels what else it has under way. */
   void ended(Router router) {}
 
-  final void unexpected(Result result) {
-    throw new IllegalStateException(
+  final IllegalStateException unexpected(Result result) {
+    return new IllegalStateException(
         result + " does not answer " + getClass().getSimpleName() + " of " + key);
   }
 }

@@ -47,7 +47,7 @@ public final class ReadOp extends Op {
       readStore(router);
       router.pause(this, PATIENCE_NANOS);
     } else {
-      unexpected(result);
+      throw unexpected(result);
     }
   }
 

@@ -45,8 +45,7 @@ final class ReserveOp extends Op {
   @Override
   void answered(Router router, Result result) {
     if (!(result instanceof Result.Reserved reserved)) {
-      unexpected(result);
-      return;
+      throw unexpected(result);
     }
     router.end(this);
     waiting.removeIf(write -> write.done);

@@ -173,7 +173,7 @@ public final class WriteOp extends Op {
         reject(router, reason);
       }
     } else {
-      unexpected(result);
+      throw unexpected(result);
     }
   }
 
