@@ -84,6 +84,6 @@ final class ArchiveCache {
 
   private static long weight(Receipt receipt) {
     byte[] result = receipt.result();
-    return RECEIPT_BYTES + (result == null ? 0 : result.length);
+    return RECEIPT_BYTES + (result == null ? 0L : result.length);
   }
 }
