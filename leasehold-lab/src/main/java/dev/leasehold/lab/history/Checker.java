@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
-/** Checks every operation that a run's {@link Recorder}s wrote down. */
+/**
+ * Checks every operation that a run's {@link Recorder}s wrote down and, where the folder has {@link
+ * TenureRecorder}s' files and the servers' {@link Audits}, every epoch and grant.
+ */
 public final class Checker {
   private Checker() {}
 
@@ -41,7 +44,14 @@ public final class Checker {
             });
     transfers.check(ledger, findings);
     ledger.check(findings);
+    long storeEvents = Audits.checkEpochs(folder, keys, findings);
+    long tenures = Tenures.check(folder, timeline, findings);
     return new Verdict(
-        calls.calls(), findings.count(), findings.examples(), ledger.unidentifiedWrites());
+        calls.calls(),
+        storeEvents,
+        tenures,
+        findings.count(),
+        findings.examples(),
+        ledger.unidentifiedWrites());
   }
 }

@@ -72,20 +72,29 @@ final class Tape {
     }
   }
 
+  /** Lists the files that end with {@code suffix}, but for those that a kill left empty. */
+  static List<Path> files(Path folder, String suffix) {
+    try (var files = Files.walk(folder)) {
+      return files
+          .filter(file -> file.toString().endsWith(suffix) && file.toFile().length() > 0)
+          .sorted()
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot list the records in " + folder, e);
+    }
+  }
+
   /** Opens every file in the folder that ends with {@code suffix}, to read. */
   static List<Tape> openAll(Path folder, String suffix, int columns) {
-    try (var files = Files.walk(folder)) {
-      List<Tape> tapes = new ArrayList<>();
-      for (Path file : files.filter(f -> f.toString().endsWith(suffix)).sorted().toList()) {
-        // A process that was killed while it made the file had recorded nothing.
-        if (Files.size(file) > 0) {
-          tapes.add(open(file, columns));
-        }
+    List<Tape> tapes = new ArrayList<>();
+    for (Path file : files(folder, suffix)) {
+      try {
+        tapes.add(open(file, columns));
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot read " + file, e);
       }
-      return tapes;
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read the records in " + folder, e);
     }
+    return tapes;
   }
 
   private static Tape open(Path file, int columns) throws IOException {

@@ -17,6 +17,7 @@ final class Timeline {
 
   private final long skewNanos;
   private final long originNanos;
+  private final long wallOffsetNanos;
 
   Timeline(List<Tape> tapes, Duration skew) {
     if (skew.isNegative()) {
@@ -29,6 +30,8 @@ final class Timeline {
           "The records come from several hosts, or the clock was set during the run: "
               + "give the most that two clocks differ as the skew");
     }
+    // A reading of the offset can come out low but not high, so the highest is the best.
+    wallOffsetNanos = skewNanos == 0 ? offsets.getMax() : 0;
     originNanos = tapes.stream().mapToLong(t -> shared(t, t.createdNanos())).min().orElse(0);
   }
 
@@ -40,6 +43,14 @@ final class Timeline {
   /** The latest that a call with this end can have taken effect. */
   long end(Tape tape, long nanos) {
     return start(tape, nanos) + skewNanos;
+  }
+
+  /** The latest that a server's wall clock can have shown this time. */
+  long endOfWallMillis(long wallMillis) {
+    return TimeUnit.MILLISECONDS.toNanos(wallMillis + 1)
+        - wallOffsetNanos
+        - originNanos
+        + skewNanos;
   }
 
   long start(Call call) {

@@ -6,17 +6,31 @@ import java.util.Locale;
 /**
  * What the checker found.
  *
+ * @param storeEventsChecked the claims and commits whose epochs were checked, in all replicas
+ * @param tenuresChecked how many times a member began to serve a key
  * @param violations how many there are, counting at most one in each key's own history
  * @param examples the first few of each kind
  * @param unidentifiedWrites writes that took effect unheard of, among so many of unknown outcome
  *     that only their number could be checked
  */
 public record Verdict(
-    long operationsChecked, long violations, List<Violation> examples, long unidentifiedWrites) {
+    long operationsChecked,
+    long storeEventsChecked,
+    long tenuresChecked,
+    long violations,
+    List<Violation> examples,
+    long unidentifiedWrites) {
   /** Returns the verdict in words, with an account of each example. */
   public String report() {
     var text = new StringBuilder();
-    text.append(String.format(Locale.ROOT, "Checked %,d operations: ", operationsChecked));
+    text.append(String.format(Locale.ROOT, "Checked %,d operations", operationsChecked));
+    if (tenuresChecked > 0) {
+      text.append(String.format(Locale.ROOT, ", %,d tenures of keys", tenuresChecked));
+    }
+    if (storeEventsChecked > 0) {
+      text.append(String.format(Locale.ROOT, ", %,d epochs at the store", storeEventsChecked));
+    }
+    text.append(": ");
     text.append(violations == 0 ? "no" : String.format(Locale.ROOT, "%,d", violations));
     text.append(violations > 1 ? " violations." : " violation.");
     if (unidentifiedWrites > 0) {

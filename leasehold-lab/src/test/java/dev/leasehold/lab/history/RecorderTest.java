@@ -43,6 +43,6 @@ class RecorderTest {
           key, System.nanoTime(), System.nanoTime(), State.initial(key).after(key, 5));
     }
     assertThat(Checker.check(folder, KEYS, Duration.ZERO))
-        .isEqualTo(new Verdict(2 * KEYS, 0, List.of(), 0));
+        .isEqualTo(new Verdict(2 * KEYS, 0, 0, 0, List.of(), 0));
   }
 }
