@@ -1,0 +1,84 @@
+package dev.leasehold.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.internal.actor.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterFileTest {
+  private static final String VERSION_1 =
+      """
+      # A Leasehold cluster.
+      format=1
+      cluster-id=demo
+      generation=2
+      coordinators=a:7400,b:7400,c:7400
+      directories=2
+      shard.0=a:7410,b:7410,c:7410
+      receipt-retention=90m
+      security=tls
+      tls.certificate=tls.crt
+      tls.key=/keys/tls.key
+      tls.authority=ca.crt
+      """;
+
+  @TempDir Path folder;
+
+  private ClusterFile read(String text) throws IOException {
+    return ClusterFile.read(Files.writeString(folder.resolve("cluster.properties"), text));
+  }
+
+  @Test
+  void readsVersion1AndWritesItBack() throws IOException {
+    ClusterFile cluster = read(VERSION_1);
+    assertThat(cluster.layout().directories().get(1))
+        .isEqualTo(Address.parseList("a:7402,b:7402,c:7402"));
+    assertThat(cluster.groupsOf(Address.parse("b:7410")))
+        .extracting(Group::name)
+        .containsExactly("shard-0");
+    assertThat(cluster.receiptRetention()).isEqualTo(Duration.ofMinutes(90));
+    assertThat(cluster.protection().tlsFiles())
+        .startsWith(folder.resolve("tls.crt"), Path.of("/keys/tls.key"));
+
+    cluster.write(folder.resolve("copy"));
+    assertThat(ClusterFile.read(folder.resolve("copy"))).isEqualTo(cluster);
+  }
+
+  @Test
+  void readsTheFileAsAnEditorOnWindowsSavesIt() throws IOException {
+    String saved =
+        "\uFEFF" + VERSION_1.replace("=", " = ").replace(",", ", ").replace("\n", " \r\n");
+    assertThat(read(saved)).isEqualTo(read(VERSION_1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "format=1|format=2|only format=1",
+        "generation=2|#|generation is missing",
+        "generation=2|generation=two|generation=two: write a whole number",
+        "security=tls|directories=3|directories is set twice",
+        "security=tls|security=on|write loopback, plaintext or tls",
+        "security=tls|#|tls.* needs security=tls",
+        "90m|90|a unit",
+        "90m|90m # an hour and a half|a comment on a line of its own",
+        "shard.0|shard.1|[shard.1]",
+        ",c:7410|''|has 2 replicas",
+        "a:7410|a:7405|a:7405 would serve both",
+        "a:7410|0.0.0.0:7410|names no host",
+        "a:7410|a|write host:port"
+      })
+  void aMistakeIsNamed(String right, String wrong, String complaint) {
+    assertThatThrownBy(() -> read(VERSION_1.replace(right, wrong)))
+        .hasMessageContainingAll("cluster.properties", complaint);
+  }
+}

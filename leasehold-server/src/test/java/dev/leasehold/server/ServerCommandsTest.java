@@ -1,0 +1,168 @@
+package dev.leasehold.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.replication.ReplicaClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ServerCommandsTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  @TempDir Path root;
+  private final Map<Address, Server> servers = new HashMap<>();
+  private final StringWriter errors = new StringWriter();
+  private List<Address> addresses;
+
+  @AfterEach
+  void stopServers() {
+    servers.values().forEach(Server::abort);
+  }
+
+  private Path config() {
+    return root.resolve("cluster.properties");
+  }
+
+  private int run(String command, Object... options) {
+    List<String> args = new ArrayList<>(List.of(command, "--config", config().toString()));
+    Arrays.stream(options).map(String::valueOf).forEach(args::add);
+    return Main.commandLine()
+        .setErr(new PrintWriter(errors, true))
+        .execute(args.toArray(String[]::new));
+  }
+
+  private void startCoordinators(int count) throws IOException {
+    addresses = TestPorts.servers(count);
+    assertThat(run("init", "--coordinators", addresses.toString().replaceAll("[\\[\\]]", "")))
+        .isZero();
+    for (Address address : addresses) {
+      start(address, data(address));
+    }
+    servers.values().forEach(server -> server.ready().join());
+  }
+
+  private Server start(Address address, Path data) throws IOException {
+    Server server = Server.start(ClusterFile.read(config()), address, data);
+    servers.put(address, server);
+    return server;
+  }
+
+  private Path data(Address address) {
+    return root.resolve("data-" + address.port());
+  }
+
+  @Test
+  void initLeavesAnExistingFileAlone() throws IOException {
+    assertThat(run("init", "--coordinators", "127.0.0.1:7400")).isZero();
+    String written = Files.readString(config());
+    assertThat(run("init", "--coordinators", "127.0.0.1:7400")).isEqualTo(1);
+    assertThat(errors.toString()).contains("exists already");
+    assertThat(config()).hasContent(written);
+  }
+
+  @Test
+  void aSecondProcessOnTheSameFolderIsRefused() throws Exception {
+    startCoordinators(1);
+    Address address = addresses.get(0);
+    assertThatThrownBy(() -> start(address, data(address))).hasMessageContaining("in use");
+
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    Process second =
+        new ProcessBuilder(
+                java,
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "server",
+                "--config=" + config(),
+                "--listen=" + address,
+                "--data=" + data(address))
+            .redirectErrorStream(true)
+            .start();
+    assertThat(new String(second.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains("in use by another server");
+    assertThat(second.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void aFolderOfAnotherClusterOrGroupOrPurposeIsRefused() throws IOException {
+    addresses = TestPorts.servers(2);
+    Address coordinator = addresses.get(0);
+    Address shard = addresses.get(1);
+    ClusterFile.create(List.of(coordinator), 1, List.of(List.of(shard))).write(config());
+    start(coordinator, data(coordinator)).close();
+
+    assertThatThrownBy(() -> start(shard, data(coordinator))).hasMessageContaining("group=leases");
+    assertThatThrownBy(() -> start(shard, root)).hasMessageContaining("neither empty nor");
+    ClusterFile other = ClusterFile.create(List.of(coordinator), 1, List.of(List.of(shard)));
+    assertThatThrownBy(() -> Server.start(other, coordinator, data(coordinator)))
+        .hasMessageContaining("cluster-id=");
+  }
+
+  @Test
+  void replaceMovesEveryGroupOfADeadCoordinator() throws IOException {
+    startCoordinators(3);
+    Address dead = addresses.get(0);
+    Address successor = TestPorts.servers(1).get(0);
+    servers.remove(dead).abort();
+    ClusterFile replaced = ClusterFile.read(config()).replacing(dead, successor);
+    servers.put(successor, Server.start(replaced, successor, data(successor)));
+
+    assertThat(run("replace", "--old", dead, "--new", successor)).isZero();
+    assertThat(run("replace", "--old", dead, "--new", successor)).isZero();
+    assertThat(ClusterFile.read(config())).isEqualTo(replaced);
+    servers.remove(addresses.get(1)).abort();
+    try (ReplicaClient client = replaced.client()) {
+      for (Group group : replaced.groups()) {
+        Address leader = client.awaitLeader(group.replicas(), PATIENCE);
+        assertThat(client.status(leader).orElseThrow().replicas())
+            .containsExactlyInAnyOrderElementsOf(group.replicas());
+      }
+    }
+  }
+
+  @Test
+  void trustDiskChangesNothingUntilTheLossIsAccepted() throws IOException {
+    startCoordinators(3);
+    Address restarted = addresses.get(1);
+    servers.remove(addresses.get(0)).abort();
+    servers.remove(restarted).abort();
+    Server server = start(restarted, data(restarted));
+
+    assertThat(run("trust-disk", "--server", restarted)).isEqualTo(1);
+    assertThat(server.ready()).isNotDone();
+    assertThat(run("trust-disk", "--server", restarted, "--accept-loss")).isZero();
+    assertThat(server.ready()).succeedsWithin(PATIENCE);
+  }
+
+  @Test
+  void aRebuiltCoordinatorHasANewGenerationAndRefusesItsOldFolder() throws IOException {
+    startCoordinators(1);
+    Address address = addresses.get(0);
+    assertThat(run("rebuild-coordinator")).isEqualTo(1);
+    assertThat(errors.toString()).contains("Stop every coordinator first");
+
+    servers.remove(address).close();
+    assertThat(run("rebuild-coordinator")).isZero();
+    assertThat(ClusterFile.read(config()).generation()).isEqualTo(2);
+    assertThatThrownBy(() -> start(address, data(address))).hasMessageContaining("generation=1");
+    assertThat(start(address, root.resolve("empty")).ready()).succeedsWithin(PATIENCE);
+  }
+}

@@ -1,0 +1,172 @@
+package dev.leasehold.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.actor.Address;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RestartRuleTest {
+  private static final long NONCE = 42;
+  private static final Address A = new Address("a", 1);
+  private static final Address B = new Address("b", 1);
+  private static final Address C = new Address("c", 1);
+  private static final Address D = new Address("d", 1);
+  private static final Address E = new Address("e", 1);
+
+  private List<Address> group = List.of(A, B, C);
+  private RestartRule rule = restart(0);
+
+  private RestartRule restart(long storedTerm) {
+    return new RestartRule(A, group, storedTerm, NONCE, 0);
+  }
+
+  private void follower(Address peer, long term) {
+    rule.reported(peer, new RaftMessages.Report(NONCE, true, false, term, 0, group));
+  }
+
+  private void leader(Address peer, long term, long lastIndex) {
+    rule.reported(peer, new RaftMessages.Report(NONCE, true, true, term, lastIndex, group));
+  }
+
+  private void catchingUp(Address peer, long term) {
+    rule.reported(peer, new RaftMessages.Report(NONCE, false, false, term, 0, group));
+  }
+
+  @Test
+  void inAGroupOfThreeTheLeadersWordAloneIsNotEnough() {
+    leader(B, 4, 10);
+    rule.applied(10);
+    assertThat(rule.mayFollow(4)).isFalse();
+    assertThat(rule.mayVote(5)).isFalse();
+    assertThat(rule.caughtUp()).isFalse();
+    assertThat(rule.awaited()).contains("c:1").doesNotContain("b:1");
+  }
+
+  @Test
+  void aDeposedLeaderIsNeitherFollowedNorCopied() {
+    leader(B, 4, 10);
+    follower(C, 5);
+    rule.applied(10);
+    assertThat(rule.mayFollow(4)).isFalse();
+    assertThat(rule.mayFollow(5)).isTrue();
+    assertThat(rule.caughtUp()).isFalse();
+  }
+
+  @Test
+  void aReportMeantForAnEarlierStartOrFromAStrangerDoesNotCount() {
+    follower(B, 4);
+    rule.reported(C, new RaftMessages.Report(NONCE + 1, true, false, 4, 0, group));
+    follower(D, 4);
+    assertThat(rule.polled()).isFalse();
+  }
+
+  @Test
+  void itCopiesUpToTheLeadersLastIndexAndCastsNoVoteInThatTerm() {
+    follower(B, 4);
+    follower(C, 4);
+    leader(B, 6, 10);
+    rule.applied(9);
+    assertThat(rule.caughtUp()).isFalse();
+    rule.applied(10);
+    assertThat(rule.caughtUp()).isTrue();
+    assertThat(rule.mayVote(6)).isFalse();
+    assertThat(rule.mayVote(7)).isTrue();
+    assertThat(rule.toPoll(0)).isEmpty();
+  }
+
+  @Test
+  void aBusyLeaderDoesNotMoveTheGoal() {
+    follower(C, 4);
+    leader(B, 4, 10);
+    leader(B, 4, 1000);
+    rule.applied(10);
+    assertThat(rule.caughtUp()).isTrue();
+  }
+
+  @Test
+  void aNewLeaderWithAShorterLogDoes() {
+    follower(C, 4);
+    leader(B, 4, 10);
+    leader(C, 5, 8);
+    rule.applied(8);
+    assertThat(rule.caughtUp()).isTrue();
+  }
+
+  @Test
+  void itsOwnStoredTermIsAFloorToo() {
+    rule = restart(7);
+    follower(C, 4);
+    leader(B, 4, 10);
+    rule.applied(10);
+    assertThat(rule.caughtUp()).isFalse();
+    assertThat(rule.floorTerm()).isEqualTo(7);
+  }
+
+  @Test
+  void whenAllRestartTheyMayVoteAboveEveryTermThatAnyoneHad() {
+    catchingUp(B, 4);
+    catchingUp(C, 6);
+    assertThat(rule.mayVote(6)).isFalse();
+    assertThat(rule.mayVote(7)).isTrue();
+    assertThat(rule.caughtUp()).isFalse();
+  }
+
+  @Test
+  void inAGroupOfFiveAPeerThatMayHaveForgottenDoesNotFillThePoll() {
+    group = List.of(A, B, C, D, E);
+    rule = restart(0);
+    follower(B, 4);
+    follower(C, 4);
+    catchingUp(D, 0);
+    assertThat(rule.polled()).isFalse();
+    follower(D, 4);
+    assertThat(rule.polled()).isTrue();
+  }
+
+  @Test
+  void inAGroupOfFiveThePollWaitsOutAnElectionThatHoldsAForgottenVote() {
+    group = List.of(A, B, C, D, E);
+    rule = restart(0);
+    assertThat(rule.toPoll(Election.OPEN_NANOS)).isEmpty();
+    assertThat(rule.toPoll(2 * Election.OPEN_NANOS)).containsExactly(B, C, D, E);
+  }
+
+  @Test
+  void aStaleClusterFileIsCorrectedByAPeerThatHasCaughtUp() {
+    group = List.of(A, B, D);
+    leader(B, 4, 10);
+    follower(C, 4);
+    assertThat(rule.polled()).isFalse();
+    assertThat(rule.toPoll(0)).containsExactly(B, D);
+    follower(D, 4);
+    assertThat(rule.polled()).isTrue();
+  }
+
+  @Test
+  void votesOfReplicasThatHaveCaughtUpCountAtOnce() {
+    Election<String> election = new Election<>(List.of(B, C), true, 0);
+    assertThat(election.granted(B, true, "b", 0)).containsExactly("b");
+  }
+
+  @Test
+  void theVoteOfAReplicaThatIsCatchingUpCountsOnlyIfAllAgree() {
+    Election<String> election = new Election<>(List.of(B, C), true, 0);
+    assertThat(election.granted(B, false, "b", 0)).isEmpty();
+    assertThat(election.granted(B, false, "b again", 0)).isEmpty();
+    assertThat(election.granted(C, false, "c", 0)).containsExactly("b", "c");
+  }
+
+  @Test
+  void aCandidateThatIsCatchingUpNeedsEveryVote() {
+    Election<String> election = new Election<>(List.of(B, C), false, 0);
+    assertThat(election.granted(B, true, "b", 0)).isEmpty();
+    assertThat(election.granted(C, true, "c", 0)).containsExactly("b", "c");
+  }
+
+  @Test
+  void aLateVoteDoesNotCount() {
+    Election<String> election = new Election<>(List.of(B, C), true, 0);
+    assertThat(election.granted(B, true, "b", Election.OPEN_NANOS + 1)).isEmpty();
+  }
+}

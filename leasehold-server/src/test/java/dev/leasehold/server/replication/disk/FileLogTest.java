@@ -1,0 +1,236 @@
+package dev.leasehold.server.replication.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileLogTest {
+  private static final int SEGMENT_BYTES = 2048;
+
+  @TempDir Path root;
+  private final List<Throwable> failures = new ArrayList<>();
+  private final List<LogEntry> written = new ArrayList<>();
+  private FileLog log;
+
+  @BeforeEach
+  void open() throws IOException {
+    log = new FileLog(root.resolve("log"), SEGMENT_BYTES, Runnable::run, failures::add);
+  }
+
+  @AfterEach
+  void close() {
+    log.shutdown();
+  }
+
+  private void reopen() throws IOException {
+    close();
+    open();
+  }
+
+  private static LogEntry entry(long index, long term, int bytes) {
+    byte[] data = new byte[bytes];
+    new Random(index * 31 + term).nextBytes(data);
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(index, term));
+    entry.setData(ByteBuffer.wrap(data));
+    return entry;
+  }
+
+  private void appendBatch(int count, long term, int bytes) {
+    long next = log.getLastLogIndex() + 1;
+    List<LogEntry> batch =
+        LongStream.range(next, next + count).mapToObj(i -> entry(i, term, bytes)).toList();
+    assertThat(log.appendEntries(batch)).isEqualTo(count);
+    written.addAll(batch);
+  }
+
+  /** Returns the entries from an index on. */
+  private List<LogEntry> entriesFrom(long first) {
+    return LongStream.rangeClosed(first, log.getLastLogIndex()).mapToObj(log::getEntry).toList();
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve("log"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  /** Flips a bit in the body of one of the first file's records, all of 64 bytes of data. */
+  private void damageRecord(int number) throws IOException {
+    byte[] bytes = Files.readAllBytes(files().get(0));
+    bytes[Sector.BYTES + (number - 1) * (Records.HEADER_BYTES + 64) + Records.HEADER_BYTES] ^= 1;
+    Files.write(files().get(0), bytes);
+  }
+
+  @Test
+  void aTornLastBatchIsDroppedAndItsLaterRecordsNeverComeBack() throws IOException {
+    appendBatch(2, 1, 64);
+    appendBatch(3, 1, 64);
+    damageRecord(3);
+    reopen();
+    assertThat(entriesFrom(1)).isEqualTo(written.subList(0, 2));
+    appendBatch(1, 2, 64);
+    reopen();
+    assertThat(entriesFrom(3)).containsExactly(entry(3, 2, 64));
+  }
+
+  @Test
+  void damageBeforeTheLastBatchIsRefused() throws IOException {
+    appendBatch(2, 1, 64);
+    appendBatch(3, 1, 64);
+    damageRecord(2);
+    assertThatThrownBy(this::reopen)
+        .isInstanceOf(DamagedDiskException.class)
+        .hasMessageContaining("Entry 2");
+  }
+
+  @Test
+  void damageWhileRunningIsReportedAndNotServed() throws IOException {
+    appendBatch(2, 1, 64);
+    reopen();
+    damageRecord(2);
+    assertThat(log.getEntry(2)).isNull();
+    assertThat(failures).singleElement().isInstanceOf(DamagedDiskException.class);
+  }
+
+  @Test
+  void aMissingFileInTheMiddleIsRefused() throws IOException {
+    for (int i = 0; i < 4; i++) {
+      appendBatch(1, 1, SEGMENT_BYTES);
+    }
+    Files.delete(files().get(1));
+    assertThatThrownBy(this::reopen).isInstanceOf(DamagedDiskException.class);
+  }
+
+  @Test
+  void anAppendThatFindsNoRoomIsNotAcknowledged() throws IOException {
+    appendBatch(1, 1, SEGMENT_BYTES);
+    // No further file can be made, as on a full disk.
+    Path moved = Files.move(root.resolve("log"), root.resolve("moved"));
+    assertThat(log.appendEntry(entry(2, 1, 64))).isFalse();
+    assertThat(failures).singleElement().isInstanceOf(IOException.class);
+    Files.deleteIfExists(root.resolve("log"));
+    Files.move(moved, root.resolve("log"));
+    reopen();
+    assertThat(entriesFrom(1)).isEqualTo(written);
+  }
+
+  @Test
+  void aTruncatedLogReusesItsFiles() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      appendBatch(1, 1, SEGMENT_BYTES / 4);
+      log.truncatePrefix(Math.max(1, log.getLastLogIndex() - 3));
+    }
+    assertThat(files()).hasSizeLessThan(8);
+  }
+
+  @Test
+  void anyMixOfChangesAndRestartsMatchesAList() throws IOException {
+    Random random = new Random(1);
+    long first = 1;
+    for (long term = 1; term <= 1000; term++) {
+      int someEntries = random.nextInt(written.size() + 1);
+      switch (random.nextInt(20)) {
+        case 0 -> reopen();
+        case 1, 2 -> {
+          written.subList(someEntries, written.size()).clear();
+          log.truncateSuffix(first + someEntries - 1);
+        }
+        case 3 -> {
+          written.subList(0, someEntries).clear();
+          first += someEntries;
+          log.truncatePrefix(first);
+        }
+        case 4 -> {
+          written.clear();
+          first += random.nextInt(20);
+          log.reset(first);
+        }
+        default -> appendBatch(1 + random.nextInt(3), term, random.nextInt(700));
+      }
+      assertThat(log.getFirstLogIndex()).isLessThanOrEqualTo(first);
+      assertThat(entriesFrom(first)).isEqualTo(written);
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void fuzzedFilesGiveAPrefixOfWhatWasWrittenOrAClearRefusal() throws IOException {
+    Random random = new Random(2);
+    for (int i = 0; i < 12; i++) {
+      appendBatch(2, 1, random.nextInt(300));
+    }
+    close();
+    Map<Path, byte[]> intact = new LinkedHashMap<>();
+    for (Path file : files()) {
+      intact.put(file, Files.readAllBytes(file));
+    }
+    int refusals = 0;
+    for (int round = 0; round < 1000; round++) {
+      FileUtils.cleanDirectory(root.resolve("log").toFile());
+      int victim = random.nextInt(intact.size());
+      for (Map.Entry<Path, byte[]> file : intact.entrySet()) {
+        Files.write(file.getKey(), victim-- == 0 ? fuzz(file.getValue(), random) : file.getValue());
+      }
+      try {
+        open();
+        assertThat(entriesFrom(1)).isEqualTo(written.subList(0, (int) log.getLastLogIndex()));
+        close();
+      } catch (DamagedDiskException e) {
+        refusals++;
+      }
+    }
+    assertThat(refusals).isBetween(1, 999);
+    assertThat(failures).isEmpty();
+  }
+
+  private static byte[] fuzz(byte[] intact, Random random) {
+    byte[] bytes = intact.clone();
+    int at = random.nextInt(bytes.length);
+    int length = random.nextInt(Math.min(600, bytes.length - at) + 1);
+    switch (random.nextInt(4)) {
+      case 0 -> bytes[at] ^= (byte) (1 << random.nextInt(8));
+      case 1 -> Arrays.fill(bytes, at, at + length, (byte) (random.nextBoolean() ? 0 : -1));
+      case 2 ->
+          System.arraycopy(intact, random.nextInt(bytes.length - length + 1), bytes, at, length);
+      default -> bytes = Arrays.copyOf(bytes, at);
+    }
+    return bytes;
+  }
+
+  @Test
+  void aVoteSurvivesARestartAndADamagedOneIsRefused() throws IOException {
+    Path path = root.resolve("vote");
+    new VoteFile(path, failures::add).setTermAndVotedFor(7, new PeerId("a", 7400));
+    VoteFile votes = new VoteFile(path, failures::add);
+    assertThat(votes.getTerm()).isEqualTo(7);
+    assertThat(votes.getVotedFor()).isEqualTo(new PeerId("a", 7400));
+
+    byte[] bytes = Files.readAllBytes(path);
+    bytes[15] ^= 1;
+    Files.write(path, bytes);
+    assertThatThrownBy(() -> new VoteFile(path, failures::add))
+        .isInstanceOf(DamagedDiskException.class);
+  }
+}
