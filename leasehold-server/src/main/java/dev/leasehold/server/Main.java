@@ -18,6 +18,8 @@ import picocli.CommandLine;
       ReplaceCommand.class,
       TrustDiskCommand.class,
       RebuildCoordinatorCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       CertsCommand.class
     })
 public final class Main {

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.rpc;
 
+import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.wire.Message;
@@ -75,6 +76,26 @@ public final class Rpc {
       }
     }
     return checkNanos;
+  }
+
+  /** Returns an actor that does nothing but make these calls. */
+  public Actor asActor() {
+    return new Actor() {
+      @Override
+      public void receive(Address from, Message message) {
+        Rpc.this.receive(from, message);
+      }
+
+      @Override
+      public void disconnected(Address peer) {
+        Rpc.this.disconnected(peer);
+      }
+
+      @Override
+      public long endTurn() {
+        return Rpc.this.endTurn();
+      }
+    };
   }
 
   void checkBy(long nanos) {

@@ -77,7 +77,8 @@ final class Heads {
     }
     ClaimRecord claim = ClaimRecord.of(stored);
     byte[] row = storage.get(Records.rowKey(claimKey));
-    long version = row == null ? claim.version() : RowRecord.of(row).row().version();
-    return new Head(claimKey, claim.epoch(), version, forgottenNanos);
+    return row == null
+        ? new Head(claimKey, claim.epoch(), claim.version(), Head.NEVER)
+        : new Head(claimKey, claim.epoch(), RowRecord.of(row).row().version(), forgottenNanos);
   }
 }

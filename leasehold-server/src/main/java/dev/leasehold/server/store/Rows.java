@@ -46,7 +46,7 @@ final class Rows {
   void claim(long index, Key key, @Nullable Head head, long epoch) {
     Head raised =
         head == null
-            ? new Head(Records.claimKey(key), epoch, summary.versionFloor, 0)
+            ? new Head(Records.claimKey(key), epoch, summary.versionFloor, Head.NEVER)
             : new Head(head.claimKey(), epoch, head.version(), head.landedNanos());
     heads.put(raised);
     storage.put(
@@ -160,8 +160,11 @@ final class Rows {
   }
 
   private @Nullable RowRecord stored(@Nullable Head head) {
-    byte[] bytes = head == null ? null : storage.get(Records.rowKey(head.claimKey()));
-    return bytes == null ? null : RowRecord.of(bytes);
+    if (head == null || head.landedNanos() == Head.NEVER) {
+      return null;
+    }
+    byte[] bytes = storage.get(Records.rowKey(head.claimKey()));
+    return RowRecord.of(Objects.requireNonNull(bytes, "The storage has lost a row"));
   }
 
   private Row rowOf(@Nullable Head head, @Nullable RowRecord last) {

@@ -29,7 +29,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       ShardMessages.READER.or(SpanMessages.READER).or(BackupMessages.READER);
 
   /** The memory for one write buffer, and for one generation of heads. At most five are in use. */
-  static final long TABLE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 256 << 20);
+  static final long TABLE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 10, 256 << 20);
 
   private final Env env;
   private final ReplicatedLog<Batch> log;

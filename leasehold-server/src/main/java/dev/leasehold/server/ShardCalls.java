@@ -1,0 +1,76 @@
+package dev.leasehold.server;
+
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.store.Backups;
+import dev.leasehold.server.store.ShardRole;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/** A command's blocking calls to the shards' leaders. */
+final class ShardCalls implements Backups.Shards, AutoCloseable {
+  private static final long PATIENCE_SECONDS = 60;
+
+  private final Node node;
+  private final Rpc rpc;
+  private final List<Rpc.Group> shards;
+  private final ClusterFile cluster;
+
+  ShardCalls(ClusterFile cluster) {
+    this.cluster = cluster;
+    this.node =
+        Node.bind(
+            new NodeSettings("shard-client", Envelopes.reader(ShardRole.READER))
+                .clusterId(cluster.clusterId())
+                .security(cluster.protection().load()));
+    this.rpc = new Rpc(node.env());
+    this.shards = cluster.shards().stream().map(rpc::group).toList();
+    node.start(rpc.asActor());
+  }
+
+  Backups backups() {
+    return new Backups(cluster.clusterId(), shards.size(), this, Clock.SYSTEM);
+  }
+
+  @Override
+  public Map<Integer, Message> call(Map<Integer, Message> requests) throws IOException {
+    Map<Integer, CompletableFuture<Message>> replies = new HashMap<>();
+    requests.forEach(
+        (shard, request) -> {
+          CompletableFuture<Message> reply = new CompletableFuture<>();
+          replies.put(shard, reply.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS));
+          node.env().execute(() -> shards.get(shard).call(request, reply::complete));
+        });
+    Map<Integer, Message> answers = new HashMap<>();
+    for (var reply : replies.entrySet()) {
+      int shard = reply.getKey();
+      try {
+        answers.put(shard, reply.getValue().join());
+      } catch (CompletionException e) {
+        throw new IOException(
+            "Shard %d at %s did not answer within %d s%s"
+                .formatted(
+                    shard,
+                    cluster.shards().get(shard),
+                    PATIENCE_SECONDS,
+                    node.lastProblem().map(problem -> ". " + problem).orElse("")),
+            e);
+      }
+    }
+    return answers;
+  }
+
+  @Override
+  public void close() {
+    node.abort();
+  }
+}
