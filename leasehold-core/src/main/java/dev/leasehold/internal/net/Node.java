@@ -6,7 +6,6 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.wire.Message;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -152,8 +151,7 @@ public final class Node implements AutoCloseable {
 
   private static final class Loop extends SingleThreadIoEventLoop {
     Loop(NodeSettings settings, ThreadFactory threads) {
-      super(
-          null, threads, owner -> new Turns(NioIoHandler.newFactory().newHandler(owner), settings));
+      super(null, threads, owner -> new Turns(owner, settings));
     }
 
     Turns turns() {

@@ -9,6 +9,8 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -30,6 +32,7 @@ final class Turns implements IoHandler, Executor {
   @SuppressWarnings("UnnecessaryLambda") // A marker, known by its identity.
   private static final Runnable END_OF_TURN = () -> {};
 
+  private final Alarm alarm = new Alarm();
   private final IoHandler io;
   private final NodeSettings settings;
 
@@ -44,8 +47,8 @@ final class Turns implements IoHandler, Executor {
   private long actorNanos = Long.MAX_VALUE;
   private long flushNanos = Long.MAX_VALUE;
 
-  Turns(IoHandler io, NodeSettings settings) {
-    this.io = io;
+  Turns(ThreadAwareExecutor loop, NodeSettings settings) {
+    this.io = NioIoHandler.newFactory(alarm).newHandler(loop);
     this.settings = settings;
   }
 
@@ -71,7 +74,7 @@ final class Turns implements IoHandler, Executor {
     }
     tasks.add(task);
     if (mayBeAsleep.get() && mayBeAsleep.compareAndSet(true, false)) {
-      io.wakeup();
+      alarm.ring();
     }
   }
 
