@@ -6,6 +6,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.wire.Message;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -151,7 +152,8 @@ public final class Node implements AutoCloseable {
 
   private static final class Loop extends SingleThreadIoEventLoop {
     Loop(NodeSettings settings, ThreadFactory threads) {
-      super(null, threads, owner -> new Turns(owner, settings));
+      super(
+          null, threads, owner -> new Turns(NioIoHandler.newFactory().newHandler(owner), settings));
     }
 
     Turns turns() {

@@ -9,8 +9,6 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -32,7 +30,6 @@ final class Turns implements IoHandler, Executor {
   @SuppressWarnings("UnnecessaryLambda") // A marker, known by its identity.
   private static final Runnable END_OF_TURN = () -> {};
 
-  private final Alarm alarm = new Alarm();
   private final IoHandler io;
   private final NodeSettings settings;
 
@@ -47,8 +44,8 @@ final class Turns implements IoHandler, Executor {
   private long actorNanos = Long.MAX_VALUE;
   private long flushNanos = Long.MAX_VALUE;
 
-  Turns(ThreadAwareExecutor loop, NodeSettings settings) {
-    this.io = NioIoHandler.newFactory(alarm).newHandler(loop);
+  Turns(IoHandler io, NodeSettings settings) {
+    this.io = io;
     this.settings = settings;
   }
 
@@ -74,7 +71,7 @@ final class Turns implements IoHandler, Executor {
     }
     tasks.add(task);
     if (mayBeAsleep.get() && mayBeAsleep.compareAndSet(true, false)) {
-      alarm.ring();
+      io.wakeup();
     }
   }
 
