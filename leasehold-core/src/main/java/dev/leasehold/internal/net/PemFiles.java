@@ -1,8 +1,5 @@
 package dev.leasehold.internal.net;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
@@ -22,7 +20,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * Reads a TLS context from PEM files. What would fail in every handshake, where the cause is hard
@@ -38,6 +38,8 @@ public final class PemFiles {
   private static final List<String> SERVER_AND_CLIENT =
       List.of("1.3.6.1.5.5.7.3.1", "1.3.6.1.5.5.7.3.2");
 
+  private static final char[] NO_PASSWORD = {};
+
   private PemFiles() {}
 
   public static SSLContext context(Path certificate, Path key, Path authority) {
@@ -47,15 +49,30 @@ public final class PemFiles {
     checkUsable(own, certificate);
     PrivateKey privateKey = privateKey(key, own, certificate);
     try {
-      return ((JdkSslContext)
-              SslContextBuilder.forServer(privateKey, chain)
-                  .trustManager(trusted)
-                  .sslProvider(SslProvider.JDK)
-                  .build())
-          .context();
-    } catch (IOException e) {
-      throw new IllegalArgumentException("Cannot use " + certificate + ": " + e.getCause(), e);
+      KeyStore identity = emptyStore();
+      identity.setKeyEntry("own", privateKey, NO_PASSWORD, chain.toArray(X509Certificate[]::new));
+      KeyManagerFactory keys =
+          KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      keys.init(identity, NO_PASSWORD);
+      KeyStore authorities = emptyStore();
+      for (X509Certificate each : trusted) {
+        authorities.setCertificateEntry("authority" + authorities.size(), each);
+      }
+      TrustManagerFactory trust =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(authorities);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalArgumentException("Cannot use " + certificate + ": " + e.getMessage(), e);
     }
+  }
+
+  private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    return store;
   }
 
   private static List<X509Certificate> certificates(Path file) {

@@ -40,7 +40,11 @@ final class Sockets {
   static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 0, 4, 8192, 6, 16, 0, false);
 
-  private static final Executor RESOLVER = resolver();
+  private static final Executor RESOLVER = pool("leasehold-resolver");
+
+  /** A TLS handshake takes milliseconds of CPU, and many come at once after a leader changes. */
+  private static final Executor HANDSHAKES = pool("leasehold-handshake");
+
   private static final AttributeKey<Link> LINK = AttributeKey.valueOf(Link.class, "link");
   private static final int BACKLOG = 4096;
   private static final String NEEDS_SECURITY =
@@ -56,8 +60,8 @@ final class Sockets {
     this.loop = loop;
   }
 
-  /** Its queue holds one look-up at most for each peer, and its threads end when idle. */
-  private static Executor resolver() {
+  /** Its queue holds one task at most for each connection, and its threads end when idle. */
+  private static Executor pool(String name) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             3,
@@ -65,7 +69,7 @@ final class Sockets {
             1,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("leasehold-resolver", true));
+            new DefaultThreadFactory(name, true));
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }
@@ -183,7 +187,7 @@ final class Sockets {
     engine.setUseClientMode(dialling);
     engine.setNeedClientAuth(true);
     engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-    return new SslHandler(engine);
+    return new SslHandler(engine, HANDSHAKES);
   }
 
   static String describe(Throwable cause) {
