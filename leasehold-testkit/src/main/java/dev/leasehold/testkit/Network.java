@@ -1,0 +1,52 @@
+package dev.leasehold.testkit;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Message;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
+
+/** Drops messages between the parts of one embedded cluster, at their senders. */
+final class Network {
+  private final List<BiPredicate<Address, Address>> losses = new CopyOnWriteArrayList<>();
+
+  /** Loses each message whose sender and receiver match. */
+  Fault lose(BiPredicate<Address, Address> loss) {
+    losses.add(loss);
+    return () -> losses.remove(loss);
+  }
+
+  Env wrap(Env env) {
+    return new Env() {
+      @Override
+      public void send(Address to, Message message) {
+        if (to.equals(self()) || losses.stream().noneMatch(loss -> loss.test(self(), to))) {
+          env.send(to, message);
+        }
+      }
+
+      @Override
+      public Address self() {
+        return env.self();
+      }
+
+      @Override
+      public Clock clock() {
+        return env.clock();
+      }
+
+      @Override
+      public RandomGenerator random() {
+        return env.random();
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        env.execute(task);
+      }
+    };
+  }
+}
