@@ -74,10 +74,12 @@ public final class Engine implements Actor {
     if (message instanceof PeerMessage peerMessage) {
       context.peers.heard(from, context.now());
       handle(from, peerMessage);
-    } else if (!storeRpc.receive(from, message)
-        && directory != null
-        && !directory.rpc.receive(from, message)) {
-      directory.client.receive(from, message);
+    } else {
+      // Each Rpc ignores the answers that are not its own, so both must see them all.
+      storeRpc.receive(from, message);
+      if (directory != null && !directory.rpc.receive(from, message)) {
+        directory.client.receive(from, message);
+      }
     }
   }
 
