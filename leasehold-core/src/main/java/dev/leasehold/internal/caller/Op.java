@@ -40,6 +40,11 @@ public abstract class Op extends Roster.Item {
     router.route(this);
   }
 
+  /** Whether the call is for the key's owner, wherever that is, and not only for this member. */
+  boolean followsKey() {
+    return true;
+  }
+
   /** Returns what to ask of {@code owner}, which is about to be sent it. */
   abstract Ask ask(Router router, Member owner);
 

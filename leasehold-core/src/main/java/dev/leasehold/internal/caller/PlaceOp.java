@@ -28,6 +28,11 @@ public final class PlaceOp extends Op {
   }
 
   @Override
+  boolean followsKey() {
+    return here;
+  }
+
+  @Override
   Ask ask(Router router, Member owner) {
     return here ? Ask.Plain.TAKE : Ask.Plain.RELEASE;
   }

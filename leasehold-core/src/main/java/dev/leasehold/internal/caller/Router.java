@@ -135,7 +135,7 @@ public final class Router {
     }
     op.call = 0;
     Result result = response.result();
-    if (result instanceof Result.Redirect redirect) {
+    if (result instanceof Result.Redirect redirect && op.followsKey()) {
       follow(op, redirect);
     } else if (result == Result.Plain.GONE) {
       waitOut(op);

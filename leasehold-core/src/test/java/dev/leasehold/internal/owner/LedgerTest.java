@@ -1,0 +1,115 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import io.netty.buffer.ByteBufUtil;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class LedgerTest {
+  private static final long NOW = 1_800_000_000_000L;
+  private static final Key KEY = new Key("players", "ada");
+  private static final Value VALUE = Value.of(new byte[1000]);
+
+  private final Ledger ledger = Ledger.decode(Ledger.blank(0), Value.ABSENT);
+
+  private static Receipt generated(long sequence, long issuedAtMillis) {
+    return new Receipt(new RequestId("", 1, sequence, issuedAtMillis), 0, Receipt.Outcome.APPLIED, new byte[] {7});
+  }
+
+  private static Receipt supplied(String name, long issuedAtMillis, int resultBytes) {
+    return new Receipt(RequestId.of(name, Instant.ofEpochMilli(issuedAtMillis)), 1, Receipt.Outcome.APPLIED, new byte[resultBytes]);
+  }
+
+  private Commit.Write commit(long wallMillis) {
+    Commit.Write write = ledger.seal(KEY, 1, 1, VALUE, wallMillis);
+    ledger.committed();
+    return write;
+  }
+
+  private static Ledger reload(Commit.Write write) {
+    return Ledger.decode(write.row().ledger(), VALUE);
+  }
+
+  @Test
+  void aReceiptFollowsTheRowUntilItIsSettled() {
+    Receipt receipt = generated(1, NOW);
+    ledger.add(receipt, false);
+    assertThat(reload(commit(NOW)).find(receipt.id())).usingRecursiveComparison().isEqualTo(receipt);
+    ledger.settle(receipt.id());
+    assertThat(reload(commit(NOW)).find(receipt.id())).isNull();
+  }
+
+  @Test
+  void anUpdatesResultIsNotStoredTwice() {
+    RequestId id = generated(1, NOW).id();
+    ledger.add(new Receipt(id, 0, Receipt.Outcome.APPLIED, VALUE.bytes()), false);
+    Commit.Write write = commit(NOW);
+    assertThat(write.row().ledger()).hasSizeLessThan(50);
+    assertThat(reload(write).find(id).result()).isEqualTo(VALUE.bytes());
+  }
+
+  @Test
+  void aCallersIdIsLookedUpOnlyIfItCouldBeInTheArchive() {
+    Receipt receipt = supplied("order-1", NOW, 1);
+    ledger.add(receipt, true);
+    Commit.Write write = commit(NOW);
+    assertThat(write.archive()).containsExactly(receipt);
+    assertThat(ledger.needsLookup(supplied("order-2", NOW - 1, 1).id(), NOW)).isFalse();
+    assertThat(reload(write).needsLookup(receipt.id(), NOW)).isTrue();
+    assertThat(reload(write).needsLookup(supplied("order-3", NOW + 1, 1).id(), NOW)).isFalse();
+  }
+
+  @Test
+  void aLookupStopsCountingOnceAReceiptThatItCouldHaveMissedIsDropped() {
+    Receipt twin = supplied("order-1", NOW, 1);
+    ledger.archive().noteAbsent(twin.id(), ledger.archive().mark());
+    ledger.add(twin, true);
+    ledger.add(supplied("order-2", NOW, 2 << 20), true);
+    commit(NOW);
+    assertThat(ledger.find(twin.id())).isNull();
+    assertThat(ledger.needsLookup(twin.id(), NOW)).isTrue();
+  }
+
+  @Test
+  void aDroppedReceiptLeavesAMark() {
+    Receipt old = generated(1, NOW);
+    long later = NOW + TimeUnit.MINUTES.toMillis(11);
+    ledger.add(old, false);
+    ledger.add(generated(2, later), false);
+    Ledger reloaded = reload(commit(later));
+    assertThat(reloaded.find(old.id())).isNull();
+    assertThat(reloaded.mayHaveForgotten(new Stamp(old.id(), false, 0), NOW)).isTrue();
+    assertThat(reloaded.mayHaveForgotten(new Stamp(generated(3, NOW + 1).id(), false, 0), later)).isFalse();
+  }
+
+  @Test
+  void anOwnersClockThatIsFarAheadDropsNothing() {
+    Receipt receipt = generated(1, NOW);
+    ledger.add(receipt, false);
+    assertThat(reload(commit(NOW + TimeUnit.DAYS.toMillis(1))).find(receipt.id())).isNotNull();
+  }
+
+  @Test
+  void unsettledReceiptsLeaveACrowdedRowForTheArchive() {
+    for (int i = 1; i <= 100; i++) {
+      ledger.add(generated(i, NOW), false);
+    }
+    ledger.add(generated(101, NOW + 5_000), false);
+    Commit.Write write = commit(NOW + 5_000);
+    assertThat(write.archive()).hasSize(93);
+    assertThat(reload(write).needsLookup(generated(1, NOW).id(), NOW + 5_000)).isTrue();
+  }
+
+  @Test
+  void opensFormatOne() {
+    Ledger stored = Ledger.decode(ByteBufUtil.decodeHexDump("01640000010064050900000101" + "07"), VALUE);
+    assertThat(stored.find(new RequestId("", 5, 9, 100)).result()).containsExactly(7);
+  }
+}
