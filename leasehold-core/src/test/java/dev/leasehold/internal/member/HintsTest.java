@@ -1,10 +1,11 @@
 package dev.leasehold.internal.member;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class HintsTest {
   private static Member member(long id) {

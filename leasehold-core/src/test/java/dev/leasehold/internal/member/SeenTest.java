@@ -1,11 +1,12 @@
 package dev.leasehold.internal.member;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SeenTest {
   @Test
@@ -21,7 +22,7 @@ class SeenTest {
     Seen seen = new Seen();
     Set<Long> taken = new HashSet<>();
     for (int i = 0; i < 100_000; i++) {
-      long number = 1 + i / 2 + random.nextInt(500);
+      long number = 1L + i / 2 + random.nextInt(500);
       if (seen.add(number)) {
         assertThat(taken.add(number)).isTrue();
       }

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.owner;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.value.Value;
@@ -10,7 +12,6 @@ import io.netty.buffer.ByteBufUtil;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LedgerTest {
   private static final long NOW = 1_800_000_000_000L;
@@ -20,11 +21,16 @@ class LedgerTest {
   private final Ledger ledger = Ledger.decode(Ledger.blank(0), Value.ABSENT);
 
   private static Receipt generated(long sequence, long issuedAtMillis) {
-    return new Receipt(new RequestId("", 1, sequence, issuedAtMillis), 0, Receipt.Outcome.APPLIED, new byte[] {7});
+    return new Receipt(
+        new RequestId("", 1, sequence, issuedAtMillis), 0, Receipt.Outcome.APPLIED, new byte[] {7});
   }
 
   private static Receipt supplied(String name, long issuedAtMillis, int resultBytes) {
-    return new Receipt(RequestId.of(name, Instant.ofEpochMilli(issuedAtMillis)), 1, Receipt.Outcome.APPLIED, new byte[resultBytes]);
+    return new Receipt(
+        RequestId.of(name, Instant.ofEpochMilli(issuedAtMillis)),
+        1,
+        Receipt.Outcome.APPLIED,
+        new byte[resultBytes]);
   }
 
   private Commit.Write commit(long wallMillis) {
@@ -41,7 +47,9 @@ class LedgerTest {
   void aReceiptFollowsTheRowUntilItIsSettled() {
     Receipt receipt = generated(1, NOW);
     ledger.add(receipt, false);
-    assertThat(reload(commit(NOW)).find(receipt.id())).usingRecursiveComparison().isEqualTo(receipt);
+    assertThat(reload(commit(NOW)).find(receipt.id()))
+        .usingRecursiveComparison()
+        .isEqualTo(receipt);
     ledger.settle(receipt.id());
     assertThat(reload(commit(NOW)).find(receipt.id())).isNull();
   }
@@ -86,7 +94,8 @@ class LedgerTest {
     Ledger reloaded = reload(commit(later));
     assertThat(reloaded.find(old.id())).isNull();
     assertThat(reloaded.mayHaveForgotten(new Stamp(old.id(), false, 0), NOW)).isTrue();
-    assertThat(reloaded.mayHaveForgotten(new Stamp(generated(3, NOW + 1).id(), false, 0), later)).isFalse();
+    assertThat(reloaded.mayHaveForgotten(new Stamp(generated(3, NOW + 1).id(), false, 0), later))
+        .isFalse();
   }
 
   @Test
@@ -109,7 +118,8 @@ class LedgerTest {
 
   @Test
   void opensFormatOne() {
-    Ledger stored = Ledger.decode(ByteBufUtil.decodeHexDump("01640000010064050900000101" + "07"), VALUE);
+    Ledger stored =
+        Ledger.decode(ByteBufUtil.decodeHexDump("01640000010064050900000101" + "07"), VALUE);
     assertThat(stored.find(new RequestId("", 5, 9, 100)).result()).containsExactly(7);
   }
 }

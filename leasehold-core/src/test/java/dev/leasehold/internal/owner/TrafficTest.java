@@ -1,10 +1,10 @@
 package dev.leasehold.internal.owner;
 
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,7 +15,10 @@ class TrafficTest {
 
   private record Outcome(int owner, int moves, int forwards) {}
 
-  /** Plays calls from the members that {@code caller} names against one key, first owned by member 1. */
+  /**
+   * Plays calls from the members that {@code caller} names against one key, first owned by member
+   * 1.
+   */
   private static Outcome play(int callsPerSecond, IntUnaryOperator caller) {
     Traffic traffic = new Traffic(0, 0);
     int owner = 1;
