@@ -1,0 +1,92 @@
+package dev.leasehold.api;
+
+import static dev.leasehold.api.Game.ADD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.Owner;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OwnershipTest extends ClusterTest {
+  private static boolean owns(Game game, String key) {
+    return game.banks().owner(key).map(Owner::local).orElse(false);
+  }
+
+  @Test
+  void aKeyFollowsItsPlayerWithinTwentyCalls() {
+    for (int i = 0; i < 100; i++) {
+      a.banks().apply("k", ADD, 1L);
+    }
+    for (int i = 0; i < 20; i++) {
+      assertThat(b.banks().get("k")).isEqualTo(100);
+    }
+    assertThat(owns(b, "k")).isTrue();
+  }
+
+  @Test
+  void theLoginHintMovesAKeyAtOnceAndTheLogoutHintFreesIt() {
+    a.banks().put("k", 1L);
+    b.banks().prefer("k");
+    assertThat(b.banks().async().get("k")).isCompletedWithValue(1L);
+    a.banks().release("k");
+    assertThat(owns(b, "k")).isTrue();
+    b.banks().release("k");
+    assertThat(b.leasehold().stats().ownedKeys()).isZero();
+    assertThat(a.banks().get("k")).isEqualTo(1);
+  }
+
+  @Test
+  void closingFinishesCallsAndFreesKeys() {
+    List<CompletableFuture<Long>> writes =
+        IntStream.range(0, 100).mapToObj(i -> a.banks().async().apply("k", ADD, 1L)).toList();
+    a.leasehold().close();
+    writes.forEach(CompletableFuture::join);
+    assertThat(a.leasehold().isReady()).isFalse();
+    assertThatThrownBy(() -> a.banks().get("k"))
+        .isInstanceOf(NotAppliedException.class)
+        .hasMessageContaining("closed");
+    assertThat(b.banks().apply("k", ADD, 1L)).isEqualTo(101);
+  }
+
+  @Test
+  void aDeadOwnersKeyIsReadFromTheStoreAndThenTakenOver() {
+    Game patient = Game.of(cluster.member(builder -> builder.timeout(Duration.ofSeconds(30))));
+    a.banks().put("k", 1L);
+    cluster.kill(a.leasehold());
+    assertThat(patient.banks().get("k")).isEqualTo(1);
+    assertThat(patient.leasehold().stats().directReads()).isEqualTo(1);
+    assertThat(patient.banks().apply("k", ADD, 1L)).isEqualTo(2);
+    assertThat(patient.leasehold().stats().claims()).isEqualTo(1);
+  }
+
+  @Test
+  void memoryStaysUnderItsCapAndASweepSparesHotKeys() {
+    Game small = Game.of(cluster.member(builder -> builder.maxMemoryBytes(200_000)));
+    small.blobs().put("hot", new byte[1000]);
+    for (int i = 0; i < 1000; i++) {
+      small.blobs().put("cold" + i, new byte[1000]);
+      assertThat(small.blobs().async().get("hot")).isCompleted();
+    }
+    assertThat(small.leasehold().stats().ownedBytes()).isLessThan(210_000);
+    assertThat(small.blobs().get("cold0")).hasSize(1000);
+  }
+
+  @Test
+  void callsPastTheLimitFailAtOnceAndAreNotApplied() {
+    Game narrow =
+        Game.of(cluster.member(builder -> builder.maxInFlight(2).timeout(Duration.ofSeconds(30))));
+    List<CompletableFuture<Long>> writes;
+    try (var unused = cluster.cutOff(narrow.leasehold())) {
+      writes =
+          IntStream.range(0, 3).mapToObj(i -> narrow.banks().async().apply("k", ADD, 1L)).toList();
+      assertThatThrownBy(writes.get(2)::join).hasCauseInstanceOf(NotAppliedException.class);
+    }
+    writes.subList(0, 2).forEach(CompletableFuture::join);
+    assertThat(a.banks().get("k")).isEqualTo(2);
+  }
+}

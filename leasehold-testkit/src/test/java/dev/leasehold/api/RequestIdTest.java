@@ -1,0 +1,93 @@
+package dev.leasehold.api;
+
+import static dev.leasehold.api.Game.ADD;
+import static dev.leasehold.api.Game.PAY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.RefusedException;
+import dev.leasehold.RequestId;
+import dev.leasehold.UpdateFailedException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RequestIdTest extends ClusterTest {
+  private final RequestId order = RequestId.of("order-17", Instant.now());
+
+  @Test
+  void aRetryGetsTheFirstResultAfterAMoveAndADelete() {
+    assertThat(a.banks().apply("k", ADD, 5L, order)).isEqualTo(5);
+    a.banks().delete("k");
+    a.leasehold().close();
+    assertThat(b.banks().apply("k", ADD, 5L, order)).isEqualTo(5);
+    assertThat(b.banks().get("k")).isNull();
+  }
+
+  @Test
+  void aRefusalIsFinal() {
+    assertThatThrownBy(() -> a.banks().apply("k", ADD, -5L, order))
+        .isInstanceOf(RefusedException.class);
+    a.banks().put("k", 100L);
+    assertThatThrownBy(() -> b.banks().apply("k", ADD, -5L, order))
+        .isInstanceOf(RefusedException.class)
+        .hasMessage("no gold");
+    assertThat(a.banks().get("k")).isEqualTo(100);
+  }
+
+  @Test
+  void updatesAndTransfersApplyOnce() {
+    RequestId payment = RequestId.of(18, Instant.now().minusSeconds(3600));
+    for (Game game : List.of(a, b, a)) {
+      assertThat(game.banks().update("k", n -> n == null ? 10 : n + 10, order)).isEqualTo(10);
+      game.leasehold().transact(PAY, game.banks().key("k"), game.banks().key("other"), 3L, payment);
+    }
+    assertThat(b.banks().getAll(List.of("k", "other")))
+        .containsExactly(Map.entry("k", 7L), Map.entry("other", 3L));
+  }
+
+  @Test
+  void anIdThatIsReusedWithOtherArgumentsIsAnError() {
+    a.banks().apply("k", ADD, 5L, order);
+    assertThatThrownBy(() -> b.banks().apply("k", ADD, 6L, order))
+        .isInstanceOf(UpdateFailedException.class)
+        .hasMessageContaining("other arguments");
+    assertThat(a.banks().get("k")).isEqualTo(5);
+    assertThat(a.banks().apply("another key", ADD, 6L, order)).isEqualTo(6);
+  }
+
+  @Test
+  void anIdPastTheRetentionDoesNotRun() {
+    RequestId old = RequestId.of("order-1", Instant.now().minus(Duration.ofHours(25)));
+    assertThatThrownBy(() -> a.banks().apply("k", ADD, 5L, old))
+        .isInstanceOf(OutcomeUnknownException.class);
+    assertThat(a.banks().get("k")).isNull();
+  }
+
+  @Test
+  void anUnknownOutcomeIsSettledByARetryThroughAnotherMember() {
+    a.banks().put("k", 0L);
+    assertThat(b.banks().get("k")).isZero();
+    OutcomeUnknownException unknown;
+    try (var unused = cluster.loseRepliesTo(b.leasehold())) {
+      unknown =
+          catchThrowableOfType(OutcomeUnknownException.class, () -> b.banks().apply("k", ADD, 5L));
+    }
+    assertThat(a.banks().apply("k", ADD, 5L, unknown.requestId())).isEqualTo(5);
+    assertThat(a.banks().get("k")).isEqualTo(5);
+  }
+
+  @Test
+  void anIdSurvivesAsText() {
+    for (RequestId id :
+        List.of(order, RequestId.of("a@b/c", Instant.EPOCH), new RequestId("", 3, 4, 5))) {
+      assertThat(RequestId.parse(id.toString())).isEqualTo(id);
+    }
+    assertThatThrownBy(() -> RequestId.parse("order-17"))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+}
