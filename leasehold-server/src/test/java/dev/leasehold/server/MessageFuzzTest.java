@@ -64,7 +64,10 @@ class MessageFuzzTest {
       Message message;
       try {
         message = reader.read(tag, Unpooled.wrappedBuffer(bytes));
-      } catch (MalformedException | IndexOutOfBoundsException | IllegalArgumentException | ArithmeticException e) {
+      } catch (MalformedException
+          | IndexOutOfBoundsException
+          | IllegalArgumentException
+          | ArithmeticException e) {
         assertThat(allocatedByRejecting(reader, tag, bytes)).isLessThan(MOST_ALLOCATED_BYTES);
         continue;
       }
