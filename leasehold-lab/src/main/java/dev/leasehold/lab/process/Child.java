@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -40,11 +41,39 @@ public final class Child {
     return process;
   }
 
-  /** Ends it as a crash would, and waits until it has gone. */
-  public void kill() {
+  /** Ends processes all at once, as a crash would, and waits until they have gone. */
+  public static void kill(List<Child> children) {
+    children.forEach(Child::sampleCpu);
+    children.forEach(child -> child.process.toHandle().destroyForcibly());
+    children.forEach(child -> child.process.onExit().join());
+  }
+
+  /** Sends processes a signal, such as STOP or CONT, all at once. */
+  public static void signal(String signal, List<Child> children) throws IOException {
+    List<String> ids =
+        children.stream().filter(c -> c.process.isAlive()).map(c -> "" + c.process.pid()).toList();
+    if (ids.isEmpty()) {
+      return;
+    }
+    String command = "kill -" + signal + " " + String.join(" ", ids);
+    Process shell = new ProcessBuilder("sh", "-c", command).inheritIO().start();
+    if (shell.onExit().join().exitValue() != 0) {
+      throw new IOException(command + " failed");
+    }
+  }
+
+  /** Adds a line to its log. */
+  public void log(String line) {
+    try {
+      Files.writeString(log, line + "\n", StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Notes its CPU time, which cannot be read once it has ended. */
+  public void sampleCpu() {
     sampleCpu(process.toHandle());
-    process.toHandle().destroyForcibly();
-    process.onExit().join();
   }
 
   /** Notes the CPU time of this process or of one that it started, which may end at any time. */

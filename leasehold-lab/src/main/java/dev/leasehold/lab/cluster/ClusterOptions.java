@@ -1,0 +1,65 @@
+package dev.leasehold.lab.cluster;
+
+import dev.leasehold.server.ClusterFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The shape of a cluster that the lab starts. */
+public final class ClusterOptions {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /** Where the data is kept. */
+  enum StoreKind {
+    BUNDLED,
+    POSTGRES
+  }
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Shards of the bundled store. Default: one for every 8 cores.")
+  int shards = Math.max(1, CORES / 8);
+
+  @Option(
+      names = "--directories",
+      paramLabel = "N",
+      description = "Partitions of the directory. Default: one for every 16 cores.")
+  int directories = Math.max(1, Math.min(ClusterFile.MAX_DIRECTORIES, CORES / 16));
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Replicas in each group, 3 or 5. Default: 3.")
+  int replicas = 3;
+
+  @Option(
+      names = "--store",
+      paramLabel = "NAME",
+      description = "bundled, or postgres with a synchronous standby. Default: bundled.")
+  StoreKind store = StoreKind.BUNDLED;
+
+  @Option(names = "--tls", description = "Uses mutual TLS on every link of Leasehold's.")
+  boolean tls;
+
+  @Option(
+      names = "--receipt-seconds",
+      paramLabel = "N",
+      description = "How long callers' request ids are kept. Default: 24 hours.")
+  long receiptSeconds = Duration.ofHours(24).toSeconds();
+
+  @Option(
+      names = "--server-jvm",
+      paramLabel = "OPTION",
+      description = "One more option for the servers' JVMs. It may be repeated.")
+  List<String> jvmOptions = new ArrayList<>();
+
+  /** Returns the options of the smallest cluster that survives any one server's failure. */
+  public static ClusterOptions small() {
+    ClusterOptions options = new ClusterOptions();
+    options.shards = 1;
+    options.directories = 1;
+    return options;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.leasehold.lab.cluster;
+
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Cell;
+import dev.leasehold.Codec;
+import dev.leasehold.Command;
+import dev.leasehold.Leasehold;
+import dev.leasehold.RefusedException;
+import dev.leasehold.RequestId;
+import dev.leasehold.Stats;
+import dev.leasehold.Table;
+import dev.leasehold.Transfer;
+import dev.leasehold.lab.history.State;
+import dev.leasehold.lab.load.Backend;
+import dev.leasehold.lab.load.Change;
+import dev.leasehold.lab.load.Moved;
+import dev.leasehold.lab.load.Value;
+import java.lang.reflect.RecordComponent;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The lab's operations as calls of Leasehold's public API. */
+final class LeaseholdBackend implements Backend {
+  static final Command<Value, Change, State> ADD =
+      new Command<>(
+          "add", 1, Change.BINARY, Value.STATE, (cell, c) -> add(cell, c.id(), c.amount()));
+
+  static final Transfer<Value, Value, Change, Moved> PAY =
+      new Transfer<>(
+          "pay",
+          1,
+          Change.BINARY,
+          Moved.BINARY,
+          (from, to, c) -> new Moved(add(from, c.id(), -c.amount()), add(to, c.id(), c.amount())));
+
+  private final Leasehold leasehold;
+  private final Table<Value> table;
+  private final AsyncTable<Value> async;
+  private final LongAdder reads = new LongAdder();
+
+  LeaseholdBackend(Leasehold leasehold, Codec<Value> codec) {
+    this.leasehold = leasehold;
+    table = leasehold.table("lab", codec);
+    async = table.async();
+  }
+
+  private static State add(Cell<Value> cell, long writeId, long amount) {
+    Value next = plus(cell.get(), writeId, amount);
+    cell.set(next);
+    return next.state();
+  }
+
+  /** Every key was loaded, so the checker takes a refusal that saw none for a violation. */
+  private static Value plus(@Nullable Value value, long writeId, long amount) {
+    if (value == null) {
+      throw new RefusedException(State.ABSENT.toString());
+    }
+    return value.plus(writeId, amount);
+  }
+
+  @Override
+  public CompletableFuture<Void> load(int key, Value value) {
+    // Not a put: a late copy of one that timed out would undo the writes that followed its retry.
+    return async.putIfAbsent(Integer.toString(key), value).thenApply(absent -> null);
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Value> read(int key) {
+    reads.increment();
+    return async.get(Integer.toString(key));
+  }
+
+  @Override
+  public CompletableFuture<State> command(int key, Change change, @Nullable RequestId id) {
+    return async.apply(Integer.toString(key), ADD, change, id);
+  }
+
+  @Override
+  public CompletableFuture<State> lambda(int key, Change change, @Nullable RequestId id) {
+    return async
+        .update(Integer.toString(key), value -> plus(value, change.id(), change.amount()), id)
+        .thenApply(value -> value == null ? State.ABSENT : value.state());
+  }
+
+  @Override
+  public CompletableFuture<Moved> transfer(
+      int from, int to, Change change, @Nullable RequestId id) {
+    return leasehold.transactAsync(
+        PAY, table.key(Integer.toString(from)), table.key(Integer.toString(to)), change, id);
+  }
+
+  @Override
+  public Map<String, Long> counters() {
+    Stats stats = leasehold.stats();
+    Map<String, Long> counters = new HashMap<>(Map.of("reads", reads.sum()));
+    try {
+      for (RecordComponent counter : Stats.class.getRecordComponents()) {
+        counters.put(counter.getName(), (Long) counter.getAccessor().invoke(stats));
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Stats is a public record", e);
+    }
+    return counters;
+  }
+
+  @Override
+  public void close() {
+    leasehold.close();
+  }
+}

@@ -1,0 +1,82 @@
+package dev.leasehold.lab.cluster;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.lab.process.Child;
+import dev.leasehold.lab.process.Cut;
+import dev.leasehold.lab.process.Processes;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One server of a {@link Cluster}, through all of its restarts. */
+public final class Server {
+  private final Processes processes;
+
+  private final String name;
+  private final Address address;
+  private final Path data;
+  private final List<String> command;
+  private volatile @Nullable Child child;
+
+  Server(Processes processes, String name, Address address, Path data, List<String> command) {
+    this.processes = processes;
+
+    this.name = name;
+    this.address = address;
+    this.data = data;
+    this.command = command;
+  }
+
+  Address address() {
+    return address;
+  }
+
+  public Path data() {
+    return data;
+  }
+
+  public void start() throws IOException {
+    String kind = name.substring(0, name.indexOf('-'));
+    child = processes.start(kind, name, command);
+  }
+
+  /** Ends servers all at once, as a crash would. */
+  public static void kill(List<Server> servers) {
+    List<Child> children = children(servers);
+    servers.forEach(server -> server.child = null);
+    Child.kill(children);
+  }
+
+  /** Sends servers a signal, such as STOP or CONT, all at once. */
+  public static void signal(String signal, List<Server> servers) throws IOException {
+    Child.signal(signal, children(servers));
+  }
+
+  /** Drops some of its messages, until it is called again. */
+  public void cut(Cut cut) throws IOException {
+    OutputStream in = Objects.requireNonNull(child).process().getOutputStream();
+    in.write((cut.line() + "\n").getBytes(StandardCharsets.US_ASCII));
+    in.flush();
+  }
+
+  /** Fails if the server has ended, and the lab did not end it. */
+  void checkRunning() throws IOException {
+    Child now = child;
+    if (now != null && !now.process().isAlive() && now.equals(child)) {
+      throw now.failure("ended with status " + now.process().exitValue());
+    }
+  }
+
+  private static List<Child> children(List<Server> servers) {
+    return servers.stream().map(server -> Objects.requireNonNull(server.child)).toList();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

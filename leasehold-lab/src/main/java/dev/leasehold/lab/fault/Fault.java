@@ -1,0 +1,52 @@
+package dev.leasehold.lab.fault;
+
+import java.util.Locale;
+
+/** The faults that a run can have. docs/lab.md describes each. */
+public enum Fault {
+  KILL_OWNER(Target.MEMBERS),
+  PAUSE_OWNER(Target.MEMBERS),
+  ROLLING_RESTART(Target.MEMBERS),
+  PARTITION_OWNER(Target.MEMBERS),
+  PARTIAL_PARTITION(Target.MEMBERS),
+  ONE_WAY_PARTITION(Target.MEMBERS),
+  KILL_LEADER(Target.GROUP),
+  PAUSE_LEADER(Target.GROUP),
+  PARTITION_LEADER(Target.GROUP),
+  KILL_FOLLOWER(Target.GROUP),
+  PAUSE_FOLLOWER(Target.GROUP),
+  PARTITION_FOLLOWER(Target.GROUP),
+  WIPE_REPLICA(Target.GROUP),
+  ROLLBACK_REPLICA(Target.GROUP),
+  STORE_OUTAGE(Target.SERVERS),
+  COORDINATOR_OUTAGE(Target.SERVERS),
+  KILL_ALL(Target.EVERYTHING),
+  OVERLOAD(Target.EVERYTHING),
+  KILL_HOST(Target.OTHER),
+  MIXED(Target.OTHER);
+
+  /** What a fault is aimed at, which tells what may go on beside it. */
+  enum Target {
+    MEMBERS,
+    GROUP,
+    SERVERS,
+    EVERYTHING,
+    OTHER
+  }
+
+  final Target target;
+
+  Fault(Target target) {
+    this.target = target;
+  }
+
+  /** Whether it works when the members are on several hosts and the servers are not the lab's. */
+  public boolean worksOnSeveralHosts() {
+    return this == KILL_OWNER || this == PAUSE_OWNER || this == KILL_HOST;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,209 @@
+package dev.leasehold.lab.fault;
+
+import dev.leasehold.lab.cluster.Cluster;
+import dev.leasehold.lab.cluster.Server;
+import dev.leasehold.lab.fleet.Fleet;
+import dev.leasehold.lab.history.State;
+import dev.leasehold.lab.measure.Owners;
+import dev.leasehold.lab.measure.Span;
+import dev.leasehold.lab.process.Cut;
+import dev.leasehold.server.Group;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Inflicts a run's faults. When it returns, all of them have been undone. */
+public final class Faults {
+  private static final int CALM_MILLIS = 1500;
+
+  private final FaultOptions options;
+  private final Fleet fleet;
+  private final @Nullable Cluster cluster;
+  private final Consumer<String> say;
+  private final MemberFaults members;
+  private final Lock harmingMembers = new ReentrantLock(true);
+
+  /**
+   * Readies the faults.
+   *
+   * @param cluster null if the servers are not the lab's
+   * @param say is told what happens
+   */
+  public Faults(
+      FaultOptions options,
+      Fleet fleet,
+      @Nullable Cluster cluster,
+      Owners owners,
+      Consumer<String> say) {
+    this.options = options;
+    this.fleet = fleet;
+    this.cluster = cluster;
+    this.say = say;
+    members = new MemberFaults(fleet, owners, say);
+  }
+
+  /** Returns how the keys of failed owners recovered. */
+  public List<Span.Recovery> recoveries() {
+    return members.recoveries();
+  }
+
+  /** Inflicts the faults in order. {@code mixed} draws new ones up to a second of the traffic. */
+  public void inflict(int lastSecond) throws IOException, InterruptedException, ExecutionException {
+    Random random = new Random(State.tag(fleet.world().seed()));
+    for (Fault fault : options.faults) {
+      if (fault == Fault.MIXED) {
+        mix(lastSecond, random);
+      } else {
+        inflict(fault, false, random);
+      }
+      Thread.sleep(CALM_MILLIS);
+    }
+  }
+
+  /**
+   * Harms members and servers side by side, since overlapping faults find what single ones miss.
+   */
+  private void mix(int lastSecond, Random random) throws InterruptedException, ExecutionException {
+    ExecutorService threads = Executors.newFixedThreadPool(2);
+    try {
+      ExecutorCompletionService<Boolean> lanes = new ExecutorCompletionService<>(threads);
+      var unused = lanes.submit(lane(lastSecond, random.nextLong(), Set.of(Fault.Target.MEMBERS)));
+      Set<Fault.Target> others =
+          Set.of(Fault.Target.GROUP, Fault.Target.SERVERS, Fault.Target.EVERYTHING);
+      unused = lanes.submit(lane(lastSecond, random.nextLong(), others));
+      lanes.take().get();
+      lanes.take().get();
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  /** Deals faults from a shuffled deck, so that a long enough run has every one. */
+  private Callable<Boolean> lane(int lastSecond, long seed, Set<Fault.Target> targets) {
+    return () -> {
+      Random random = new Random(seed);
+      List<Fault> deck = new ArrayList<>();
+      while (fleet.second() < lastSecond) {
+        if (deck.isEmpty()) {
+          Stream.of(Fault.values()).filter(f -> targets.contains(f.target)).forEach(deck::add);
+        }
+        inflict(deck.remove(random.nextInt(deck.size())), true, random);
+        Thread.sleep(random.nextInt(2 * CALM_MILLIS));
+      }
+      return true;
+    };
+  }
+
+  private void inflict(Fault fault, boolean mixed, Random random)
+      throws IOException, InterruptedException {
+    switch (fault.target) {
+      case GROUP -> {
+        for (Group group : groups(mixed, random)) {
+          servers().inflict(fault, group, random);
+        }
+      }
+      case SERVERS -> outage(fault, random);
+      default -> {
+        harmingMembers.lockInterruptibly();
+        try {
+          harmMembers(fault, mixed, random);
+        } finally {
+          harmingMembers.unlock();
+        }
+      }
+    }
+  }
+
+  private List<Group> groups(boolean mixed, Random random) {
+    List<Group> all = cluster().groups();
+    if (options.group != null) {
+      return List.of(cluster().group(options.group));
+    }
+    return mixed
+        ? List.of(all.get(random.nextInt(all.size())))
+        : all.stream().filter(g -> g.kind() != Group.Kind.DIRECTORY && g.index() == 0).toList();
+  }
+
+  private void outage(Fault fault, Random random) throws IOException, InterruptedException {
+    if (fault == Fault.STORE_OUTAGE) {
+      servers().storeOutage(random);
+    } else {
+      servers().outage(cluster().coordinators(), random);
+    }
+  }
+
+  private void harmMembers(Fault fault, boolean mixed, Random random)
+      throws IOException, InterruptedException {
+    Set<Integer> victims = members.draw(options.victims, random);
+    switch (fault) {
+      case KILL_OWNER -> members.kill(victims);
+      case KILL_HOST -> members.killHost();
+      case PAUSE_OWNER -> members.pause(victims);
+      case ROLLING_RESTART ->
+          members.restartInTurn(List.copyOf(mixed ? victims : members.everyone()));
+      case PARTITION_OWNER -> members.isolate(victims, Cut.ALL, "cutting off");
+      case ONE_WAY_PARTITION -> {
+        boolean out = random.nextBoolean();
+        String how = "losing all messages " + (out ? "from" : "to");
+        members.cutSome(victims, Cut.ALL.oneWay(out), how);
+      }
+      case PARTIAL_PARTITION -> partition(victims, random);
+      case KILL_ALL -> killAll();
+      case OVERLOAD -> Overload.inflict(fleet, say);
+      default -> throw new IllegalArgumentException(fault + " is not a fault of members");
+    }
+  }
+
+  private void partition(Set<Integer> victims, Random random) throws InterruptedException {
+    Set<Integer> coordinators = cluster().ports(cluster().coordinators());
+    Set<Integer> servers = cluster().ports(cluster().servers());
+    Set<Integer> store = new HashSet<>(servers);
+    store.removeAll(coordinators);
+    switch (random.nextInt(4)) {
+      case 0 -> members.cutSome(victims, Cut.from(coordinators), "cutting the coordinator from");
+      case 1 -> members.cutSome(victims, Cut.from(store), "cutting the store from");
+      case 2 -> members.cutSome(victims, Cut.fromAllBut(servers), "cutting other members from");
+      default -> members.cutSome(victims, Cut.fromAllBut(store), "cutting all but the store from");
+    }
+  }
+
+  private void killAll() throws IOException, InterruptedException {
+    say.accept("killing every server and member at once");
+    Set<Integer> everyone = members.everyone();
+    fleet.doom(everyone);
+    Server.kill(cluster().servers());
+    fleet.kill(everyone);
+    if (cluster().groups(Group.Kind.SHARD).isEmpty()) {
+      cluster().crashPostgres(false);
+    }
+    for (Server server : cluster().servers()) {
+      server.start();
+    }
+    servers().awaitHealth();
+    fleet.restart(everyone);
+    fleet.welcomeBack(everyone);
+    say.accept("every member is back");
+  }
+
+  private ServerFaults servers() {
+    return new ServerFaults(cluster(), say);
+  }
+
+  private Cluster cluster() {
+    return Objects.requireNonNull(cluster, "The servers are not the lab's");
+  }
+}

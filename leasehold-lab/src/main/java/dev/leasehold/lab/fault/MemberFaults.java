@@ -1,0 +1,187 @@
+package dev.leasehold.lab.fault;
+
+import dev.leasehold.lab.fleet.Fleet;
+import dev.leasehold.lab.fleet.Host;
+import dev.leasehold.lab.load.World;
+import dev.leasehold.lab.measure.Owners;
+import dev.leasehold.lab.measure.Span;
+import dev.leasehold.lab.member.Visit;
+import dev.leasehold.lab.process.Cut;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Faults of members. Each call harms some, waits for the others to recover, and undoes the harm.
+ */
+final class MemberFaults {
+  /** How long players take to notice that their member has failed. */
+  private static final long NOTICE_MILLIS = 200;
+
+  /** Twice the lease. */
+  private static final long FAILURE_MILLIS = 6000;
+
+  /** A member that still renews loses its keys by recall, which takes longer than a lease. */
+  private static final long PARTIAL_FAILURE_MILLIS = 8000;
+
+  /** How long a member that has woken calls on alone, before its players come back. */
+  private static final long WAKING_MILLIS = 1500;
+
+  private static final int ROLLING_STEPS = 16;
+
+  private final Fleet fleet;
+  private final World world;
+  private final Owners owners;
+  private final Consumer<String> say;
+  private final List<Span.Recovery> recoveries = new CopyOnWriteArrayList<>();
+
+  /** Something done to some members. */
+  private interface Harm {
+    void inflict() throws IOException;
+  }
+
+  MemberFaults(Fleet fleet, Owners owners, Consumer<String> say) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.owners = owners;
+    this.say = say;
+  }
+
+  List<Span.Recovery> recoveries() {
+    return List.copyOf(recoveries);
+  }
+
+  Set<Integer> everyone() {
+    return IntStream.range(0, world.members()).boxed().collect(Collectors.toSet());
+  }
+
+  /** Draws members at random. Every host draws the same. */
+  Set<Integer> draw(int count, Random random) {
+    return random
+        .ints(0, world.members())
+        .distinct()
+        .limit(count)
+        .boxed()
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  void kill(Set<Integer> victims) throws IOException, InterruptedException {
+    fail("killing", victims, () -> fleet.kill(victims), 0);
+    fleet.restart(victims);
+    welcomeBack(victims);
+  }
+
+  /** Kills every member of the last host, for good. */
+  void killHost() throws IOException, InterruptedException {
+    Host last = new Host(fleet.host().count() - 1, fleet.host().count());
+    Set<Integer> victims = everyone().stream().filter(last::runs).collect(Collectors.toSet());
+    fail("killing", victims, () -> fleet.kill(victims), 0);
+  }
+
+  void pause(Set<Integer> victims) throws IOException, InterruptedException {
+    fail("pausing", victims, () -> fleet.pause(victims), FAILURE_MILLIS);
+    fleet.resume();
+    Thread.sleep(WAKING_MILLIS);
+    welcomeBack(victims);
+  }
+
+  /** Cuts members off so that they lose their leases. They go on calling meanwhile. */
+  void isolate(Set<Integer> victims, Cut cut, String how) throws IOException, InterruptedException {
+    fail(how, victims, () -> fleet.cut(victims, cut), FAILURE_MILLIS);
+    heal(victims);
+  }
+
+  /** Cuts some of the members' links. Their players stay, so both sides go on using the keys. */
+  void cutSome(Set<Integer> victims, Cut cut, String how) throws InterruptedException {
+    say.accept(how + " " + names(victims));
+    fleet.expectHarm(victims);
+    markOrphans(victims);
+    fleet.cut(victims, cut);
+    Thread.sleep(PARTIAL_FAILURE_MILLIS);
+    heal(victims);
+  }
+
+  private void heal(Set<Integer> victims) throws InterruptedException {
+    fleet.cut(victims, Cut.NONE);
+    Thread.sleep(WAKING_MILLIS);
+    welcomeBack(victims);
+  }
+
+  /** Restarts members cleanly: one at a time, or a sixteenth of a large fleet at a time. */
+  void restartInTurn(List<Integer> members) throws IOException {
+    int step = Math.max(1, world.members() / ROLLING_STEPS);
+    for (int i = 0; i < members.size(); i += step) {
+      Set<Integer> some = Set.copyOf(members.subList(i, Math.min(members.size(), i + step)));
+      say.accept("restarting " + names(some) + " cleanly");
+      fleet.leave(some);
+      fleet.restart(some);
+      fleet.welcomeBack(some);
+    }
+  }
+
+  private void fail(String verb, Set<Integer> victims, Harm harm, long leastMillis)
+      throws IOException, InterruptedException {
+    fleet.doom(victims);
+    markOrphans(victims);
+    long faultNanos = System.nanoTime();
+    harm.inflict();
+    // Again, for the keys that changed owner in the last moments.
+    int[] orphans = markOrphans(victims);
+    long claimsBefore = claims(orphans);
+    say.accept("%s %s, with %,d keys".formatted(verb, names(victims), orphans.length));
+    TimeUnit.MILLISECONDS.sleep(NOTICE_MILLIS - millisSince(faultNanos));
+    fleet.announceAway();
+    Visit visit = fleet.reconnect(orphans);
+    if (visit.unserved() > 0) {
+      throw new IOException(visit.unserved() + " orphaned keys never took a write again");
+    }
+    if (visit.keys() > 0) {
+      double millis = (visit.lastServedNanos() - faultNanos) / 1e6;
+      recoveries.add(new Span.Recovery(millis, visit.keys(), claims(orphans) - claimsBefore));
+      say.accept("all of those keys take writes again, %,.0f ms after the fault".formatted(millis));
+    }
+    TimeUnit.MILLISECONDS.sleep(leastMillis - millisSince(faultNanos));
+  }
+
+  /** Marks the victims' keys, and returns them. Another host's members have their home keys. */
+  private int[] markOrphans(Set<Integer> victims) {
+    boolean[] victim = new boolean[world.members()];
+    victims.forEach(member -> victim[member] = true);
+    IntStream.Builder orphans = IntStream.builder();
+    for (int key = 0; key < world.keys(); key++) {
+      int owner = owners.owner(key);
+      boolean orphaned = victim[owner < 0 ? world.home(key) : owner];
+      owners.setOrphaned(key, orphaned);
+      if (orphaned) {
+        orphans.add(key);
+      }
+    }
+    return orphans.build().toArray();
+  }
+
+  private long claims(int[] keys) {
+    return IntStream.of(keys).mapToLong(owners::claims).sum();
+  }
+
+  private void welcomeBack(Set<Integer> victims) {
+    fleet.welcomeBack(victims);
+    say.accept("the players of " + names(victims) + " are home again");
+  }
+
+  private static String names(Set<Integer> members) {
+    return members.size() == 1
+        ? "member " + members.iterator().next()
+        : members.size() + " members";
+  }
+
+  private static long millisSince(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
+  }
+}

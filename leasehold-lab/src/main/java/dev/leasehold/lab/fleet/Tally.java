@@ -1,0 +1,68 @@
+package dev.leasehold.lab.fleet;
+
+import dev.leasehold.lab.measure.Latencies;
+import dev.leasehold.lab.measure.Series;
+import dev.leasehold.lab.measure.Span;
+import dev.leasehold.lab.measure.Timeline;
+import dev.leasehold.lab.member.Worker;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The sum of the members' reports. Any thread may call it. */
+public final class Tally {
+  private final Timeline timeline = new Timeline();
+  private final Map<String, Long> counters = new TreeMap<>();
+  private Timeline recent = new Timeline();
+
+  /**
+   * Adds a report.
+   *
+   * @param harmed whether a fault was aimed at the member, which excuses the loss of its lease
+   */
+  synchronized void add(Worker.Report report, boolean harmed) {
+    timeline.add(report.latencies());
+    recent.add(report.latencies());
+    report.counters().forEach((name, growth) -> counters.merge(name, growth, Long::sum));
+    if (!harmed) {
+      counters.merge(
+          Span.FALSE_EXPIRIES, report.counters().getOrDefault("expiries", 0L), Long::sum);
+    }
+  }
+
+  /** Returns how much the counters have grown since the last call. */
+  public synchronized Map<String, Long> takeCounters() {
+    Map<String, Long> taken = new TreeMap<>(counters);
+    counters.clear();
+    return taken;
+  }
+
+  /** Describes the operations that were reported since the last call. */
+  public synchronized String takeProgress() {
+    Latencies reads = recent.reads(0, Integer.MAX_VALUE);
+    Latencies writes = recent.writes(0, Integer.MAX_VALUE);
+    recent = new Timeline();
+    return "%,9d reads, p99 %s; %,8d writes, p99 %s; %,d errors"
+        .formatted(
+            reads.answered(),
+            p99(reads),
+            writes.answered(),
+            p99(writes),
+            reads.failed() + writes.failed());
+  }
+
+  private static String p99(Latencies latencies) {
+    double millis = latencies.percentileMillis(99);
+    return millis == Latencies.FAILED_MILLIS ? "    failed" : "%7.2f ms".formatted(millis);
+  }
+
+  /** Returns how many of the operations that were due in a second are known to be answered. */
+  public synchronized long answered(int second) {
+    return timeline.sum(second, second + 1, Series.values()).answered();
+  }
+
+  /** Returns the latencies of the seconds from {@code from} up to {@code until}, counted from 0. */
+  public synchronized List<Timeline.Slice> latencies(int from, int until) {
+    return timeline.slices(from, until, 0);
+  }
+}

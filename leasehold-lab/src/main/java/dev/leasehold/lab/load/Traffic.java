@@ -1,0 +1,170 @@
+package dev.leasehold.lab.load;
+
+import dev.leasehold.lab.history.Recorder;
+import dev.leasehold.lab.history.State;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.apache.commons.rng.UniformRandomProvider;
+import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** Draws one member's operations. One thread draws; any may call {@link #setAway}. */
+public final class Traffic {
+  private static final double PLAYER_SKEW = 0.8;
+  private static final double SHARED_SKEW = 0.99;
+  private static final double VISITOR_SHARE = 0.02;
+  private static final int LAMBDA_ONE_IN = 20;
+  private static final int REQUEST_ID_ONE_IN = 20;
+  private static final int COSTLY_ONE_IN = 200;
+  private static final long COSTLY_GOLD = State.INITIAL_BALANCE * 3 / 2;
+  private static final long SCATTERING_PRIME = 2_654_435_761L;
+
+  /** Takes the operations that are drawn. */
+  public interface Sink {
+    void read(int key);
+
+    void write(Write write, boolean withRequestId);
+  }
+
+  /** The other members whose players this one shares, and where it stands among those left. */
+  private record Guests(int[] from, int position, int hosts) {}
+
+  private final World world;
+  private final Workload workload;
+  private final int member;
+  private final SplittableRandom random;
+  private final Seats seats;
+  private final DiscreteSampler ranks;
+  private final IntSupplier sharedKeys;
+  private final double sharedWeight;
+  private volatile Guests guests;
+
+  /**
+   * Starts a member's traffic.
+   *
+   * @param stream tells apart the processes of a run, so that each draws its own numbers
+   */
+  public Traffic(World world, int member, long stream) {
+    this.world = world;
+    this.member = member;
+    workload = world.workload();
+    random = new SplittableRandom(State.tag(world.seed()) ^ State.tag(~stream));
+    seats = new Seats(world);
+    guests = new Guests(new int[0], member, world.members());
+    UniformRandomProvider source = random::nextLong;
+    // Skewed players would soon have paid all of their gold into the hot bank.
+    double skew = workload == Workload.HOTBANK ? 0 : PLAYER_SKEW;
+    ranks = RejectionInversionZipfSampler.of(source, world.rows(), skew);
+    if (workload == Workload.UNSTICKY) {
+      DiscreteSampler any = RejectionInversionZipfSampler.of(source, world.keys(), SHARED_SKEW);
+      sharedKeys = () -> (int) ((any.sample() - 1) * SCATTERING_PRIME % world.keys());
+      sharedWeight = 1;
+      return;
+    }
+    int[] banks = IntStream.range(0, world.banks()).filter(b -> world.shares(member, b)).toArray();
+    if (workload == Workload.HOTKEY || banks.length == 0) {
+      sharedKeys = () -> World.HOTTEST_KEY;
+      sharedWeight = workload == Workload.HOTKEY ? 1 : 0;
+      return;
+    }
+    double[] heat = IntStream.of(banks).mapToDouble(Traffic::heat).toArray();
+    DiscreteSampler ours = AliasMethodDiscreteSampler.of(source, heat);
+    sharedKeys = () -> banks[ours.sample()];
+    // A member whose banks are hot makes more bank calls, so the fleet's sum keeps the skew.
+    double allHeat = IntStream.range(0, world.banks()).mapToDouble(Traffic::heat).sum();
+    sharedWeight = Arrays.stream(heat).sum() / allHeat * world.members() / world.sharers();
+  }
+
+  private static double heat(int bank) {
+    return Math.pow(bank + 1, -SHARED_SKEW);
+  }
+
+  /** Names the members whose players have gone to the others. */
+  public void setAway(Set<Integer> away) {
+    guests =
+        away.contains(member)
+            ? new Guests(new int[0], member, world.members())
+            : new Guests(
+                away.stream().mapToInt(Integer::intValue).sorted().toArray(),
+                member - (int) away.stream().filter(other -> other < member).count(),
+                world.members() - away.size());
+  }
+
+  /** Returns how many draws this member makes for each operation that the fleet is offered. */
+  public double drawsPerOperation() {
+    Guests now = guests;
+    return (sharedDraws(now) + playerDraws(now)) / world.members();
+  }
+
+  private double sharedDraws(Guests now) {
+    return workload.shared * sharedWeight * world.members() / now.hosts;
+  }
+
+  private double playerDraws(Guests now) {
+    return (1 - workload.shared) * (1 + now.from.length);
+  }
+
+  /** Lets players roam, as they have by this time since the traffic began. */
+  public void advanceTo(long elapsedNanos) {
+    seats.advanceTo(elapsedNanos);
+  }
+
+  /** Draws an operation. It is left out if it is that of a player who went to another member. */
+  public void draw(Sink sink) {
+    Guests now = guests;
+    double shared = sharedDraws(now);
+    if (random.nextDouble() * (shared + playerDraws(now)) < shared) {
+      operate(sharedKeys.getAsInt(), true, sink);
+      return;
+    }
+    int guest = now.from.length == 0 ? -1 : random.nextInt(-1, now.from.length);
+    int player = playerOf(guest < 0 ? member : now.from[guest]);
+    if (guest < 0 || world.refuge(player, now.hosts) == now.position) {
+      boolean visit = workload != Workload.HOTBANK && random.nextDouble() < VISITOR_SHARE;
+      operate(visit ? playerOf(otherMember()) : player, false, sink);
+    }
+  }
+
+  private void operate(int key, boolean shared, Sink sink) {
+    if (random.nextDouble() < workload.reads) {
+      sink.read(key);
+    } else {
+      Write write = random.nextDouble() < workload.transfers ? transfer(key, shared) : update(key);
+      sink.write(write, random.nextInt(REQUEST_ID_ONE_IN) == 0);
+    }
+  }
+
+  private Write update(int key) {
+    Write.Kind kind = random.nextInt(LAMBDA_ONE_IN) == 0 ? Write.Kind.LAMBDA : Write.Kind.COMMAND;
+    // Balances drift upwards, so refusals come from the few costly purchases and stay rare.
+    long amount = random.nextInt(COSTLY_ONE_IN) == 0 ? -COSTLY_GOLD : random.nextInt(-40, 100);
+    return new Write(kind, key, Recorder.NO_KEY, amount);
+  }
+
+  private Write transfer(int key, boolean bank) {
+    if (workload == Workload.HOTBANK) {
+      return new Write(Write.Kind.TRANSFER, key, World.HOTTEST_KEY, 1);
+    }
+    long amount = random.nextInt(COSTLY_ONE_IN) == 0 ? COSTLY_GOLD : random.nextInt(1, 50);
+    int other = playerOf(bank ? member : otherMember());
+    if (other == key) {
+      return update(key);
+    }
+    return bank || random.nextBoolean()
+        ? new Write(Write.Kind.TRANSFER, other, key, amount)
+        : new Write(Write.Kind.TRANSFER, key, other, amount);
+  }
+
+  private int playerOf(int home) {
+    return seats.player(home, ranks.sample() - 1);
+  }
+
+  private int otherMember() {
+    int members = world.members();
+    return members == 1 ? member : (member + random.nextInt(1, members)) % members;
+  }
+}

@@ -1,0 +1,34 @@
+package dev.leasehold.lab.load;
+
+import java.util.Locale;
+
+/** The kinds of traffic. docs/lab.md describes each. */
+public enum Workload {
+  TIDEWATER(0.85, 0.2, 0),
+  PINGPONG(0.85, 0.6, 0),
+  ROAMING(0.85, 0.2, 0),
+  UNSTICKY(0.7, 1, 0),
+  TRADES(0.85, 0.2, 0.5),
+  HOTKEY(0, 1, 0),
+  HOTBANK(0, 0, 1);
+
+  /** The share of operations that are reads. */
+  final double reads;
+
+  /** The share of operations on keys that have no home process. */
+  final double shared;
+
+  /** The share of writes that are transfers. */
+  final double transfers;
+
+  Workload(double reads, double shared, double transfers) {
+    this.reads = reads;
+    this.shared = shared;
+    this.transfers = transfers;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.leasehold.lab.load;
+
+import dev.leasehold.lab.history.State;
+import java.io.Serializable;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * The keys of a run, and which members use them. Every process computes the same.
+ *
+ * <p>Guild banks come first, hottest first. Players follow in rows, with one player of each row at
+ * home in each member.
+ */
+public record World(Workload workload, int members, int keys, long seed) implements Serializable {
+  /** The key that gets the most operations from several members, in every workload. */
+  public static final int HOTTEST_KEY = 0;
+
+  private static final int BANK_PERCENT = 3;
+  private static final int BANK_SHARERS = 50;
+  private static final int BANK_BYTES = 256;
+  private static final int INVENTORY_BYTES = 512;
+  private static final int MATCH_BYTES = 1024;
+  private static final int MATCH_ONE_IN = 20;
+
+  // Random, so that no store gains by compressing the padding.
+  private static final String LETTERS =
+      new Random(1)
+          .ints(1 << 16, 'a', 'z' + 1)
+          .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+          .toString();
+
+  public World {
+    if (members < 1 || members > Short.MAX_VALUE) {
+      throw new IllegalArgumentException("--members must be from 1 to " + Short.MAX_VALUE);
+    }
+    if (keys < 4 * members) {
+      throw new IllegalArgumentException("--keys must be at least four times --members");
+    }
+  }
+
+  /** Returns how many players each member is home to. */
+  int rows() {
+    return (keys - Math.max(1, (int) ((long) keys * BANK_PERCENT / 100))) / members;
+  }
+
+  int banks() {
+    return keys - rows() * members;
+  }
+
+  /** Returns how many members use each bank. */
+  int sharers() {
+    return Math.min(members, BANK_SHARERS);
+  }
+
+  boolean shares(int member, int bank) {
+    return Math.floorMod(member - home(bank), members) < sharers();
+  }
+
+  /** Returns the member that loads a key: a player's home, or the first of a bank's sharers. */
+  public int home(int key) {
+    int banks = banks();
+    return key < banks ? draw(key, members) : (key - banks) % members;
+  }
+
+  /** Returns which of the surviving members a key's player goes to when its own has failed. */
+  public int refuge(int key, int survivors) {
+    return draw(~key, survivors);
+  }
+
+  /** Returns the keys that a member loads. */
+  public int[] keysOf(int member) {
+    int banks = banks();
+    return IntStream.concat(
+            IntStream.range(0, banks).filter(bank -> draw(bank, members) == member),
+            IntStream.range(0, rows()).map(row -> banks + row * members + member))
+        .toArray();
+  }
+
+  /** Returns the value that a key is loaded with. */
+  public Value firstValue(int key) {
+    int bytes =
+        key < banks() ? BANK_BYTES : draw(key, MATCH_ONE_IN) == 0 ? MATCH_BYTES : INVENTORY_BYTES;
+    int from = draw(key, LETTERS.length() - MATCH_BYTES);
+    return new Value(State.initial(key), LETTERS.substring(from, from + bytes - Value.STATE_BYTES));
+  }
+
+  /** Returns a number below {@code bound} that depends only on the seed and {@code subject}. */
+  int draw(long subject, int bound) {
+    return Math.floorMod(State.tag(State.tag(seed) + subject), bound);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.leasehold.lab.measure;
+
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * For each key: which member claimed it last, how often it has been claimed, and whether a fault
+ * orphaned it. It is a file that the lab and its members all map, so it is known at no cost and
+ * even of a member that was just killed.
+ */
+public final class Owners {
+  private static final int BYTES_PER_KEY = Integer.BYTES + Short.BYTES + Byte.BYTES;
+  private static final VarHandle INTS =
+      MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
+
+  private final ByteBuffer shared;
+  private final int membersAt;
+  private final int orphansAt;
+
+  public Owners(Path folder, int keys) throws IOException {
+    try (FileChannel file =
+        FileChannel.open(
+            folder.resolve("owners"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE)) {
+      shared = file.map(FileChannel.MapMode.READ_WRITE, 0, (long) keys * BYTES_PER_KEY);
+    }
+    membersAt = keys * Integer.BYTES;
+    orphansAt = membersAt + keys * Short.BYTES;
+  }
+
+  public void claimed(int key, int member) {
+    int unused = (int) INTS.getAndAdd(shared, key * Integer.BYTES, 1);
+    shared.putShort(membersAt + key * Short.BYTES, (short) (member + 1));
+  }
+
+  public int claims(int key) {
+    return (int) INTS.getVolatile(shared, key * Integer.BYTES);
+  }
+
+  /** Returns the member that claimed the key last, or -1 if none on this host has. */
+  public int owner(int key) {
+    return shared.getShort(membersAt + key * Short.BYTES) - 1;
+  }
+
+  public void setOrphaned(int key, boolean orphaned) {
+    shared.put(orphansAt + key, (byte) (orphaned ? 1 : 0));
+  }
+
+  public boolean orphaned(int key) {
+    return shared.get(orphansAt + key) != 0;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.leasehold.lab.measure;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
+/**
+ * What was measured while one rate was offered. Several hosts' spans add up to one.
+ *
+ * @param latencies by second, counted from the start of the span
+ * @param counters how much each of the backend's counters grew
+ * @param cpuSeconds by kind of process
+ * @param memoryMib by kind of process, at the end
+ */
+public record Span(
+    double offeredRate,
+    int seconds,
+    List<Timeline.Slice> latencies,
+    Map<String, Long> counters,
+    Map<String, Double> cpuSeconds,
+    Map<String, Double> memoryMib,
+    List<Recovery> recoveries) {
+
+  /** The counter of times that the hottest key was claimed. */
+  public static final String HOTTEST_KEY_CLAIMS = "hottestKeyClaims";
+
+  /** The counter of leases lost by members that no fault was aimed at. */
+  public static final String FALSE_EXPIRIES = "falseExpiries";
+
+  /** How long the keys of failed owners took to become writable, and the claims made for them. */
+  public record Recovery(double millis, long orphans, long claims) {}
+
+  /** Adds what another host measured over the same time. */
+  public Span plus(Span other) {
+    return new Span(
+        offeredRate,
+        Math.min(seconds, other.seconds),
+        join(latencies, other.latencies),
+        add(counters, other.counters, Long::sum),
+        add(cpuSeconds, other.cpuSeconds, Double::sum),
+        add(memoryMib, other.memoryMib, Double::sum),
+        join(recoveries, other.recoveries));
+  }
+
+  private static <T> List<T> join(List<T> first, List<T> second) {
+    List<T> both = new ArrayList<>(first);
+    both.addAll(second);
+    return both;
+  }
+
+  private static <N> Map<String, N> add(
+      Map<String, N> first, Map<String, N> second, BiFunction<N, N, N> sum) {
+    Map<String, N> both = new TreeMap<>(first);
+    second.forEach((name, number) -> both.merge(name, number, sum));
+    return both;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.leasehold.lab.member;
+
+import dev.leasehold.lab.load.Traffic;
+import dev.leasehold.lab.load.Write;
+import dev.leasehold.lab.measure.Meter;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Offers a member's traffic in an open loop. Operations fall due evenly on ticks of 1 ms, whatever
+ * became of earlier ones, and the thread sleeps until the next tick that has any.
+ */
+final class Generator implements Runnable, Traffic.Sink {
+  /** The most calls that a member leaves unanswered. Further operations are shed. */
+  static final int MAX_IN_FLIGHT = 50_000;
+
+  private static final long TICK_NANOS = 1_000_000;
+  private static final int TICKS_PER_SECOND = 1000;
+  private static final int LONGEST_SLEEP_TICKS = 20;
+
+  private final Traffic traffic;
+  private final Caller caller;
+  private final long originNanos;
+  private final ConcurrentSkipListMap<Long, Double> rateChanges = new ConcurrentSkipListMap<>();
+  private volatile long offeredUpToNanos;
+  private volatile Presence presence = Presence.LEFT;
+  private long dueNanos;
+  private boolean shedding;
+
+  /** Whether a member's players are with it. */
+  private enum Presence {
+    HERE,
+    /** They have gone to others, but it goes on calling, to show any stale answer that it gives. */
+    FAILED,
+    LEFT
+  }
+
+  Generator(Traffic traffic, Caller caller, long originNanos) {
+    this.traffic = traffic;
+    this.caller = caller;
+    this.originNanos = originNanos;
+  }
+
+  /** Sets the whole fleet's operations a second, from a time on. */
+  void offer(long fromNanos, double rate) {
+    rateChanges.put(fromNanos, rate);
+  }
+
+  void setAway(int member, Set<Integer> failed, Set<Integer> left) {
+    Set<Integer> away = new HashSet<>(failed);
+    away.addAll(left);
+    traffic.setAway(away);
+    caller.time(originNanos, !failed.contains(member), !failed.isEmpty());
+    presence =
+        left.contains(member)
+            ? Presence.LEFT
+            : failed.contains(member) ? Presence.FAILED : Presence.HERE;
+  }
+
+  /** Whether everything that was due before this time has been sent or shed. */
+  boolean hasPassed(long nanos) {
+    return offeredUpToNanos - nanos >= 0;
+  }
+
+  @Override
+  public void run() {
+    // Members' ticks are out of step, as those of separate game servers would be.
+    Random phase = new Random();
+    dueNanos = System.nanoTime() + phase.nextLong(TICK_NANOS);
+    double owed = phase.nextDouble();
+    double rate = 0;
+    while (!Thread.currentThread().isInterrupted()) {
+      long lateNanos = System.nanoTime() - dueNanos;
+      if (lateNanos < 0) {
+        LockSupport.parkNanos(-lateNanos);
+        continue;
+      }
+      int draws = (int) owed;
+      owed -= draws;
+      offerTick(draws, lateNanos);
+      offeredUpToNanos = dueNanos;
+      while (!rateChanges.isEmpty() && rateChanges.firstKey() <= dueNanos + TICK_NANOS) {
+        rate = rateChanges.pollFirstEntry().getValue();
+      }
+      double perTick = rate * traffic.drawsPerOperation() / TICKS_PER_SECOND;
+      long ticks = (long) Math.min(LONGEST_SLEEP_TICKS, Math.ceil((1 - owed) / perTick));
+      owed += ticks * perTick;
+      dueNanos += ticks * TICK_NANOS;
+    }
+  }
+
+  private void offerTick(int draws, long lateNanos) {
+    traffic.advanceTo(dueNanos - originNanos);
+    Presence now = presence;
+    boolean backlogOfNobody = now == Presence.FAILED && lateNanos > 100 * TICK_NANOS;
+    if (now != Presence.LEFT && !backlogOfNobody) {
+      shedding = lateNanos > Meter.DEADLINE_NANOS || caller.inFlight() >= MAX_IN_FLIGHT;
+      for (int i = 0; i < draws; i++) {
+        traffic.draw(this);
+      }
+    }
+  }
+
+  @Override
+  public void read(int key) {
+    if (shedding) {
+      caller.shed(false, key, dueNanos);
+    } else {
+      var unused = caller.read(key, dueNanos);
+    }
+  }
+
+  @Override
+  public void write(Write write, boolean withRequestId) {
+    if (shedding) {
+      caller.shed(true, write.key(), dueNanos);
+    } else {
+      var unused = caller.write(write, withRequestId, dueNanos);
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package dev.leasehold.lab.member;
+
+import dev.leasehold.internal.member.Observer;
+import dev.leasehold.lab.history.Recorder;
+import dev.leasehold.lab.history.State;
+import dev.leasehold.lab.history.TenureRecorder;
+import dev.leasehold.lab.load.Backend;
+import dev.leasehold.lab.load.Traffic;
+import dev.leasehold.lab.load.Value;
+import dev.leasehold.lab.load.World;
+import dev.leasehold.lab.load.Write;
+import dev.leasehold.lab.measure.Meter;
+import dev.leasehold.lab.measure.Owners;
+import dev.leasehold.lab.measure.Timeline;
+import java.io.IOException;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** All that the lab can have a member do, in that member's process. */
+public final class Worker {
+  /** How long the players of a failed member take to arrive, from the first to the last. */
+  private static final long RECONNECT_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+  private static final long DRAIN_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final int POLL_MILLIS = 10;
+  private static final int WARM_UP_KEYS = 200;
+
+  /**
+   * What a member is told at its start.
+   *
+   * @param member its place among the {@code members} that connect together
+   * @param processNumber differs for every process of a run, on every host
+   * @param audit whether it records when it served each key
+   */
+  public record Settings(
+      World world,
+      int member,
+      int members,
+      int processNumber,
+      Connector connector,
+      String records,
+      boolean audit)
+      implements Serializable {}
+
+  /** What has happened since the last report. */
+  public record Report(
+      List<Timeline.Slice> latencies, Map<String, Long> counters, List<Repeat> repeats)
+      implements Serializable {}
+
+  private final World world;
+  private final int member;
+  private final int processNumber;
+  private final Backend backend;
+  private final Meter meter = new Meter();
+  private final Caller caller;
+  private Map<String, Long> reportedCounters = Map.of();
+  private volatile @Nullable Generator generator;
+
+  Worker(Settings settings) throws IOException, InterruptedException {
+    world = settings.world;
+    member = settings.member;
+    processNumber = settings.processNumber;
+    Path records = Path.of(settings.records);
+    Owners owners = new Owners(records, world.keys());
+    Recorder recorder = new Recorder(records, "member-" + member);
+    Observer tenures =
+        settings.audit ? new TenureRecorder(records, "member-" + member) : Observer.NONE;
+    Watch watch = new Watch(owners, world.keys(), member, tenures);
+    backend = settings.connector.connect(member, settings.members, watch);
+    caller = new Caller(backend, recorder, meter, owners, processNumber);
+  }
+
+  /** Loads this member's share of the keys. */
+  public Visit load(int window) {
+    return Visitor.visit(
+        world.keysOf(member), window, 0, (key, first) -> caller.load(key, world.firstValue(key)));
+  }
+
+  /** Writes to this member's share of the keys, which shows that each has an owner again. */
+  public Visit touch(int window) {
+    return Visitor.visit(
+        world.keysOf(member),
+        window,
+        0,
+        (key, first) -> caller.write(Write.touch(key), false, Caller.UNTIMED));
+  }
+
+  /** Reads every {@code step}th key, from this member's number on, as the run's last word. */
+  public Visit readBack(int step, int window) {
+    int[] keys = IntStream.iterate(member, k -> k < world.keys(), k -> k + step).toArray();
+    return Visitor.visit(keys, window, 0, (key, first) -> caller.readBack(key));
+  }
+
+  /** Makes a few calls of each kind, as a restarted server would before it takes players. */
+  public Visit warmUp() {
+    int[] keys = IntStream.range(Math.max(0, world.keys() - WARM_UP_KEYS), world.keys()).toArray();
+    return Visitor.visit(
+        keys,
+        WARM_UP_KEYS / 10,
+        0,
+        (key, first) -> {
+          Write.Kind kind = key % 2 == 0 ? Write.Kind.COMMAND : Write.Kind.LAMBDA;
+          return caller
+              .write(new Write(kind, key, Recorder.NO_KEY, 0), key % 3 == 0, Caller.UNTIMED)
+              .thenCompose(written -> caller.read(key, Caller.UNTIMED));
+        });
+  }
+
+  /**
+   * Asks for orphaned keys as their reconnecting players do: each reads, and writes until it can.
+   */
+  public Visit reconnect(int[] orphans) {
+    return Visitor.visit(
+        orphans,
+        Generator.MAX_IN_FLIGHT / 3,
+        RECONNECT_SPREAD_NANOS,
+        (key, first) -> {
+          long due = first ? System.nanoTime() : Caller.UNTIMED;
+          if (first) {
+            var unused = caller.read(key, due);
+          }
+          return caller.write(Write.touch(key), false, due);
+        });
+  }
+
+  /**
+   * Waits until every host has called this, through keys past the run's own.
+   *
+   * @return the wall time at which the last did
+   */
+  public long meetHosts(int host, int hosts, Duration patience) throws InterruptedException {
+    long now = System.currentTimeMillis();
+    backend.load(world.keys() + host, new Value(new State(now, 0, 0), "")).join();
+    long latest = now;
+    for (int other = 0; other < hosts; ) {
+      Value arrival = backend.read(world.keys() + other).exceptionally(failure -> null).join();
+      if (arrival != null) {
+        latest = Math.max(latest, arrival.state().balance());
+        other++;
+      } else if (System.currentTimeMillis() - now > patience.toMillis()) {
+        throw new IllegalStateException("Host " + other + " did not finish loading in " + patience);
+      } else {
+        Thread.sleep(10 * POLL_MILLIS);
+      }
+    }
+    return latest;
+  }
+
+  /** Starts the clock of the traffic, with none offered yet. */
+  public void begin(long originNanos) {
+    Generator started =
+        new Generator(new Traffic(world, member, processNumber), caller, originNanos);
+    new Thread(started, "load").start();
+    generator = started;
+  }
+
+  /** Sets the whole fleet's operations a second, from a time on. */
+  public void offer(long fromNanos, double rate) {
+    generator().offer(fromNanos, rate);
+  }
+
+  /** Names the members that have failed and those that have left, whose players are elsewhere. */
+  public void setAway(Set<Integer> failed, Set<Integer> left) {
+    generator().setAway(member, failed, left);
+  }
+
+  /** Waits until what was due before a time has ended, and returns whether it all did. */
+  public boolean drain(long dueNanos) throws InterruptedException {
+    long start = System.nanoTime();
+    while (!generator().hasPassed(dueNanos) || caller.inFlight() > 0) {
+      if (System.nanoTime() - start > DRAIN_NANOS) {
+        return false;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+    return true;
+  }
+
+  /** Sends other members' writes again. */
+  public void repeat(List<Repeat> repeats) {
+    for (Repeat repeat : repeats) {
+      var unused = caller.repeat(repeat);
+    }
+  }
+
+  public synchronized Report report() {
+    Map<String, Long> counters = backend.counters();
+    Map<String, Long> growth = new HashMap<>(counters);
+    reportedCounters.forEach((name, before) -> growth.merge(name, -before, Long::sum));
+    reportedCounters = counters;
+    return new Report(meter.take(), growth, caller.takeRepeats());
+  }
+
+  /** Leaves the cluster cleanly. */
+  public void leave() {
+    backend.close();
+  }
+
+  private Generator generator() {
+    return Objects.requireNonNull(generator, "The traffic has not begun");
+  }
+}

@@ -1,0 +1,79 @@
+package dev.leasehold.lab.process;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The options of the JVMs that the lab starts, which are the same for every backend. */
+public final class JvmOptions {
+  /** Above this many members, a small footprint matters more than each one's speed. */
+  public static final int LARGE_FLEET = 64;
+
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final long MACHINE_MIB =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+  private static final boolean SMALL_MACHINE = CORES < 8;
+
+  /** A key's bytes, its decoded value and its bookkeeping, with room for the orphans of others. */
+  private static final long HEAP_BYTES_PER_KEY = 4096;
+
+  private static final List<String> COMMON =
+      List.of(
+          "-XX:+ExitOnOutOfMemoryError",
+          // A pause otherwise waits for the disk whenever the statistics file is written back.
+          "-XX:+PerfDisableSharedMem",
+          "-Dorg.slf4j.simpleLogger.showDateTime=true",
+          "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
+
+  private static final List<String> FRUGAL =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1", "-Xss512k");
+
+  private JvmOptions() {}
+
+  /** Returns a member's options, when {@code members} on this machine each own that many keys. */
+  public static List<String> member(int members, long keysEach, List<String> extra) {
+    long heapMib = 96 + ((keysEach * HEAP_BYTES_PER_KEY) >> 20);
+    if (members > LARGE_FLEET || SMALL_MACHINE) {
+      List<String> options = new ArrayList<>(FRUGAL);
+      // Overload can leave many calls in flight. The heap grows that far only if it must.
+      options.addAll(
+          List.of("-Xms" + heapMib / 2 + "m", "-Xmx" + (heapMib + 256) + "m", "-Xmn12m"));
+      options.add("-XX:ActiveProcessorCount=2");
+      return with(options, List.of("-XX:+UseSerialGC"), extra);
+    }
+    long roomyMib = Math.max(heapMib, Math.min(512 + 3 * heapMib, MACHINE_MIB / 3 / members));
+    return with(heap(roomyMib), concurrentCollector(), extra);
+  }
+
+  /** Returns the options of one of that many servers on this machine. */
+  public static List<String> server(int servers, List<String> extra) {
+    long heapMib = Math.max(512, Math.min(2048, MACHINE_MIB / 5 / servers));
+    if (SMALL_MACHINE) {
+      List<String> options = new ArrayList<>(FRUGAL);
+      options.addAll(List.of("-Xmx" + heapMib + "m", "-Xmn32m"));
+      return with(options, List.of("-XX:+UseSerialGC"), extra);
+    }
+    return with(List.of("-Xmx" + heapMib + "m"), concurrentCollector(), extra);
+  }
+
+  private static List<String> heap(long mib) {
+    return List.of("-Xmx" + mib + "m");
+  }
+
+  private static List<String> concurrentCollector() {
+    return List.of("-XX:+UseZGC", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=2");
+  }
+
+  /** Joins the options. A JVM takes the last value of each, but refuses two collectors. */
+  private static List<String> with(
+      List<String> options, List<String> collector, List<String> extra) {
+    List<String> all = new ArrayList<>(COMMON);
+    all.addAll(options);
+    if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      all.addAll(collector);
+    }
+    all.addAll(extra);
+    return all;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.leasehold.lab.run;
+
+import dev.leasehold.lab.cluster.Cluster;
+import dev.leasehold.lab.cluster.ClusterOptions;
+import dev.leasehold.lab.process.Processes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** {@code cluster up}. */
+@CommandLine.Command(
+    name = "up",
+    description = "Runs 3 coordinators and 3 store replicas on this machine, until Ctrl-C.")
+public final class ClusterUpCommand implements Callable<Integer> {
+  private static final long CHECK_MILLIS = 500;
+
+  @Option(
+      names = "--port",
+      paramLabel = "N",
+      description = "The first of a new cluster's 60 ports. Default: 7400.")
+  int port = 7400;
+
+  @Option(
+      names = "--folder",
+      paramLabel = "FOLDER",
+      description = "Where the data and logs are kept. Default: .leasehold/cluster.")
+  Path folder = Home.folder().resolve("cluster");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    AtomicInteger next = new AtomicInteger(port);
+    Cluster.Ports ports = () -> next.getAndAdd(Cluster.PORTS_PER_SERVER);
+    try (Processes processes = new Processes(folder, List.of());
+        Cluster cluster = new Cluster(processes, ClusterOptions.small(), ports, 0, null)) {
+      System.out.printf(
+          """
+          The cluster is up. Join it with:
+
+              Leasehold.builder().coordinators("%s").start()
+
+          Its cluster file is %s.
+          Ctrl-C stops it and keeps the data; delete %s to start afresh.
+          """,
+          Cluster.coordinators(cluster.file()), cluster.access().clusterFile(), folder);
+      while (true) {
+        Thread.sleep(CHECK_MILLIS);
+        cluster.checkRunning();
+      }
+    }
+  }
+}

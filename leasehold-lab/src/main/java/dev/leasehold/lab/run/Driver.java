@@ -1,0 +1,134 @@
+package dev.leasehold.lab.run;
+
+import dev.leasehold.lab.cluster.Cluster;
+import dev.leasehold.lab.fault.FaultOptions;
+import dev.leasehold.lab.fault.Faults;
+import dev.leasehold.lab.fleet.Fleet;
+import dev.leasehold.lab.load.World;
+import dev.leasehold.lab.measure.Owners;
+import dev.leasehold.lab.measure.Span;
+import dev.leasehold.lab.member.Visit;
+import dev.leasehold.lab.process.Processes;
+import dev.leasehold.lab.process.Usage;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Offers load to a fleet that has its keys, and measures what comes of it. */
+final class Driver {
+  private static final int LATEST_FAULT_SECOND = 10;
+
+  private final Fleet fleet;
+  private final Processes processes;
+  private final @Nullable Cluster cluster;
+  private final Owners owners;
+  private final Consumer<String> say;
+  private int reportSeconds = 5;
+
+  Driver(
+      Fleet fleet,
+      Processes processes,
+      @Nullable Cluster cluster,
+      Owners owners,
+      Consumer<String> say) {
+    this.fleet = fleet;
+    this.processes = processes;
+    this.cluster = cluster;
+    this.owners = owners;
+    this.say = say;
+  }
+
+  void reportEvery(int seconds) {
+    reportSeconds = seconds;
+  }
+
+  /** Loads this host's keys. */
+  void load() throws IOException {
+    long start = System.nanoTime();
+    Visit loaded = fleet.load();
+    if (loaded.unserved() > 0) {
+      throw new IOException(loaded.unserved() + " keys could not be loaded; see the members' logs");
+    }
+    say.accept(
+        "loaded %,d keys in %.1f s".formatted(loaded.keys(), (System.nanoTime() - start) / 1e9));
+  }
+
+  /** Offers a rate for a warm-up and then for that many seconds, or until the faults are over. */
+  Span offer(double rate, int warmUpSeconds, int seconds, FaultOptions options)
+      throws IOException, InterruptedException, ExecutionException {
+    int start = Math.max(0, fleet.second() + 2);
+    int from = start + warmUpSeconds;
+    fleet.offer(start, rate);
+    watch(start, from, " (warming up)");
+    fleet.sleepUntil(from);
+    fleet.collect();
+    fleet.tally().takeCounters();
+    long hottestBefore = owners.claims(World.HOTTEST_KEY);
+    Map<String, Double> cpuBefore = Usage.cpuSeconds(processes);
+
+    Faults faults = new Faults(options, fleet, cluster, owners, say);
+    int until = from + seconds;
+    Future<?> harm = options.any() ? start(faults, from, until) : null;
+    watch(from, until - 1, "");
+    // The stop is announced a second ahead, so that every member's load ends on the same tick.
+    while (harm != null && !harm.isDone()) {
+      until++;
+      watch(until - 2, until - 1, "");
+    }
+    if (harm != null) {
+      harm.get();
+    }
+    fleet.offer(until, 0);
+    fleet.sleepUntil(until);
+    Map<String, Double> cpu = Usage.cpuSeconds(processes);
+    cpuBefore.forEach((kind, before) -> cpu.merge(kind, -before, Double::sum));
+    long hottest = owners.claims(World.HOTTEST_KEY) - hottestBefore;
+
+    if (!fleet.drain()) {
+      throw new IOException("Some calls were never answered, long after their deadline");
+    }
+    fleet.collect();
+    Map<String, Long> counters = fleet.tally().takeCounters();
+    counters.put(Span.HOTTEST_KEY_CLAIMS, hottest);
+    return new Span(
+        rate,
+        until - from,
+        fleet.tally().latencies(from, until),
+        counters,
+        cpu,
+        Usage.memoryMib(processes),
+        faults.recoveries());
+  }
+
+  private Future<?> start(Faults faults, int from, int until) {
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              fleet.sleepUntil(from + Math.min(LATEST_FAULT_SECOND, (until - from) / 4.0));
+              faults.inflict(until);
+              return true;
+            });
+    Thread thread = new Thread(task, "faults");
+    thread.setDaemon(true);
+    thread.start();
+    return task;
+  }
+
+  /** Waits from one second to another, and gathers and prints the members' reports meanwhile. */
+  private void watch(int from, int until, String remark) throws IOException, InterruptedException {
+    for (int second = from + 1; second <= until; second++) {
+      fleet.sleepUntil(second);
+      if (cluster != null) {
+        cluster.checkRunning();
+      }
+      if (second % reportSeconds == 0) {
+        fleet.collect();
+        say.accept(fleet.tally().takeProgress() + remark);
+      }
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.leasehold.lab.run;
+
+import dev.leasehold.lab.fault.FaultOptions;
+import dev.leasehold.lab.fleet.Fleet;
+import dev.leasehold.lab.fleet.Host;
+import dev.leasehold.lab.fleet.Launcher;
+import dev.leasehold.lab.load.World;
+import dev.leasehold.lab.measure.Figures;
+import dev.leasehold.lab.measure.Owners;
+import dev.leasehold.lab.measure.Span;
+import dev.leasehold.lab.member.Connector;
+import dev.leasehold.lab.process.Processes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lab host}. */
+@CommandLine.Command(
+    name = "host",
+    description =
+        "Runs one host's share of the members against a new cluster that is up. Give every host the"
+            + " same workload and numbers, which are the whole fleet's.")
+@SuppressWarnings("NullAway.Init") // picocli sets the options
+public final class HostCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  /** Time for every host to hear that the last is ready, and for the slowest to end its calls. */
+  private static final long MARGIN_MILLIS = 5000;
+
+  @Mixin LoadOptions load = new LoadOptions();
+  @Mixin HostOptions reach = new HostOptions();
+  @Mixin FaultOptions faults = new FaultOptions();
+
+  @Option(names = "--hosts", paramLabel = "N", description = "How many run members. Default: 1.")
+  int hosts = 1;
+
+  @Option(names = "--host-index", paramLabel = "N", description = "This one's number, from 0.")
+  int index;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "Gets a folder host-N, with this host's records, figures and logs.")
+  Path out;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    World world = load.world();
+    Host host = new Host(index, hosts);
+    faults.check(world.members(), host, false);
+    Connector connector = load.connector(reach.access());
+    Path folder = Files.createDirectories(out.toAbsolutePath()).resolve("host-" + index);
+    Path records = Files.createDirectory(Files.createDirectory(folder).resolve("records"));
+    Path result = folder.resolve(HostResult.FILE);
+    boolean json = load.values == LoadOptions.Values.JSON;
+    Json.write(result, new HostResult(HostResult.FORMAT, world, host, json, null));
+    Progress say = new Progress();
+    try (Processes processes = new Processes(folder, List.of(folder.resolve("data")))) {
+      Owners owners = new Owners(records, world.keys());
+      Launcher launcher =
+          new Launcher(processes, world, host, connector, records, faults.any(), load.jvmOptions);
+      Fleet fleet = new Fleet(world, host, launcher);
+      say.accept("started this host's members");
+      Driver driver = new Driver(fleet, processes, null, owners, say);
+      driver.load();
+      long beginMillis = fleet.meetHosts(PATIENCE) + MARGIN_MILLIS;
+      say.accept("every host is ready; the load begins at " + Instant.ofEpochMilli(beginMillis));
+      fleet.begin(
+          System.nanoTime()
+              + TimeUnit.MILLISECONDS.toNanos(beginMillis - System.currentTimeMillis()));
+      Span span = driver.offer(load.rate, load.warmUpSeconds, load.seconds, faults);
+      Json.write(result, new HostResult(HostResult.FORMAT, world, host, json, span));
+      Thread.sleep(MARGIN_MILLIS);
+      fleet.end(!load.jvmOptions.isEmpty());
+      System.out.println("\nThis host alone, and not yet checked:\n" + new Figures(span).summary());
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.leasehold.lab.run;
+
+import dev.leasehold.lab.fleet.Host;
+import dev.leasehold.lab.load.World;
+import dev.leasehold.lab.measure.Span;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one host leaves beside its records.
+ *
+ * @param span null if the host did not finish
+ */
+record HostResult(int format, World world, Host host, boolean json, @Nullable Span span) {
+  static final String FILE = "result.json";
+  static final int FORMAT = 1;
+}

@@ -1,0 +1,33 @@
+package dev.leasehold.lab.run;
+
+import dev.leasehold.lab.cluster.ClusterOptions;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of a run whose servers and members are all on this machine. */
+final class LocalOptions {
+  static final String LEASEHOLD = "leasehold";
+
+  @Mixin LoadOptions load = new LoadOptions();
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+
+  @Option(
+      names = "--backend",
+      paramLabel = "NAME",
+      description = "leasehold, postgres, valkey or hazelcast. Default: leasehold.")
+  String backend = LEASEHOLD;
+
+  @Option(names = "--json", paramLabel = "FILE", description = "Writes all figures to this file.")
+  @Nullable Path json;
+
+  @Option(
+      names = "--folder",
+      paramLabel = "FOLDER",
+      description = "Where runs keep their data and logs. Default: .leasehold/runs.")
+  Path folder = Home.folder().resolve("runs");
+
+  @Option(names = "--keep", description = "Keeps the logs and the records, even if all went well.")
+  boolean keep;
+}

@@ -1,0 +1,135 @@
+package dev.leasehold.lab.run;
+
+import dev.leasehold.lab.cluster.Cluster;
+import dev.leasehold.lab.fleet.Fleet;
+import dev.leasehold.lab.fleet.Host;
+import dev.leasehold.lab.fleet.Launcher;
+import dev.leasehold.lab.history.Checker;
+import dev.leasehold.lab.history.Recorder;
+import dev.leasehold.lab.history.Verdict;
+import dev.leasehold.lab.load.Backend;
+import dev.leasehold.lab.load.World;
+import dev.leasehold.lab.measure.Owners;
+import dev.leasehold.lab.member.Connector;
+import dev.leasehold.lab.member.Visit;
+import dev.leasehold.lab.peers.Peers;
+import dev.leasehold.lab.process.Folders;
+import dev.leasehold.lab.process.Processes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Servers, members and records on this machine, from their start to the checks and the clean-up.
+ */
+final class LocalRun implements AutoCloseable {
+  private static final DateTimeFormatter FOLDER_NAME = DateTimeFormatter.ofPattern("MMdd-HHmmss-");
+
+  private final LocalOptions options;
+  private final World world;
+  private final boolean faulty;
+  private final Consumer<String> say;
+  private final Path folder;
+  private final Path records;
+  private final Processes processes;
+  private @Nullable Cluster cluster;
+  private @Nullable Launcher launcher;
+  private @Nullable Fleet fleet;
+  private boolean passed;
+
+  LocalRun(LocalOptions options, boolean faulty, long expectedOperations, Consumer<String> say)
+      throws IOException {
+    this.options = options;
+    this.faulty = faulty;
+    this.say = say;
+    world = options.load.world();
+    String time = FOLDER_NAME.format(LocalDateTime.now(ZoneId.systemDefault()));
+    folder =
+        Files.createDirectory(
+            Files.createDirectories(options.folder.toAbsolutePath())
+                .resolve(time + ProcessHandle.current().pid()));
+    records = Recorder.newFolder(expectedOperations + 2L * world.keys());
+    processes = new Processes(folder, List.of(folder.resolve("data"), records));
+  }
+
+  /** Starts the servers and the members, and loads the keys. */
+  Driver start() throws IOException, InterruptedException {
+    List<String> jvmOptions = new ArrayList<>();
+    Connector connector;
+    if (options.backend.equals(LocalOptions.LEASEHOLD)) {
+      cluster =
+          new Cluster(
+              processes,
+              options.cluster,
+              () -> processes.freePorts(Cluster.PORTS_PER_SERVER),
+              world.members(),
+              faulty ? records : null);
+      say.accept("started " + cluster.servers().size() + " servers");
+      connector = options.load.connector(cluster.access());
+    } else {
+      Backend.Provider peer = Peers.provider(options.backend);
+      connector = new PeerConnector(options.backend, peer.startServers(processes, world.members()));
+      say.accept("started the servers of " + options.backend);
+      jvmOptions.addAll(peer.memberJvmOptions());
+    }
+    jvmOptions.addAll(options.load.jvmOptions);
+    Owners owners = new Owners(records, world.keys());
+    launcher = new Launcher(processes, world, Host.ONLY, connector, records, faulty, jvmOptions);
+    fleet = new Fleet(world, Host.ONLY, launcher);
+    say.accept("started " + world.members() + " members");
+    Driver driver = new Driver(fleet, processes, cluster, owners, say);
+    driver.load();
+    fleet.begin(System.nanoTime());
+    return driver;
+  }
+
+  /** Shows that every key serves, reads each back from the store, and checks every operation. */
+  Findings check() throws IOException {
+    Fleet members = Objects.requireNonNull(fleet);
+    long unserved = 0;
+    if (faulty) {
+      say.accept("writing to every key");
+      unserved = members.touchEveryKey().unserved();
+    }
+    Visit readBack;
+    if (cluster == null) {
+      readBack = members.readBack();
+    } else {
+      say.accept("killing the members, and reading every key from the store through new ones");
+      members.end(!options.load.jvmOptions.isEmpty());
+      readBack = Objects.requireNonNull(launcher).readBack();
+      cluster.checkRunning();
+    }
+    say.accept("checking");
+    Verdict verdict = Checker.check(records, world.keys(), Duration.ZERO);
+    Findings findings = new Findings(verdict, Math.max(unserved, readBack.unserved()));
+    passed = findings.passed();
+    return findings;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (processes) {
+      if (cluster != null) {
+        cluster.close();
+      }
+      if (options.keep) {
+        Folders.copy(records, folder.resolve("records"));
+      }
+    }
+    if (passed && !options.keep) {
+      Folders.delete(folder);
+    } else {
+      System.err.println("The logs are in " + folder.resolve("logs"));
+    }
+  }
+}

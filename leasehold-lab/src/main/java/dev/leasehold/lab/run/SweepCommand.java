@@ -1,0 +1,147 @@
+package dev.leasehold.lab.run;
+
+import dev.leasehold.lab.fault.FaultOptions;
+import dev.leasehold.lab.measure.Figures;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lab sweep}. */
+@CommandLine.Command(
+    name = "sweep",
+    description =
+        "Finds the sustained rates: steps from --rate on one cluster, and confirms each for --seconds.")
+public final class SweepCommand implements Callable<Integer> {
+  private static final int MAX_STEPS = 24;
+  private static final int MAX_CONFIRMATIONS = 5;
+  private static final double STEP_DOWN = 0.88;
+  private static final int SETTLE_SECONDS = 2;
+
+  /** Latency limits at p99, in milliseconds. */
+  enum Limits {
+    TIGHT(2, 10),
+    LOOSE(25, 25);
+
+    private final double read;
+    private final double write;
+
+    Limits(double read, double write) {
+      this.read = read;
+      this.write = write;
+    }
+
+    boolean heldBy(Figures figures) {
+      return figures.number("read_p99_ms") <= read && figures.number("write_p99_ms") <= write;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Mixin LocalOptions options = new LocalOptions();
+
+  @Option(
+      names = "--limits",
+      split = ",",
+      paramLabel = "NAME",
+      description = "tight (2 and 10 ms), loose (25 ms), or both, which is the default.")
+  List<Limits> limits = List.of(Limits.values());
+
+  @Option(
+      names = "--step-seconds",
+      paramLabel = "N",
+      description = "The time measured at each step. Default: 5.")
+  int stepSeconds = 5;
+
+  private final Progress say = new Progress();
+  private final NavigableMap<Long, Figures> steps = new TreeMap<>();
+  private final NavigableMap<Long, Figures> confirmations = new TreeMap<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    LoadOptions load = options.load;
+    if (stepSeconds < 1) {
+      throw new IllegalArgumentException("--step-seconds must be at least 1");
+    }
+    Map<Limits, Optional<Figures>> sustained = new TreeMap<>();
+    Findings findings;
+    try (LocalRun run = new LocalRun(options, false, 10L * load.rate * load.seconds, say)) {
+      Driver driver = run.start();
+      driver.reportEvery(Integer.MAX_VALUE);
+      measure(driver, steps, load.rate, load.warmUpSeconds, stepSeconds);
+      for (Limits each : new TreeSet<>(limits)) {
+        sustained.put(each, confirm(driver, each, search(driver, each)));
+      }
+      findings = run.check();
+    }
+    Map<String, Object> fields = new LinkedHashMap<>();
+    System.out.println("\n" + findings.report());
+    sustained.forEach(
+        (each, figures) -> {
+          System.out.printf(
+              "%s %s %s: %s%n",
+              load.workload,
+              options.backend,
+              each,
+              figures.map(Figures::line).orElse("not held at any rate tried"));
+          fields.put(
+              "sustained_" + each, figures.map(f -> (long) f.number("offered_rate")).orElse(0L));
+          figures.ifPresent(held -> fields.put(each.toString(), held.fields()));
+        });
+    fields.put("steps", steps.values().stream().map(Figures::fields).toList());
+    Json.writeResult(options.json, load.world(), options.backend, findings, fields);
+    return findings.passed() ? 0 : 1;
+  }
+
+  private long search(Driver driver, Limits wanted)
+      throws IOException, InterruptedException, ExecutionException {
+    while (true) {
+      NavigableMap<Long, Boolean> held = new TreeMap<>();
+      steps.forEach((rate, figures) -> held.put(rate, wanted.heldBy(figures)));
+      OptionalLong next = RateSearch.next(held);
+      if (next.isEmpty() || steps.size() >= MAX_STEPS) {
+        return RateSearch.best(held);
+      }
+      measure(driver, steps, next.getAsLong(), SETTLE_SECONDS, stepSeconds);
+    }
+  }
+
+  /** Runs the full time at a rate, and then at ever lower ones until one holds. */
+  private Optional<Figures> confirm(Driver driver, Limits wanted, long best)
+      throws IOException, InterruptedException, ExecutionException {
+    long rate = best;
+    for (int tries = 0; tries < MAX_CONFIRMATIONS && rate > 0; tries++) {
+      if (!confirmations.containsKey(rate)) {
+        measure(driver, confirmations, rate, SETTLE_SECONDS, options.load.seconds);
+      }
+      if (confirmations.tailMap(rate).values().stream().anyMatch(wanted::heldBy)) {
+        break;
+      }
+      rate = RateSearch.rounded(rate * STEP_DOWN);
+    }
+    return confirmations.descendingMap().values().stream().filter(wanted::heldBy).findFirst();
+  }
+
+  private void measure(
+      Driver driver, Map<Long, Figures> results, long rate, int warmUpSeconds, int seconds)
+      throws IOException, InterruptedException, ExecutionException {
+    Figures figures =
+        new Figures(driver.offer((double) rate, warmUpSeconds, seconds, FaultOptions.of()));
+    say.accept(seconds + " s at " + figures.line());
+    results.put(rate, figures);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.leasehold.lab.measure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class FiguresTest {
+  private static final long MILLI = 1_000_000;
+
+  private final Meter meter = new Meter();
+
+  private void record(int count, Series series, int second, long millis, boolean answered) {
+    for (int i = 0; i < count; i++) {
+      meter.record(series, second * 1000 * MILLI, millis * MILLI, answered);
+    }
+  }
+
+  private Figures figures(int seconds) {
+    return new Figures(new Span(0, seconds, meter.take(), Map.of(), Map.of(), Map.of(), List.of()));
+  }
+
+  @Test
+  void aQuickFailureIsSlowerThanAnyAnswerAndNoPartOfTheRate() {
+    record(980, Series.WRITE, 0, 5, true);
+    record(20, Series.WRITE, 0, 0, false);
+
+    Figures figures = figures(1);
+
+    assertThat(figures.number("write_p50_ms")).isCloseTo(5, within(0.1));
+    assertThat(figures.number("write_p99_ms")).isEqualTo(Latencies.FAILED_MILLIS);
+    assertThat(figures.number("achieved_rate")).isEqualTo(980);
+    assertThat(figures.number("errors")).isEqualTo(20);
+  }
+
+  @Test
+  void anAnswerPastTheDeadlineIsAnError() {
+    record(1, Series.READ, 0, 3001, true);
+
+    Figures figures = figures(1);
+
+    assertThat(figures.number("errors")).isEqualTo(1);
+    assertThat(figures.number("longest_read_ms")).isEqualTo(3001);
+  }
+
+  @Test
+  void theWorstWindowShowsAStallThatTheWholeRunHides() {
+    for (int second = 0; second < 60; second++) {
+      record(100, Series.READ, second, 1, true);
+    }
+    record(30, Series.READ, 33, 80, true);
+
+    Figures figures = figures(60);
+
+    assertThat(figures.number("read_p99_ms")).isCloseTo(1, within(0.1));
+    assertThat(figures.number("worst_5s_read_p99_ms")).isCloseTo(80, within(1.0));
+  }
+
+  @Test
+  void affectedKeysAreToldApartFromTheOthers() {
+    record(1000, Series.WRITE, 0, 4, true);
+    record(1, Series.AFFECTED_WRITE, 0, 2900, true);
+
+    Figures figures = figures(1);
+
+    assertThat(figures.number("longest_affected_write_ms")).isEqualTo(2900);
+    assertThat(figures.number("longest_other_write_ms")).isEqualTo(4);
+    assertThat(figures.number("longest_write_ms")).isEqualTo(2900);
+  }
+}

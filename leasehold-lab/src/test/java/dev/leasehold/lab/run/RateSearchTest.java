@@ -1,0 +1,29 @@
+package dev.leasehold.lab.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class RateSearchTest {
+  private static long search(long start, long capacity) {
+    NavigableMap<Long, Boolean> held = new TreeMap<>();
+    for (var rate = OptionalLong.of(start); rate.isPresent(); rate = RateSearch.next(held)) {
+      assertThat(held.put(rate.getAsLong(), rate.getAsLong() <= capacity)).isNull();
+    }
+    return RateSearch.best(held);
+  }
+
+  @Test
+  void findsTheCapacityFromBelowAndFromAbove() {
+    assertThat(search(10_000, 730_000)).isBetween(675_000L, 730_000L);
+    assertThat(search(3_000_000, 730_000)).isBetween(675_000L, 730_000L);
+  }
+
+  @Test
+  void givesUpOnLimitsThatNoRateHolds() {
+    assertThat(search(10_000, 0)).isZero();
+  }
+}
