@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@SuppressWarnings("ReferenceEquality") // Sharing one instance is what a test here looks for.
 class TableTest extends ClusterTest {
   private Game caller(boolean atOwner) {
     a.banks().prefer("k");
