@@ -64,8 +64,8 @@ public final class Usage {
     Map<Long, List<ProcessHandle>> families = new HashMap<>();
     for (ProcessHandle process : lab.descendants().toList()) {
       ProcessHandle head = process;
-      for (ProcessHandle parent; !(parent = head.parent().orElse(lab)).equals(lab); ) {
-        head = parent;
+      for (ProcessHandle up = process; !up.equals(lab); up = up.parent().orElse(lab)) {
+        head = up;
       }
       families.computeIfAbsent(head.pid(), id -> new ArrayList<>()).add(process);
     }

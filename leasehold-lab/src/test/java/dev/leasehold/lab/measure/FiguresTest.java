@@ -14,7 +14,7 @@ class FiguresTest {
 
   private void record(int count, Series series, int second, long millis, boolean answered) {
     for (int i = 0; i < count; i++) {
-      meter.record(series, second * 1000 * MILLI, millis * MILLI, answered);
+      meter.record(series, second * 1000L * MILLI, millis * MILLI, answered);
     }
   }
 
