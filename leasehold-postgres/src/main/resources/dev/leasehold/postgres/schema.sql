@@ -139,36 +139,13 @@ DECLARE
   outcomes "char"[] := array_fill('L'::"char", ARRAY[cardinality(members)]);
   step record;
   stored record;
-  written bigint[] := '{}';
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter(known_lineage, lane);
-  -- If every commit has one key, one statement writes them all. Only a nested loop over the array
-  -- takes the locks in its order.
-  IF cardinality(keys) = cardinality(members) THEN
-    PERFORM set_config('enable_hashjoin', 'off', true), set_config('enable_mergejoin', 'off', true);
-    WITH done AS (
-      UPDATE leasehold.rows r SET
-        version = s.version,
-        newest_request_millis = s.newest_request,
-        commit_member = members[s.n],
-        commit_sequence = sequences[s.n],
-        empty_since_millis = CASE WHEN s.value IS NULL
-          THEN greatest(leasehold.now_millis(), s.newest_request) END,
-        show_old_millis = show_olds[s.n],
-        ledger = s.ledger,
-        value = s.value
-      FROM unnest(step_commits, keys, epochs, versions, newest_requests, ledgers, new_values)
-        AS s(n, key, epoch, version, newest_request, ledger, value)
-      WHERE r.key = s.key AND r.epoch = s.epoch AND r.version = s.version - 1
-      RETURNING s.n)
-    SELECT coalesce(array_agg(n), '{}') INTO written FROM done;
-  END IF;
   FOR step IN
     SELECT * FROM unnest(step_commits, keys, epochs, versions, newest_requests, ledgers, new_values)
       AS s(n, key, epoch, version, newest_request, ledger, value)
-    WHERE cardinality(written) < cardinality(keys) AND n <> ALL (written)
   LOOP
     IF step.ledger IS NOT NULL THEN
       CONTINUE WHEN outcomes[step.n] <> 'L';
