@@ -9,7 +9,7 @@ import javax.sql.DataSource;
 import org.postgresql.Driver;
 
 /**
- * Keeps a cluster's data in PostgreSQL 14 or later, in the schema {@code leasehold}, which the
+ * Keeps a cluster's data in PostgreSQL 15 or later, in the schema {@code leasehold}, which the
  * first member creates. Each member holds two connections, which may lead through PgBouncer.
  */
 public final class PostgresStore implements Store.Provider {
