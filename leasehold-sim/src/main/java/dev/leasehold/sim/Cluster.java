@@ -1,0 +1,124 @@
+package dev.leasehold.sim;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.lease.CoordinatorMessages;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.store.ShardRole;
+import dev.leasehold.sim.check.History;
+import dev.leasehold.sim.game.Answer;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Rules;
+import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Network;
+import dev.leasehold.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Servers and members on one network, with the checks that watch them. */
+final class Cluster implements AutoCloseable {
+  private static final Message.Reader READER =
+      Envelopes.reader(CoordinatorMessages.READER.or(ShardRole.READER).or(PeerMessage.READER));
+
+  final World world;
+  final Mix mix;
+  final Network network;
+  final Servers servers;
+  final History history;
+
+  /** One for each member's address: the latest process that was started there. */
+  final List<Service> services = new ArrayList<>();
+
+  /** How often each thing of note has happened, to show that runs reach it. */
+  final Map<String, Long> counts = new TreeMap<>();
+
+  private int requests;
+
+  Cluster(World world, Mix mix) {
+    this.world = world;
+    this.mix = mix;
+    network = new Network(world, READER);
+    servers = new Servers(world, network, mix);
+    history = new History(world, servers.durable);
+    for (int i = 0; i < mix.members(); i++) {
+      services.add(
+          new Service(this, mix.newMachine(world, "m" + i), world.chance(mix.oldBuilds())));
+    }
+    boolean ready = world.runUntil(() -> services.stream().allMatch(Service::up), 5 * World.SECOND);
+    world.require(ready, "recovery", () -> "the members did not join");
+  }
+
+  /** Starts a new process on the address of one that has ended, unless that has been done. */
+  Service replace(Service ended, boolean oldBuild) {
+    int index = services.indexOf(ended);
+    if (index < 0) {
+      return ended;
+    }
+    services.set(index, new Service(this, ended.machine(), oldBuild));
+    return services.get(index);
+  }
+
+  @Nullable Service ownerOf(int key) {
+    long member = servers.ownership.serverOf(Request.key(key));
+    return services.stream()
+        .filter(each -> each.up() && each.member() == member)
+        .findFirst()
+        .orElse(null);
+  }
+
+  List<Machine> memberMachines() {
+    return services.stream().map(Service::machine).toList();
+  }
+
+  List<Machine> machines() {
+    return Stream.of(memberMachines(), servers.coordinatorMachines, servers.storeMachines)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  int nextRequestNumber() {
+    return ++requests;
+  }
+
+  /** Makes a request that does the same to each of its keys. */
+  Request request(Request.Kind kind, Rules.Temper temper, Integer... keys) {
+    Rules.Effect effect =
+        !kind.writes()
+            ? Rules.Effect.KEEP
+            : kind == Request.Kind.DELETE ? Rules.Effect.DELETE : Rules.Effect.EXTEND;
+    return new Request(
+        nextRequestNumber(),
+        kind,
+        List.of(keys),
+        Collections.nCopies(keys.length, effect),
+        temper,
+        null);
+  }
+
+  /** Makes a call, and runs the world until it has ended. */
+  Answer await(Service service, Request request, @Nullable RequestId id) {
+    List<@Nullable Answer> answers = new ArrayList<>();
+    service.call(request, id, answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 60 * World.SECOND);
+    Answer answer = answers.isEmpty() ? null : answers.get(0);
+    if (answer == null) {
+      throw world.fail("recovery", request + " got no answer from " + service);
+    }
+    return answer;
+  }
+
+  void count(String name, long amount) {
+    counts.merge(name, amount, Long::sum);
+  }
+
+  @Override
+  public void close() {
+    servers.close();
+  }
+}

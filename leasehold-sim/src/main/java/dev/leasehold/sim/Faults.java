@@ -1,0 +1,146 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+
+import dev.leasehold.sim.log.Group;
+import dev.leasehold.sim.log.Replica;
+import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Network;
+import dev.leasehold.sim.world.World;
+import java.util.List;
+
+/** Does one of the things that can go wrong, and later undoes it. */
+final class Faults {
+  /** No fault lasts longer. */
+  private static final long LONGEST_NANOS = 8 * SECOND;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Network network;
+
+  enum Kind {
+    CRASH_MEMBER,
+    CLOSE_MEMBER,
+    PAUSE_MEMBER,
+    SUSPEND_MEMBER,
+    HANG_ENGINE,
+    STALL_THREAD,
+    CUT_MEMBER,
+    DELAY_MEMBER,
+    SPLIT,
+    ELECT,
+    CRASH_SERVER,
+    CRASH_GROUP,
+    PAUSE_SERVER,
+    ISOLATE_SERVER,
+    SNAPSHOT,
+    NUDGE_WALL_CLOCK,
+    BREAK_WALL_CLOCK
+  }
+
+  Faults(Cluster cluster) {
+    this.world = cluster.world;
+    this.cluster = cluster;
+    this.network = cluster.network;
+  }
+
+  /** Strikes, mostly where {@code key} is served, and returns how long the fault will last. */
+  long strike(Kind kind, int key) {
+    cluster.count("faults", 1);
+    long nanos =
+        world.chance(0.4)
+            ? world.between(3 * SECOND, LONGEST_NANOS)
+            : world.between(10 * MILLISECOND, 3 * SECOND);
+    Service owner = cluster.ownerOf(key);
+    Service member = owner != null && world.chance(0.7) ? owner : world.pick(cluster.services);
+    List<Machine> victim = List.of(member.machine());
+    Group<?> group = world.pick(cluster.servers.groups);
+    Replica<?> leader = group.leader();
+    Replica<?> server = leader != null && world.chance(0.7) ? leader : world.pick(group.replicas());
+    switch (kind) {
+      case CRASH_MEMBER -> {
+        member.crash();
+        world.after(nanos, () -> cluster.replace(member, world.chance(cluster.mix.oldBuilds())));
+      }
+      case CLOSE_MEMBER ->
+          member.close(
+              () ->
+                  world.after(
+                      nanos, () -> cluster.replace(member, world.chance(cluster.mix.oldBuilds()))));
+      case PAUSE_MEMBER -> member.machine().pause(nanos);
+      case SUSPEND_MEMBER -> member.machine().suspend(nanos);
+      case HANG_ENGINE -> member.hangEngine(nanos);
+      case STALL_THREAD -> member.machine().stallInClock(world.random().nextInt(8), nanos);
+      case CUT_MEMBER -> {
+        for (List<Machine> others :
+            List.of(
+                cluster.servers.coordinatorMachines,
+                cluster.servers.storeMachines,
+                cluster.memberMachines())) {
+          cutSomehow(victim, others, nanos);
+        }
+      }
+      case DELAY_MEMBER -> {
+        List<Machine> others =
+            world.pick(
+                List.of(
+                    cluster.servers.coordinatorMachines,
+                    cluster.servers.storeMachines,
+                    cluster.memberMachines()));
+        boolean outward = world.chance(0.5);
+        network.delay(
+            p ->
+                victim.contains(outward ? p.from() : p.to())
+                    && others.contains(outward ? p.to() : p.from()),
+            nanos / 2,
+            world.between(MILLISECOND, nanos / 2));
+      }
+      case SPLIT -> cutSomehow(someMachines(), someMachines(), nanos);
+      case ELECT -> group.elect();
+      case CRASH_SERVER -> restart(server, nanos);
+      case CRASH_GROUP ->
+          group.replicas().forEach(each -> restart(each, world.between(MILLISECOND, nanos)));
+      case PAUSE_SERVER -> server.machine().pause(nanos);
+      case ISOLATE_SERVER ->
+          network.separate(
+              List.of(server.machine()),
+              group.replicas().stream().map(Replica::machine).toList(),
+              nanos);
+      case SNAPSHOT -> {
+        server.snapshot();
+        Replica<?> next = world.pick(group.replicas());
+        world.after(nanos / 2, () -> restart(next, nanos / 4));
+      }
+      case NUDGE_WALL_CLOCK ->
+          jump(world.pick(cluster.machines()), world.between(MILLISECOND, 10 * SECOND), nanos);
+      case BREAK_WALL_CLOCK ->
+          jump(world.pick(cluster.machines()), world.between(10 * SECOND, 200_000 * SECOND), nanos);
+    }
+    return nanos;
+  }
+
+  private void cutSomehow(List<Machine> side, List<Machine> otherSide, long nanos) {
+    if (world.chance(0.5)) {
+      network.cut(side, otherSide, nanos);
+    }
+    if (world.chance(0.5)) {
+      network.cut(otherSide, side, nanos);
+    }
+  }
+
+  private List<Machine> someMachines() {
+    return cluster.machines().stream().filter(machine -> world.chance(0.4)).toList();
+  }
+
+  private void restart(Replica<?> server, long afterNanos) {
+    server.crash();
+    world.after(afterNanos, server::start);
+  }
+
+  private void jump(Machine machine, long byNanos, long forNanos) {
+    long millis = (world.chance(0.5) ? 1 : -1) * byNanos / MILLISECOND;
+    machine.jumpWallClock(millis);
+    world.after(forNanos, () -> machine.jumpWallClock(-millis));
+  }
+}

@@ -1,0 +1,41 @@
+package dev.leasehold.sim;
+
+import dev.leasehold.Stats;
+import dev.leasehold.internal.lease.LeaseMessages;
+import dev.leasehold.sim.world.Printer;
+import dev.leasehold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Looks for what a cluster with no calls and no keys should not have. */
+final class Leaks {
+  /** An idle engine has about one turn a second, and one that waits for something a hundred. */
+  private static final int MOST_IDLE_TURNS = 10;
+
+  private Leaks() {}
+
+  /** Runs the cluster for a second, and describes whatever it held, sent or waited for. */
+  static List<String> watch(Cluster cluster) {
+    List<String> leaks = new ArrayList<>();
+    List<Long> turns = cluster.services.stream().map(Service::engineTurns).toList();
+    cluster.network.watch(
+        packet -> {
+          if (!LeaseMessages.class.equals(packet.body().getClass().getEnclosingClass())) {
+            leaks.add(packet.from() + " sends " + Printer.print(packet.message()));
+          }
+        },
+        World.SECOND);
+    cluster.world.runFor(World.SECOND);
+    for (int i = 0; i < turns.size(); i++) {
+      Service service = cluster.services.get(i);
+      Stats stats = service.leasehold().stats();
+      if (stats.inFlight() != 0 || stats.ownedKeys() != 0 || stats.ownedBytes() != 0) {
+        leaks.add(service + " has " + stats);
+      }
+      if (service.engineTurns() - turns.get(i) > MOST_IDLE_TURNS) {
+        leaks.add(service + "'s engine is still waiting for something");
+      }
+    }
+    return leaks;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.leasehold.sim;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** Runs a range of seeds, or shows what happens in one. */
+@CommandLine.Command(
+    name = "sim",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description =
+        "Simulates a whole cluster under faults, once for each seed, and checks every promise.")
+public final class Main implements Callable<Integer> {
+  @Option(names = "--first", description = "The first seed.")
+  private long first = 1;
+
+  @Option(names = "--seeds", description = "How many seeds to run.")
+  private long seeds = 1000;
+
+  @Option(names = "--threads", description = "How many seeds to run at once.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--failures", description = "Stop after this many seeds have failed.")
+  private int failures = 1;
+
+  @Option(
+      names = "--trace",
+      paramLabel = "SEED",
+      description = "Print all that happens in this one seed.")
+  private @Nullable Long traced;
+
+  @Option(
+      names = "--key",
+      split = ",",
+      description = "With --trace: only faults, and lines about these keys, such as k2.")
+  private List<String> keys = List.of();
+
+  public static void main(String[] args) {
+    // The warnings of members and servers are all about faults that the simulation made.
+    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
+    System.exit(new CommandLine(new Main()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    return traced != null ? trace(traced) : sweep();
+  }
+
+  private int trace(long seed) {
+    Pattern wanted =
+        Pattern.compile(
+            "^[ \\d.]+(?!CALL|STORE|KEY)[A-Z]{3,} |/(" + String.join("|", keys) + ")\\b");
+    Simulation.Result result =
+        Simulation.run(
+            seed,
+            line -> {
+              if (keys.isEmpty() || wanted.matcher(line).find()) {
+                System.out.println(line);
+              }
+            });
+    if (result.failure() != null) {
+      result.failure().printStackTrace(System.out);
+    }
+    return result.failure() == null ? 0 : 1;
+  }
+
+  private int sweep() throws InterruptedException {
+    AtomicLong next = new AtomicLong(first);
+    AtomicInteger failed = new AtomicInteger();
+    Map<String, Long> totals = new ConcurrentSkipListMap<>();
+    Runnable work =
+        () -> {
+          for (long seed;
+              failed.get() < failures && (seed = next.getAndIncrement()) < first + seeds; ) {
+            Simulation.Result result = Simulation.run(seed, null);
+            totals.merge("seeds", 1L, Long::sum);
+            result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
+            if (result.failure() != null) {
+              failed.incrementAndGet();
+              System.out.println(result.report());
+            }
+          }
+        };
+    long startNanos = System.nanoTime();
+    List<Thread> workers = Stream.generate(() -> new Thread(work)).limit(threads).toList();
+    workers.forEach(Thread::start);
+    for (Thread worker : workers) {
+      worker.join();
+    }
+    System.out.println(totals);
+    System.out.println(
+        failed
+            + " of "
+            + totals.getOrDefault("seeds", 0L)
+            + " seeds failed, in "
+            + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds()
+            + " s");
+    return failed.get() == 0 ? 0 : 1;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+
+import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Network;
+import dev.leasehold.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * One run's cluster, traffic and faults. Each seed draws its own, and leaves much out, since a run
+ * with a few kinds of call and of fault goes deeper into them than one with all.
+ *
+ * @param retention how long the store keeps receipts
+ * @param drift whether clocks run as far apart as {@link Timing} allows
+ * @param oldBuilds the share of members that lack the game's procedures
+ * @param smallMembers the share of members with room for about two keys and three calls
+ * @param calls what sessions draw from; a kind that is listed twice is twice as likely
+ * @param callerIds the share of writes that bring their own id
+ */
+record Mix(
+    int members,
+    int keys,
+    int shards,
+    int partitions,
+    MovePolicy policy,
+    Duration retention,
+    long roundNanos,
+    boolean drift,
+    double oldBuilds,
+    double smallMembers,
+    Network.Weather weather,
+    List<Request.Kind> calls,
+    double callerIds,
+    List<Faults.Kind> faults) {
+  static final Duration DAY = Duration.ofHours(24);
+
+  static Mix draw(World world) {
+    SplittableRandom random = world.random();
+    List<Request.Kind> calls = some(world, Request.Kind.values(), 0.5);
+    calls.addAll(
+        List.of(
+            Request.Kind.GET,
+            world.pick(List.of(Request.Kind.LAMBDA, Request.Kind.COMMAND, Request.Kind.TRANSFER))));
+    List<Faults.Kind> faults =
+        some(
+            world,
+            Faults.Kind.values(),
+            world.pick(List.of(0.0, 0.1, 0.2, 0.2, 0.4, 0.4, 0.4, 1.0)));
+    if (faults.contains(Faults.Kind.SUSPEND_MEMBER)) {
+      // With one clock stopped and the other set back, nothing can tell that time has passed.
+      faults.removeAll(
+          world.chance(0.5)
+              ? List.of(Faults.Kind.SUSPEND_MEMBER)
+              : List.of(Faults.Kind.NUDGE_WALL_CLOCK, Faults.Kind.BREAK_WALL_CLOCK));
+    }
+    return new Mix(
+        random.nextInt(2, 6),
+        random.nextInt(2, 7),
+        random.nextInt(1, 4),
+        random.nextInt(1, 3),
+        world.pick(List.of(MovePolicy.values())),
+        world.chance(0.2) ? Duration.ofSeconds(random.nextInt(2, 20)) : DAY,
+        world.between(MILLISECOND / 2, 20 * MILLISECOND),
+        world.chance(0.7),
+        world.chance(0.2) ? 0.5 : 0,
+        world.chance(0.2) ? 0.7 : 0,
+        world.chance(0.2) ? Network.Weather.CALM : drawWeather(world),
+        calls,
+        world.pick(List.of(0.0, 0.2, 0.8)),
+        faults);
+  }
+
+  /** A plain cluster, for a scenario that brings its own traffic and faults. */
+  static Mix plain(int members, int shards) {
+    return new Mix(
+        members,
+        3,
+        shards,
+        1,
+        MovePolicy.NEVER_MOVE,
+        DAY,
+        MILLISECOND,
+        false,
+        0,
+        0,
+        Network.Weather.CALM,
+        List.of(),
+        0,
+        List.of());
+  }
+
+  /** Whether nothing goes wrong, so that every call must succeed. */
+  boolean gentle() {
+    return faults.isEmpty()
+        && weather.equals(Network.Weather.CALM)
+        && smallMembers == 0
+        && retention.equals(DAY);
+  }
+
+  Machine newMachine(World world, String name) {
+    // The extremes are the rates that matter, and any two may differ by the whole margin.
+    double edge = Timing.CLOCK_RATE_MARGIN_PERCENT / 201.0;
+    Machine machine =
+        new Machine(world, name, drift ? 1 + edge * world.random().nextInt(-1, 2) : 1);
+    if (drift) {
+      machine.jumpWallClock(world.random().nextInt(-2000, 2000));
+    }
+    return machine;
+  }
+
+  private static Network.Weather drawWeather(World world) {
+    List<Double> shares = List.of(0.0, 0.0, 0.002, 0.01, 0.03, 0.1);
+    return new Network.Weather(
+        world.pick(shares),
+        world.pick(shares),
+        world.pick(shares),
+        world.chance(0.3),
+        world.between(MILLISECOND / 5, 10 * MILLISECOND),
+        world.between(50 * MILLISECOND, 6 * SECOND));
+  }
+
+  private static <T> List<T> some(World world, T[] all, double share) {
+    return new ArrayList<>(Arrays.stream(all).filter(each -> world.chance(share)).toList());
+  }
+}

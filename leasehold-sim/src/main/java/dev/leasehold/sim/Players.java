@@ -1,0 +1,161 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules;
+import dev.leasehold.sim.game.Rules.Effect;
+import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.World;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws the game's traffic: short sessions that fight over a few keys, and retry what they must.
+ */
+final class Players {
+  private static final int MAX_SESSIONS = 30;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Mix mix;
+  private final int[] @Nullable [] lastSeen;
+
+  /** Every write that has an id, for the retries that come long afterwards. */
+  private final Map<Request, RequestId> ids = new LinkedHashMap<>();
+
+  private int sessions;
+  private boolean stopped;
+
+  Players(Cluster cluster) {
+    this.world = cluster.world;
+    this.cluster = cluster;
+    this.mix = cluster.mix;
+    this.lastSeen = new int[mix.keys()][];
+  }
+
+  /** Starts a few sessions at once, which mostly use one key. */
+  void crowd(int hotKey) {
+    for (int i = world.random().nextInt(2, 6); i > 0 && sessions < MAX_SESSIONS; i--) {
+      Service owner = cluster.ownerOf(hotKey);
+      Service member = owner != null && world.chance(0.3) ? owner : world.pick(cluster.services);
+      int length = world.random().nextInt(1, world.chance(0.1) ? 30 : 8);
+      long thinkNanos = world.between(MILLISECOND / 10, 100 * MILLISECOND);
+      sessions++;
+      play(new Session(member, hotKey, thinkNanos, world.chance(0.25)), length);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  boolean idle() {
+    return sessions == 0;
+  }
+
+  Map<Request, RequestId> ids() {
+    return ids;
+  }
+
+  private void play(Session session, int left) {
+    if (left == 0 || stopped || !session.member.up()) {
+      sessions--;
+      return;
+    }
+    world.after(
+        world.random().nextLong(session.thinkNanos),
+        () -> {
+          Request request =
+              draw(session.onlyReads ? Kind.GET : world.pick(mix.calls()), session.hotKey);
+          if (request.kind().writes() && world.chance(mix.callerIds())) {
+            long issuedMillis =
+                session.member.machine().peekWallMillis() - world.between(1, 60_000);
+            ids.put(request, RequestId.of(request.number(), Instant.ofEpochMilli(issuedMillis)));
+            if (world.chance(0.2)) {
+              retrySoon(request, 0);
+            }
+          }
+          call(session.member, request, 3, () -> play(session, left - 1));
+        });
+  }
+
+  private void call(Service member, Request request, int retries, Runnable then) {
+    member.call(
+        request,
+        ids.get(request),
+        answer -> {
+          if (answer != null && answer.retryId() != null) {
+            ids.putIfAbsent(request, answer.retryId());
+          }
+          if (answer != null && answer.settled()) {
+            List<int @Nullable []> seen = Rules.seenIn(answer.text());
+            for (int i = 0; i < seen.size(); i++) {
+              lastSeen[request.keys().get(i)] = seen.get(i);
+            }
+          }
+          boolean open = answer == null || !answer.settled();
+          if (retries > 0 && ids.containsKey(request) && world.chance(open ? 0.8 : 0.2)) {
+            retrySoon(request, retries - 1);
+          }
+          then.run();
+        });
+  }
+
+  private void retrySoon(Request request, int retries) {
+    world.after(
+        world.between(MILLISECOND / 10, 5 * SECOND),
+        () -> {
+          if (!stopped) {
+            sessions++;
+            call(world.pick(cluster.services), request, retries, () -> sessions--);
+          }
+        });
+  }
+
+  private Request draw(Kind kind, int hotKey) {
+    int width =
+        kind == Kind.TRANSFER
+            ? 2
+            : kind == Kind.TRANSACTION ? world.random().nextInt(1, Math.min(4, mix.keys()) + 1) : 1;
+    List<Integer> keys =
+        new ArrayList<>(List.of(world.chance(0.7) ? hotKey : world.random().nextInt(mix.keys())));
+    while (keys.size() < width) {
+      int key = world.random().nextInt(mix.keys());
+      if (!keys.contains(key)) {
+        keys.add(world.random().nextInt(keys.size() + 1), key);
+      }
+    }
+    boolean readOnly = kind == Kind.TRANSACTION && world.chance(0.4);
+    List<Effect> effects =
+        keys.stream().map(key -> readOnly ? Effect.KEEP : drawEffect(kind)).toList();
+    return new Request(
+        cluster.nextRequestNumber(),
+        kind,
+        keys,
+        effects,
+        world.chance(0.3) ? Temper.MOODY : Temper.WILLING,
+        kind == Kind.COMPARE_AND_SET ? lastSeen[keys.get(0)] : null);
+  }
+
+  private Effect drawEffect(Kind kind) {
+    boolean deletes = mix.calls().contains(Kind.DELETE) && world.chance(0.1);
+    return switch (kind) {
+      case GET, PREFER, RELEASE, OWNER -> Effect.KEEP;
+      case PUT, PUT_IF_ABSENT -> Effect.EXTEND;
+      case DELETE -> Effect.DELETE;
+      case COMPARE_AND_SET, LAMBDA -> deletes ? Effect.DELETE : Effect.EXTEND;
+      case COMMAND, TRANSFER, TRANSACTION ->
+          deletes ? Effect.DELETE : world.chance(0.15) ? Effect.KEEP : Effect.EXTEND;
+    };
+  }
+
+  private record Session(Service member, int hotKey, long thinkNanos, boolean onlyReads) {}
+}

@@ -1,0 +1,164 @@
+package dev.leasehold.sim;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.server.coordinator.Audit;
+import dev.leasehold.server.coordinator.DirectoryRole;
+import dev.leasehold.server.coordinator.LeaseRole;
+import dev.leasehold.server.store.MemoryStorage;
+import dev.leasehold.server.store.ShardRole;
+import dev.leasehold.sim.check.Durable;
+import dev.leasehold.sim.check.Ownership;
+import dev.leasehold.sim.log.Group;
+import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Network;
+import dev.leasehold.sim.world.World;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** The production roles on simulated logs, with their audits wired to the checks. */
+final class Servers implements AutoCloseable {
+  private static final int GENERATION = 1;
+  private static final int PORT = 7400;
+
+  final List<Machine> coordinatorMachines;
+  final List<Machine> storeMachines = new ArrayList<>();
+
+  /** The lease group, then the directory's partitions, then the shards. */
+  final List<Group<?>> groups = new ArrayList<>();
+
+  final Layout layout;
+  final Durable durable;
+  final Ownership ownership;
+
+  private final World world;
+  private final Network network;
+  private final Mix mix;
+  private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
+
+  Servers(World world, Network network, Mix mix) {
+    this.world = world;
+    this.network = network;
+    this.mix = mix;
+    this.durable = new Durable(world);
+    this.ownership = new Ownership(world);
+    network.watch(
+        packet -> {
+          if (packet.body() instanceof ShardMessages.CommitWrites request) {
+            durable.sent(request.commit());
+          }
+        },
+        World.FOREVER);
+    this.coordinatorMachines = machines("c");
+    List<List<Machine>> shards =
+        IntStream.range(0, mix.shards()).mapToObj(i -> machines("s" + i + ".")).toList();
+    this.layout =
+        new Layout(
+            "simulated",
+            addresses(coordinatorMachines, PORT),
+            IntStream.range(0, mix.partitions())
+                .mapToObj(i -> addresses(coordinatorMachines, PORT + 1 + i))
+                .toList(),
+            shards.stream().map(machines -> addresses(machines, PORT)).toList());
+    this.<Runnable>add(
+        coordinatorMachines,
+        layout.coordinators(),
+        (env, log, first) -> new LeaseRole(env, log, layout, GENERATION, coordinatorAudit(first)));
+    for (List<Address> partition : layout.directories()) {
+      this.<Runnable>add(
+          coordinatorMachines,
+          partition,
+          (env, log, first) ->
+              new DirectoryRole(env, log, layout, GENERATION, coordinatorAudit(first)));
+    }
+    for (int i = 0; i < shards.size(); i++) {
+      int shard = i;
+      storeMachines.addAll(shards.get(i));
+      this.<ShardRole.Batch>add(
+          shards.get(i),
+          layout.shards().get(i),
+          (env, log, first) ->
+              new ShardRole(
+                  env,
+                  log,
+                  layout.shards(),
+                  shard,
+                  mix.retention(),
+                  new MemoryStorage(),
+                  new StoreAudit(first)));
+    }
+  }
+
+  private <T> void add(List<Machine> machines, List<Address> addresses, Group.Factory<T> factory) {
+    Group<T> group =
+        new Group<>(
+            world,
+            network,
+            machines,
+            addresses,
+            disk.getPath("group" + groups.size()),
+            mix.roundNanos(),
+            factory);
+    groups.add(group);
+    group.start();
+  }
+
+  private List<Machine> machines(String prefix) {
+    return IntStream.range(0, 3).mapToObj(i -> mix.newMachine(world, prefix + i)).toList();
+  }
+
+  private static List<Address> addresses(List<Machine> machines, int port) {
+    return machines.stream().map(machine -> new Address(machine.name(), port)).toList();
+  }
+
+  private Audit coordinatorAudit(BooleanSupplier first) {
+    return event -> {
+      if (first.getAsBoolean() && event instanceof Audit.Granted granted) {
+        ownership.granted(granted.key(), granted.member(), granted.epoch());
+      } else if (first.getAsBoolean() && event instanceof Audit.Expired expired) {
+        ownership.expired(expired.member(), expired.left());
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    try {
+      disk.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class StoreAudit implements dev.leasehold.server.store.Audit {
+    private final BooleanSupplier first;
+
+    StoreAudit(BooleanSupplier first) {
+      this.first = first;
+    }
+
+    @Override
+    public void claimed(long index, Key key, long epoch, long version) {
+      if (first.getAsBoolean()) {
+        durable.claimed(key, epoch);
+      }
+    }
+
+    @Override
+    public void committed(long index, Commit part) {
+      if (first.getAsBoolean()) {
+        durable.landed(part);
+      }
+    }
+  }
+}

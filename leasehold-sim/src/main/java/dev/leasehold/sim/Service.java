@@ -1,0 +1,274 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+
+import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
+import dev.leasehold.Stats;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.member.Observer;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.runtime.Assembly;
+import dev.leasehold.sim.game.Answer;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Rules;
+import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Node;
+import dev.leasehold.sim.world.World;
+import dev.leasehold.store.Key;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One service process: a production member on two simulated threads, and its callers. */
+final class Service implements Observer {
+  private static final long TIMEOUT_NANOS = 3 * SECOND;
+
+  /** A turn comes up to a millisecond after a pause has ended, and may leave mail for the next. */
+  private static final long SLACK_NANOS = 20 * MILLISECOND;
+
+  private final Cluster cluster;
+  private final World world;
+  private final Machine machine;
+  private final Node engine;
+  private final Node keeper;
+  private final Assembly assembly;
+  private final Set<Waiting> waiting = new LinkedHashSet<>();
+  private boolean admitted;
+  private boolean closing;
+  private long member;
+
+  Service(Cluster cluster, Machine machine, boolean oldBuild) {
+    this.cluster = cluster;
+    this.world = cluster.world;
+    this.machine = machine;
+    boolean small = world.chance(cluster.mix.smallMembers());
+    world.trace(
+        () -> "START " + machine + (oldBuild ? ", an old build" : "") + (small ? ", small" : ""));
+    engine = new Node(world, cluster.network, machine, new Address(machine.name(), 7000));
+    keeper = new Node(world, cluster.network, machine, new Address(machine.name(), 0));
+    MemberSettings settings =
+        new MemberSettings(
+            TIMEOUT_NANOS,
+            small ? world.random().nextInt(100, 1000) : 32_000,
+            small ? world.random().nextInt(2, 10) : 1000,
+            cluster.mix.policy(),
+            oldBuild ? List.of() : List.copyOf(Rules.ALL),
+            Runnable::run,
+            this);
+    assembly =
+        new Assembly(
+            engine, keeper, cluster.servers.layout.coordinators(), settings, () -> false, () -> {});
+    // An old build opens its tables as it uses them, so others' calls may find one missing.
+    for (int key = 0; key < cluster.mix.keys() && !oldBuild; key++) {
+      Request.open(assembly.leasehold(), key);
+    }
+    when(
+        assembly.admitted(),
+        layout -> {
+          assembly.useStore(() -> assembly.bundledStore(layout));
+          admitted = true;
+        });
+    engine.start(assembly.engine());
+    keeper.start(assembly.keeper());
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  long member() {
+    return member;
+  }
+
+  Leasehold leasehold() {
+    return assembly.leasehold();
+  }
+
+  long engineTurns() {
+    return engine.turns();
+  }
+
+  /** Whether the process takes calls. */
+  boolean up() {
+    return admitted && !closing && !engine.dead();
+  }
+
+  /** Whether it is up, running and within its lease. */
+  boolean steady() {
+    return up() && world.now() >= disturbedUntil() && leasehold().isReady();
+  }
+
+  /**
+   * Makes a call as soon as the process runs.
+   *
+   * @param then gets the answer, or null if the process is not there to hear one
+   */
+  void call(Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
+    if (!admitted || engine.dead()) {
+      then.accept(null);
+      return;
+    }
+    if (machine.paused()) {
+      world.after(
+          machine.pausedUntil() - world.now() + world.between(1, MILLISECOND),
+          () -> call(request, id, then));
+      return;
+    }
+    world.trace(() -> "CALL " + request + " at " + machine + (id == null ? "" : " as " + id));
+    Waiting call = new Waiting(request, then);
+    waiting.add(call);
+    cluster.history.called(request);
+    try {
+      when(request.call(leasehold(), id).handle(Answer::of), call::end);
+    } catch (IllegalArgumentException e) {
+      world.require(
+          cluster.mix.faults().contains(Faults.Kind.BREAK_WALL_CLOCK), "outcome", e::toString);
+      call.end(new Answer(Answer.Outcome.NOT_APPLIED, e.toString(), null));
+    }
+    if (waiting.contains(call)) {
+      call.watchDeadline();
+    }
+  }
+
+  void hangEngine(long nanos) {
+    engine.pause(nanos);
+  }
+
+  /** Closes the member cleanly, and then ends the process. */
+  void close(Runnable then) {
+    if (up() && !machine.paused()) {
+      world.trace(() -> "FAULT " + machine + " closes");
+      closing = true;
+      when(
+          assembly.close(),
+          done ->
+              world.after(
+                  MILLISECOND,
+                  () -> {
+                    world.require(
+                        waiting.isEmpty(),
+                        "deadline",
+                        () -> machine + " closed with calls waiting: " + waiting);
+                    crash();
+                    then.run();
+                  }));
+    }
+  }
+
+  void crash() {
+    if (!engine.dead()) {
+      world.trace(() -> "FAULT " + machine + " ends");
+      engine.kill();
+      keeper.kill();
+      count(leasehold().stats());
+      List<Waiting> orphans = List.copyOf(waiting);
+      waiting.clear();
+      orphans.forEach(call -> world.after(0, () -> call.then.accept(null)));
+    }
+  }
+
+  @Override
+  public void serving(long id, Key key, long epoch) {
+    cluster.servers.ownership.started(key, id, epoch);
+  }
+
+  @Override
+  public void stopped(long id, Key key, long epoch) {
+    cluster.servers.ownership.stopped(key, id);
+  }
+
+  @Override
+  public void renewed(Lease lease) {
+    if (member != lease.member().id()) {
+      member = lease.member().id();
+      world.trace(() -> "JOINED " + machine + " as " + member);
+      cluster.servers.ownership.joined(
+          member,
+          () -> !engine.dead() && lease.holds(machine.peekNanos(), machine.peekWallMillis()));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return machine.name();
+  }
+
+  private long disturbedUntil() {
+    return Math.max(engine.pausedUntil(), machine.disturbedUntil());
+  }
+
+  private void count(Stats stats) {
+    cluster.count("local reads", stats.localReads());
+    cluster.count("direct reads", stats.directReads());
+    cluster.count("claims", stats.claims());
+    cluster.count("commits", stats.commits());
+    cluster.count("moves", stats.moves());
+    cluster.count("loans", stats.loans());
+    cluster.count("evictions", stats.evictions());
+  }
+
+  private <T> void when(CompletableFuture<T> future, Consumer<T> action) {
+    future
+        .thenAccept(action)
+        .exceptionally(
+            failure -> {
+              throw world.fail("outcome", "a call at " + machine + " ended in " + failure);
+            });
+  }
+
+  private final class Waiting {
+    final Request request;
+
+    final Consumer<@Nullable Answer> then;
+
+    Waiting(Request request, Consumer<@Nullable Answer> then) {
+      this.request = request;
+
+      this.then = then;
+    }
+
+    void end(Answer answer) {
+      if (waiting.remove(this)) {
+        world.trace(() -> "CALL " + request + " at " + machine + " ends: " + answer);
+        cluster.count("calls " + answer.outcome().name().toLowerCase(Locale.ROOT), 1);
+        world.require(
+            answer.settled() || !cluster.mix.gentle(),
+            "availability",
+            () -> request + " ended in " + answer + " with no fault");
+        cluster.history.answered(request, answer);
+        world.after(0, () -> then.accept(answer));
+      }
+    }
+
+    /** A process that is stopped cannot answer, and a suspended one does not count the time. */
+    void watchDeadline() {
+      long dueNanos = machine.peekNanos() + TIMEOUT_NANOS;
+      world.after(Timing.surelyAfter(TIMEOUT_NANOS), () -> checkDeadline(dueNanos));
+    }
+
+    private void checkDeadline(long dueNanos) {
+      long leftNanos =
+          Math.max(dueNanos - machine.peekNanos(), disturbedUntil() - world.now()) + SLACK_NANOS;
+      if (waiting.contains(this)) {
+        world.require(
+            leftNanos > 0,
+            "deadline",
+            () -> request + " at " + machine + " has outlived its deadline");
+        world.after(leftNanos + MILLISECOND, () -> checkDeadline(dueNanos));
+      }
+    }
+
+    @Override
+    public String toString() {
+      return request.toString();
+    }
+  }
+}

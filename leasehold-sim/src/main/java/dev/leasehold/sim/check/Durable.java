@@ -1,0 +1,132 @@
+package dev.leasehold.sim.check;
+
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Trails;
+import dev.leasehold.sim.world.World;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The store's own record of what it accepted, checked as it is made. */
+public final class Durable {
+  private final World world;
+  private final Map<Integer, Past> pasts = new HashMap<>();
+
+  /** The commits that were sent, by member and sequence; empty once one has landed. */
+  private final Map<List<Long>, Optional<Commit>> undecided = new HashMap<>();
+
+  public Durable(World world) {
+    this.world = world;
+  }
+
+  public void claimed(Key key, long epoch) {
+    Past past = past(Request.indexOf(key));
+    world.trace(() -> "STORE claim of " + key + " at epoch " + epoch);
+    world.require(
+        epoch >= past.epoch, "P3", () -> key + " was claimed at " + epoch + " after " + past.epoch);
+    past.epoch = epoch;
+  }
+
+  /** Notes a commit that a member has sent, of which each shard will report only its own part. */
+  public void sent(Commit commit) {
+    undecided.putIfAbsent(List.of(commit.member(), commit.sequence()), Optional.of(commit));
+  }
+
+  /**
+   * The first part that lands decides the whole commit. Until another follows, its keys must stand
+   * still.
+   */
+  public void landed(Commit part) {
+    Optional<Commit> whole =
+        Objects.requireNonNull(
+            undecided.put(List.of(part.member(), part.sequence()), Optional.empty()));
+    whole.ifPresent(
+        commit ->
+            commit.writes().forEach(write -> committed(write.key(), write.epoch(), write.row())));
+    for (Commit.Write write : part.writes()) {
+      Past past = past(Request.indexOf(write.key()));
+      world.require(
+          past.epoch == write.epoch() && past.version == write.row().version(),
+          "P7",
+          () -> write.key() + " changed between the parts of a commit");
+    }
+  }
+
+  private void committed(Key key, long epoch, Row row) {
+    Past past = past(Request.indexOf(key));
+    int[] trail = Trails.decode(row.value());
+    world.trace(
+        () ->
+            "STORE commit of "
+                + key
+                + " at epoch "
+                + epoch
+                + ", version "
+                + row.version()
+                + ": "
+                + Trails.print(trail));
+    world.require(
+        epoch == past.epoch,
+        "P3",
+        () -> key + " was written at epoch " + epoch + " after a claim at " + past.epoch);
+    world.require(
+        row.version() > past.version,
+        "versions",
+        () -> key + " went from version " + past.version + " to " + row.version());
+    past.version = row.version();
+    int kept = 0;
+    if (trail != null && past.trail != null && trail[0] == past.trail[0]) {
+      int[] old = past.trail;
+      kept = old.length;
+      world.require(
+          trail.length >= kept && Arrays.equals(trail, 0, kept, old, 0, kept),
+          "P1",
+          () -> key + " went from " + Trails.print(old) + " to " + Trails.print(trail));
+    } else {
+      past.replacedNanos = world.now();
+    }
+    for (int i = kept; trail != null && i < trail.length; i++) {
+      int request = trail[i];
+      boolean first = past.predecessors.put(request, i == 0 ? Step.ABSENT : trail[i - 1]) == null;
+      world.require(first, "P6", () -> "#" + request + " landed twice on " + key);
+    }
+    past.trail = trail;
+  }
+
+  /** Returns the key's durable value. */
+  public int @Nullable [] trail(int key) {
+    return past(key).trail;
+  }
+
+  /** Returns the state that a request extended, or {@link Step#NONE} if no commit showed it. */
+  int predecessor(int key, int request) {
+    return past(key).predecessors.getOrDefault(request, Step.NONE);
+  }
+
+  /**
+   * Whether a write is durable by now. One that shared its commit with a later put or delete left
+   * no trace, so any such commit since {@code sinceNanos} excuses it.
+   */
+  boolean holds(int key, int request, long sinceNanos) {
+    return predecessor(key, request) != Step.NONE || past(key).replacedNanos >= sinceNanos;
+  }
+
+  private Past past(int key) {
+    return pasts.computeIfAbsent(key, k -> new Past());
+  }
+
+  private static final class Past {
+    final Map<Integer, Integer> predecessors = new HashMap<>();
+    int @Nullable [] trail;
+    long epoch;
+    long version;
+    long replacedNanos = -1;
+  }
+}

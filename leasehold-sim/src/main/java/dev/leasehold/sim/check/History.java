@@ -1,0 +1,178 @@
+package dev.leasehold.sim.check;
+
+import dev.leasehold.sim.game.Answer;
+import dev.leasehold.sim.game.Answer.Outcome;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Rules;
+import dev.leasehold.sim.game.Rules.Effect;
+import dev.leasehold.sim.game.Trails;
+import dev.leasehold.sim.world.World;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What callers asked and heard, checked against the store at once and as a whole at the end. */
+public final class History {
+  private final World world;
+  private final Durable durable;
+  private final Map<Integer, Story> stories = new LinkedHashMap<>();
+
+  /** The requests that appear in some value that a caller saw. */
+  private final Set<Integer> witnessed = new HashSet<>();
+
+  private long order;
+
+  public History(World world, Durable durable) {
+    this.world = world;
+    this.durable = durable;
+  }
+
+  /** Notes a first call or a retry, before it is made. */
+  public void called(Request request) {
+    stories.computeIfAbsent(request.number(), n -> new Story(request, ++order, world.now())).open++;
+  }
+
+  public void answered(Request request, Answer answer) {
+    Story story = Objects.requireNonNull(stories.get(request.number()));
+    Answer first = story.answer;
+    if (answer.outcome() == Outcome.NOT_APPLIED) {
+      story.open--;
+    } else if (answer.settled() && first != null) {
+      world.require(
+          first.equals(answer),
+          "P6",
+          () -> request + " ended in " + first + ", and then in " + answer);
+    } else if (answer.settled()) {
+      world.require(
+          answer.outcome() != Outcome.FAILED || !Rules.seenIn(answer.text()).isEmpty(),
+          "outcome",
+          () -> request + " was blamed for a fault that is not its own: " + answer);
+      story.answer = answer;
+      story.end = ++order;
+      requireDurable(story, answer);
+    }
+  }
+
+  /** Whether some call of the request has told how it ended. */
+  public boolean settled(Request request) {
+    return Objects.requireNonNull(stories.get(request.number())).answer != null;
+  }
+
+  /** Checks the whole history of keys 0 to {@code keys - 1}. */
+  public void check(int keys) {
+    List<Step> steps = new ArrayList<>();
+    for (Story story : stories.values()) {
+      Request request = story.request;
+      boolean landed =
+          witnessed.contains(request.number())
+              || request.keys().stream()
+                  .anyMatch(key -> durable.predecessor(key, request.number()) != Step.NONE);
+      Answer answer = story.answer;
+      if (answer != null) {
+        world.require(
+            !landed || changed(answer), "P6", () -> request + " landed, yet ended in " + answer);
+        steps.add(
+            new Step(request.number(), story.start, story.end, true, accesses(request, answer)));
+      } else if (story.open == 0) {
+        world.require(
+            !landed, "not applied", () -> request + " landed after it was answered 'not applied'");
+      } else if (request.kind().writes()) {
+        steps.add(
+            new Step(
+                request.number(), story.start, Long.MAX_VALUE, landed, accesses(request, null)));
+      }
+    }
+    Optional<String> objection = Serializer.objection(steps, keys);
+    world.require(objection.isEmpty(), "P2/P7", objection::orElseThrow);
+  }
+
+  private void requireDurable(Story story, Answer answer) {
+    Request request = story.request;
+    for (int[] trail : Rules.seenIn(answer.text())) {
+      for (int i = 0; trail != null && i < trail.length; i++) {
+        world.require(
+            stories.containsKey(trail[i]),
+            "isolation",
+            () -> request + " saw a value that nobody wrote: " + answer);
+        witnessed.add(trail[i]);
+      }
+    }
+    for (Step.Access access : accesses(request, answer)) {
+      for (int shown : new int[] {access.saw(), access.wrote()}) {
+        Story writer = stories.get(shown);
+        world.require(
+            writer == null || durable.holds(access.key(), shown, writer.startNanos),
+            "P1",
+            () -> request + " ended in " + answer + " while #" + shown + " was not in the store");
+      }
+    }
+  }
+
+  private static boolean changed(Answer answer) {
+    return answer.outcome() == Outcome.APPLIED && !answer.text().equals("false");
+  }
+
+  /** Returns what a request did if it got this answer, or what it did if it landed unanswered. */
+  private List<Step.Access> accesses(Request request, @Nullable Answer answer) {
+    boolean changed = request.kind().writes() && (answer == null || changed(answer));
+    List<int @Nullable []> seen = answer == null ? List.of() : Rules.seenIn(answer.text());
+    List<Step.Access> accesses = new ArrayList<>();
+    for (int i = 0; i < request.keys().size(); i++) {
+      int key = request.keys().get(i);
+      int saw = seen.isEmpty() ? Step.NONE : Trails.head(seen.get(i));
+      int sawNot = Step.NONE;
+      switch (request.kind()) {
+        case PUT_IF_ABSENT, COMPARE_AND_SET -> {
+          saw = changed ? Trails.head(request.expected()) : Step.NONE;
+          sawNot = changed ? Step.NONE : Trails.head(request.expected());
+        }
+        case LAMBDA, COMMAND, TRANSFER, TRANSACTION -> {
+          if (answer == null) {
+            saw = durable.predecessor(key, request.number());
+          } else if (changed && request.kind() == Request.Kind.LAMBDA) {
+            saw = beforeLambda(seen.get(0));
+          }
+        }
+        default -> {}
+      }
+      Effect effect = changed ? request.effects().get(i) : Effect.KEEP;
+      int wrote =
+          effect == Effect.KEEP
+              ? Step.NONE
+              : effect == Effect.DELETE ? Step.ABSENT : request.number();
+      accesses.add(new Step.Access(key, saw, sawNot, wrote));
+    }
+    return accesses;
+  }
+
+  /** A lambda's caller gets the new value, which shows the old one unless it was deleted. */
+  private static int beforeLambda(int @Nullable [] result) {
+    return result == null
+        ? Step.NONE
+        : result.length == 1 ? Step.ABSENT : result[result.length - 2];
+  }
+
+  private static final class Story {
+    final Request request;
+    final long start;
+    final long startNanos;
+    long end;
+
+    /** The calls that were not answered 'not applied'. */
+    int open;
+
+    @Nullable Answer answer;
+
+    Story(Request request, long start, long startNanos) {
+      this.request = request;
+      this.start = start;
+      this.startNanos = startNanos;
+    }
+  }
+}

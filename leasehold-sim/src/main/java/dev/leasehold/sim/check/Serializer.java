@@ -1,0 +1,183 @@
+package dev.leasehold.sim.check;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches for one order of all steps, over all keys, that explains every answer and puts no step
+ * before one that had ended when it started: strict serializability, which for one key is
+ * linearizability.
+ *
+ * <p>Three rules keep the search short. A step that writes nothing is placed as soon as it fits. A
+ * state is never overwritten while a step that saw it is unplaced, since only absence can return.
+ * And an uncertain step is placed only where it lets a certain one fit.
+ */
+public final class Serializer {
+  private static final int MAX_POSITIONS = 2_000_000;
+
+  private final List<Step> certain;
+  private final List<Step> uncertain;
+  private final Map<Long, BitSet> witnesses = new HashMap<>();
+  private final Set<Position> visited = new HashSet<>();
+  private Position farthest;
+
+  private Serializer(List<Step> steps, int keys) {
+    certain =
+        steps.stream().filter(Step::certain).sorted(Comparator.comparingLong(Step::start)).toList();
+    uncertain = steps.stream().filter(step -> !step.certain()).toList();
+    for (int i = 0; i < certain.size(); i++) {
+      for (Step.Access access : certain.get(i).accesses()) {
+        if (access.saw() > Step.ABSENT) {
+          witnesses.computeIfAbsent(name(access.key(), access.saw()), k -> new BitSet()).set(i);
+        }
+      }
+    }
+    farthest = new Position(new BitSet(), new BitSet(), new int[keys]);
+  }
+
+  /** Returns why no order exists, if none does. All keys start absent. */
+  public static Optional<String> objection(List<Step> steps, int keys) {
+    return new Serializer(steps, keys).search();
+  }
+
+  private Optional<String> search() {
+    ArrayDeque<Position> open = new ArrayDeque<>(List.of(farthest));
+    while (!open.isEmpty()) {
+      Position position = placeReads(open.pop());
+      if (position.placed.cardinality() == certain.size()) {
+        return Optional.empty();
+      }
+      if (position.placed.cardinality() >= farthest.placed.cardinality()) {
+        farthest = position;
+      }
+      if (visited.size() > MAX_POSITIONS) {
+        return Optional.of("the search gave up; " + describeFarthest());
+      }
+      if (visited.add(position)) {
+        List<Integer> ready = ready(position);
+        pushUncertain(position, ready, open);
+        // The step that ended first is tried first.
+        ready.sort(Comparator.comparingLong(i -> -certain.get(i).end()));
+        for (int index : ready) {
+          Step step = certain.get(index);
+          BitSet placed = with(position.placed, index);
+          if (step.fits(position.states) && hidesNothing(step, position.states, placed)) {
+            open.push(new Position(placed, position.used, step.after(position.states)));
+          }
+        }
+      }
+    }
+    return Optional.of(describeFarthest());
+  }
+
+  private Position placeReads(Position position) {
+    BitSet placed = (BitSet) position.placed.clone();
+    Position result = new Position(placed, position.used, position.states);
+    for (int before = -1; before < placed.cardinality(); ) {
+      before = placed.cardinality();
+      for (int index : ready(result)) {
+        if (!certain.get(index).writes() && certain.get(index).fits(position.states)) {
+          placed.set(index);
+        }
+      }
+    }
+    return result;
+  }
+
+  private void pushUncertain(Position position, List<Integer> ready, ArrayDeque<Position> open) {
+    long firstEnd = ready.stream().mapToLong(i -> certain.get(i).end()).min().orElseThrow();
+    Set<List<Step.Access>> tried = new HashSet<>();
+    for (int i = position.used.nextClearBit(0);
+        i < uncertain.size();
+        i = position.used.nextClearBit(i + 1)) {
+      Step step = uncertain.get(i);
+      if (step.start() < firstEnd
+          && step.fits(position.states)
+          && hidesNothing(step, position.states, position.placed)
+          && tried.add(step.accesses())) {
+        int[] next = step.after(position.states);
+        if (ready.stream()
+            .map(certain::get)
+            .anyMatch(s -> !s.fits(position.states) && s.fits(next))) {
+          open.push(new Position(position.placed, with(position.used, i), next));
+        }
+      }
+    }
+  }
+
+  /** Returns the unplaced steps that started before any unplaced one ended. */
+  private List<Integer> ready(Position position) {
+    List<Integer> ready = new ArrayList<>();
+    long firstEnd = Long.MAX_VALUE;
+    for (int i = position.placed.nextClearBit(0);
+        i < certain.size() && certain.get(i).start() < firstEnd;
+        i = position.placed.nextClearBit(i + 1)) {
+      ready.add(i);
+      firstEnd = Math.min(firstEnd, certain.get(i).end());
+    }
+    return ready;
+  }
+
+  private boolean hidesNothing(Step step, int[] states, BitSet placed) {
+    for (Step.Access access : step.accesses()) {
+      BitSet seenBy = witnesses.get(name(access.key(), states[access.key()]));
+      if (access.wrote() != Step.NONE && seenBy != null && !seenBy.stream().allMatch(placed::get)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private String describeFarthest() {
+    StringBuilder text = new StringBuilder("with the keys at " + Arrays.toString(farthest.states));
+    text.append(", none of these can be next:");
+    for (int index : ready(farthest)) {
+      text.append("\n  ").append(certain.get(index));
+      for (Step.Access access : certain.get(index).accesses()) {
+        witnesses
+            .getOrDefault(name(access.key(), farthest.states[access.key()]), new BitSet())
+            .stream()
+            .filter(i -> i != index && !farthest.placed.get(i))
+            .limit(1)
+            .forEach(i -> text.append("\n    before ").append(certain.get(i)));
+      }
+    }
+    return text.toString();
+  }
+
+  private static long name(int key, int state) {
+    return (long) key << 32 | state;
+  }
+
+  private static BitSet with(BitSet set, int index) {
+    BitSet copy = (BitSet) set.clone();
+    copy.set(index);
+    return copy;
+  }
+
+  private record Position(BitSet placed, BitSet used, int[] states) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Position that
+          && placed.equals(that.placed)
+          && used.equals(that.used)
+          && Arrays.equals(states, that.states);
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(placed, used, Arrays.hashCode(states));
+    }
+  }
+}

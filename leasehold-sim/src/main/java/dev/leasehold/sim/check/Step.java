@@ -1,0 +1,54 @@
+package dev.leasehold.sim.check;
+
+import java.util.List;
+
+/**
+ * What one request saw and did, as far as its caller can tell. A key's state is the number of the
+ * request that last wrote it, or {@link #ABSENT}.
+ *
+ * @param start with {@code end}, positions in the order of all calls and answers
+ * @param certain false if the request may have had no effect
+ */
+public record Step(int request, long start, long end, boolean certain, List<Access> accesses) {
+  public static final int ABSENT = 0;
+
+  /** Stands for a state that the request did not learn, or did not write. */
+  public static final int NONE = -1;
+
+  /**
+   * One key's part.
+   *
+   * @param saw the state that it found
+   * @param sawNot a state that it did not find
+   */
+  public record Access(int key, int saw, int sawNot, int wrote) {}
+
+  boolean fits(int[] states) {
+    for (Access access : accesses) {
+      int state = states[access.key];
+      if ((access.saw != NONE && access.saw != state) || access.sawNot == state) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean writes() {
+    for (Access access : accesses) {
+      if (access.wrote != NONE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  int[] after(int[] states) {
+    int[] next = states.clone();
+    for (Access access : accesses) {
+      if (access.wrote != NONE) {
+        next[access.key] = access.wrote;
+      }
+    }
+    return next;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.leasehold.sim.game;
+
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Codec;
+import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
+import dev.leasehold.TableKey;
+import dev.leasehold.store.Key;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thing that the game wants done, however many calls it takes.
+ *
+ * @param number positive, and its own
+ * @param effects one for each key
+ * @param expected the value that a compare-and-set expects
+ */
+public record Request(
+    int number,
+    Kind kind,
+    List<Integer> keys,
+    List<Rules.Effect> effects,
+    Rules.Temper temper,
+    int @Nullable [] expected) {
+  /** The calls of the public API. */
+  public enum Kind {
+    GET,
+    PUT,
+    PUT_IF_ABSENT,
+    DELETE,
+    COMPARE_AND_SET,
+    LAMBDA,
+    COMMAND,
+    TRANSFER,
+    TRANSACTION,
+    PREFER,
+    RELEASE,
+    OWNER;
+
+    /** Whether the call takes a request id. */
+    public boolean writes() {
+      return this != GET && this != PREFER && this != RELEASE && this != OWNER;
+    }
+  }
+
+  /** Names the key with this index. Keys take turns among the tables, one for each codec. */
+  public static Key key(int index) {
+    return new Key("t" + index % Trails.CODECS.size(), "k" + index);
+  }
+
+  /** Undoes {@link #key}. */
+  public static int indexOf(Key key) {
+    return Integer.parseInt(key.name().substring(1));
+  }
+
+  /** Makes the call. The future gives its result as text, in which {@code <...>} holds trails. */
+  public CompletableFuture<String> call(Leasehold member, @Nullable RequestId id) {
+    List<TableKey<int[]>> all = keys.stream().map(index -> open(member, index)).toList();
+    AsyncTable<int[]> table = all.get(0).table().async();
+    String key = all.get(0).key();
+    int[] fresh = {number};
+    int[] argument = Rules.argument(this);
+    return switch (kind) {
+      case GET -> table.get(key).thenApply(this::show);
+      case PUT -> table.put(key, fresh, id).thenApply(done -> "done");
+      case PUT_IF_ABSENT -> table.putIfAbsent(key, fresh, id).thenApply(String::valueOf);
+      case DELETE -> table.delete(key, id).thenApply(done -> "done");
+      case COMPARE_AND_SET ->
+          table
+              .compareAndSet(
+                  key, expected, effects.get(0) == Rules.Effect.DELETE ? null : fresh, id)
+              .thenApply(String::valueOf);
+      case LAMBDA ->
+          table.update(key, trail -> Rules.update(spoil(trail), this), id).thenApply(this::show);
+      case COMMAND -> table.apply(key, Rules.COMMAND, argument, id);
+      case TRANSFER -> member.transactAsync(Rules.TRANSFER, all.get(0), all.get(1), argument, id);
+      case TRANSACTION -> member.transactAsync(Rules.TRANSACTION, all, argument, id);
+      case PREFER -> table.prefer(key).thenApply(done -> "done");
+      case RELEASE -> table.release(key).thenApply(done -> "done");
+      case OWNER -> table.owner(key).thenApply(String::valueOf);
+    };
+  }
+
+  /** Opens the table of the key with this index. */
+  public static TableKey<int[]> open(Leasehold member, int index) {
+    Key key = key(index);
+    return member.table(key.table(), codec(index)).key(key.name());
+  }
+
+  private static Codec<int[]> codec(int index) {
+    return Trails.CODECS.get(index % Trails.CODECS.size());
+  }
+
+  private String show(int @Nullable [] trail) {
+    return "<" + Trails.print(spoil(trail)) + ">";
+  }
+
+  /** Returns a copy of a value, and ruins the original if its codec says that callers may. */
+  private int @Nullable [] spoil(int @Nullable [] trail) {
+    if (trail == null || codec(keys.get(0)).decodesImmutable()) {
+      return trail;
+    }
+    int[] copy = trail.clone();
+    Arrays.fill(trail, Integer.MAX_VALUE);
+    return copy;
+  }
+
+  @Override
+  public String toString() {
+    return "#"
+        + number
+        + " "
+        + kind
+        + " "
+        + keys.stream().map(Request::key).toList()
+        + (kind.writes() ? " " + effects + " " + temper : "")
+        + (kind == Kind.COMPARE_AND_SET ? " from " + Trails.print(expected) : "");
+  }
+}

@@ -1,0 +1,70 @@
+package dev.leasehold.sim.game;
+
+import dev.leasehold.Codec;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of the simulated game. A trail lists the requests that wrote a key since it was last
+ * replaced or deleted, so any value shows where it came from.
+ */
+public final class Trails {
+  /** The same bytes under each kind of codec that members treat differently. */
+  static final List<Codec<int[]>> CODECS =
+      List.of(
+          new TrailCodec(true, false), new TrailCodec(false, false), new TrailCodec(true, true));
+
+  private Trails() {}
+
+  /** Returns the last request that wrote the trail, or 0 if the key is absent. */
+  public static int head(int @Nullable [] trail) {
+    return trail == null ? 0 : trail[trail.length - 1];
+  }
+
+  public static int @Nullable [] decode(byte @Nullable [] bytes) {
+    return bytes == null ? null : parse(new String(bytes, StandardCharsets.US_ASCII));
+  }
+
+  static int[] extend(int @Nullable [] trail, int request) {
+    int[] longer = trail == null ? new int[1] : Arrays.copyOf(trail, trail.length + 1);
+    longer[longer.length - 1] = request;
+    return longer;
+  }
+
+  public static String print(int @Nullable [] trail) {
+    if (trail == null) {
+      return "-";
+    }
+    StringBuilder text = new StringBuilder();
+    for (int request : trail) {
+      text.append(text.isEmpty() ? "" : ",").append(request);
+    }
+    return text.toString();
+  }
+
+  public static int @Nullable [] parse(String text) {
+    if (text.equals("-")) {
+      return null;
+    }
+    String[] parts = text.split(",", -1);
+    int[] trail = new int[parts.length];
+    Arrays.setAll(trail, i -> Integer.parseInt(parts[i]));
+    return trail;
+  }
+
+  private record TrailCodec(boolean decodesImmutable, boolean keepsUnknownFields)
+      implements Codec<int[]> {
+    @Override
+    public byte[] encode(int[] trail) {
+      return print(trail).getBytes(StandardCharsets.US_ASCII);
+    }
+
+    @Override
+    public int[] decode(byte[] bytes) {
+      return Objects.requireNonNull(Trails.decode(bytes));
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package dev.leasehold.sim.log;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.replication.Role;
+import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Node;
+import dev.leasehold.sim.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a {@link Group}, through its crashes and restarts. */
+public final class Replica<T> {
+  private final Group<T> group;
+  private final World world;
+  private final Machine machine;
+  private final Address address;
+  private @Nullable Life life;
+  private @Nullable Saved saved;
+  private int snapshots;
+
+  Replica(Group<T> group, Machine machine, Address address) {
+    this.group = group;
+    this.world = group.world;
+    this.machine = machine;
+    this.address = address;
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  /** Returns the role, if the replica is up. */
+  public @Nullable Role<T> role() {
+    return life == null ? null : life.role;
+  }
+
+  /** Starts an empty role, and restores it from this replica's newest snapshot. */
+  public void start() {
+    if (life == null) {
+      world.trace(() -> "START " + address);
+      life = new Life();
+      life.restore(saved);
+    }
+  }
+
+  public void crash() {
+    if (life != null) {
+      world.trace(() -> "FAULT " + address + " crashes");
+      life.node.kill();
+      life = null;
+      group.resigned(this);
+    }
+  }
+
+  /** Captures a snapshot, and writes it later, when the role has moved on. */
+  public void snapshot() {
+    Life taker = life;
+    if (taker != null) {
+      taker.node.execute(taker::snapshot);
+    }
+  }
+
+  boolean running() {
+    return life != null && !machine.paused();
+  }
+
+  /** Whether the role believes that it leads. */
+  boolean leading() {
+    return life != null && life.leadingTerm != 0;
+  }
+
+  boolean behind() {
+    return life != null && (life.applied < group.log.size() || life.knownTerm < group.term());
+  }
+
+  void catchUpSoon(long delayNanos) {
+    world.after(delayNanos, () -> catchUp(List.of()));
+  }
+
+  /** Applies, in the role's next turn, what is committed now. */
+  void catchUp(List<Runnable> confirmations) {
+    Life learner = life;
+    int committed = group.log.size();
+    long term = group.term();
+    Replica<T> leader = group.leader();
+    if (learner != null) {
+      learner.node.execute(
+          () -> {
+            learner.learn(committed, term, leader);
+            confirmations.forEach(Runnable::run);
+          });
+    }
+  }
+
+  void stepDownSoon() {
+    Life leader = Objects.requireNonNull(life);
+    leader.node.execute(
+        () -> {
+          if (leader.leadingTerm == group.term()) {
+            group.resigned(this);
+          }
+          leader.stopLeading();
+        });
+  }
+
+  @Override
+  public String toString() {
+    return address.toString();
+  }
+
+  private record Saved(int index, Path folder) {}
+
+  /** The replica from one start to the next crash. */
+  private final class Life implements ReplicatedLog<T> {
+    final Node node = new Node(world, group.network, machine, address);
+    final Role<T> role = group.factory.create(node, this, group::applyingFirst);
+    @Nullable Address believedLeader;
+    long knownTerm;
+    long leadingTerm;
+    int applied;
+
+    Life() {
+      node.listen(false);
+      node.start(role);
+    }
+
+    @Override
+    public void append(byte[] entry, @Nullable T attachment) {
+      if (leadingTerm != 0) {
+        group.propose(new Group.Entry<>(leadingTerm, entry, attachment));
+      }
+    }
+
+    @Override
+    public void confirm(Runnable then) {
+      long term = leadingTerm;
+      group.confirm(
+          term,
+          () -> {
+            if (leadingTerm == term) {
+              then.run();
+            }
+          });
+    }
+
+    @Override
+    public @Nullable Address leader() {
+      return believedLeader;
+    }
+
+    @Override
+    public List<Address> replicas() {
+      return group.addresses;
+    }
+
+    void learn(int committed, long term, @Nullable Replica<T> leader) {
+      boolean newTerm = term > knownTerm;
+      knownTerm = term;
+      if (newTerm) {
+        stopLeading();
+      }
+      boolean elected = Replica.this.equals(leader);
+      believedLeader = leader == null ? null : leader.address;
+      if (leader != null && !elected && leader.saved != null && world.chance(0.5)) {
+        restore(leader.saved.index <= committed ? leader.saved : null);
+      }
+      while (applied < committed && !node.dead()) {
+        Group.Entry<T> entry = group.log.get(applied++);
+        byte[] bytes = entry.bytes();
+        if (bytes != null) {
+          T attachment = entry.term() == leadingTerm ? entry.attachment() : null;
+          group.apply(applied, () -> role.apply(applied, bytes, attachment));
+        }
+      }
+      node.listen(true);
+      if (newTerm && elected) {
+        leadingTerm = term;
+        world.trace(() -> "LEADS " + address);
+        role.startedLeading();
+      }
+    }
+
+    void stopLeading() {
+      if (leadingTerm != 0) {
+        world.trace(() -> "DEPOSED " + address);
+        leadingTerm = 0;
+        believedLeader = null;
+        role.stoppedLeading();
+      }
+    }
+
+    void restore(@Nullable Saved from) {
+      if (from != null && from.index > applied) {
+        world.trace(() -> "RESTORE " + address + " to index " + from.index);
+        onDisk(() -> role.restore(from.folder));
+        applied = from.index;
+      }
+    }
+
+    void snapshot() {
+      Role.Snapshot captured = role.snapshot();
+      Saved target = new Saved(applied, group.folder.resolve(machine + "-" + snapshots++));
+      world.after(
+          world.between(World.MILLISECOND, World.SECOND),
+          () -> {
+            if (!node.dead()) {
+              onDisk(() -> captured.writeTo(Files.createDirectories(target.folder)));
+              saved = target;
+            }
+          });
+    }
+  }
+
+  private interface DiskWork {
+    void run() throws IOException;
+  }
+
+  private static void onDisk(DiskWork work) {
+    try {
+      work.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.leasehold.sim.world;
+
+import dev.leasehold.internal.actor.Clock;
+import java.util.function.LongSupplier;
+
+/** A host with two clocks of its own, which can be paused with all that runs on it. */
+public final class Machine implements Clock {
+  /** The wall time, on a correct clock, at which every run starts. */
+  public static final long START_MILLIS = 1_800_000_000_000L;
+
+  private final World world;
+  private final String name;
+  private final double rate;
+  private long offsetNanos;
+  private long wallOffsetMillis;
+  private long pausedUntil;
+  private long stalledUntil;
+  private long stallNanos;
+  private int readsBeforeStall;
+
+  /** Creates one whose monotonic clock runs at {@code rate} times the true speed. */
+  public Machine(World world, String name, double rate) {
+    this.world = world;
+    this.name = name;
+    this.rate = rate;
+    this.offsetNanos = world.between(1, 1000 * World.SECOND);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public long nanos() {
+    return read(this::peekNanos);
+  }
+
+  @Override
+  public long wallMillis() {
+    return read(this::peekWallMillis);
+  }
+
+  /** Reads the monotonic clock from outside, where no stall can strike. */
+  public long peekNanos() {
+    return offsetNanos + (long) (world.now() * rate);
+  }
+
+  /** Reads the wall clock from outside, where no stall can strike. */
+  public long peekWallMillis() {
+    return START_MILLIS + wallOffsetMillis + (long) (world.now() * rate) / World.MILLISECOND;
+  }
+
+  public void jumpWallClock(long millis) {
+    world.trace(() -> "FAULT " + name + "'s wall clock jumps by " + millis + " ms");
+    wallOffsetMillis += millis;
+  }
+
+  /** Stops every thread, while the clocks go on. */
+  public void pause(long nanos) {
+    world.trace(() -> "FAULT " + name + " pauses for " + nanos / World.MILLISECOND + " ms");
+    pausedUntil = Math.max(pausedUntil, world.now() + nanos);
+  }
+
+  /** Stops every thread and the monotonic clock, while the wall clock goes on. */
+  public void suspend(long nanos) {
+    if (!paused() && !world.stalling()) {
+      pause(nanos);
+      world.after(nanos - 1, () -> offsetNanos -= (long) (nanos * rate));
+    }
+  }
+
+  /**
+   * Makes a thread stall in mid-call, just before or just after a reading of a clock: the one that
+   * follows the next {@code skipped}. Other threads go on.
+   */
+  public void stallInClock(int skipped, long nanos) {
+    readsBeforeStall = skipped;
+    stallNanos = nanos;
+  }
+
+  public boolean paused() {
+    return world.now() < pausedUntil;
+  }
+
+  /** Returns when the latest pause ends or ended. */
+  public long pausedUntil() {
+    return pausedUntil;
+  }
+
+  /** Returns when the latest pause, or the latest stall of one thread, ends or ended. */
+  public long disturbedUntil() {
+    return Math.max(pausedUntil, stalledUntil);
+  }
+
+  /** Returns the true time that passes until the monotonic clock shows a reading. */
+  long delayUntil(long readingNanos) {
+    return Math.max(0, (long) ((readingNanos - peekNanos()) / rate) + 2);
+  }
+
+  private long read(LongSupplier clock) {
+    long before = clock.getAsLong();
+    if (stallNanos == 0 || world.stalling() || readsBeforeStall-- > 0) {
+      return before;
+    }
+    long nanos = stallNanos;
+    stallNanos = 0;
+    stalledUntil = world.now() + nanos;
+    world.trace(() -> "FAULT a thread of " + name + " stalls " + nanos / World.MILLISECOND + " ms");
+    world.stall(nanos);
+    return world.chance(0.5) ? before : clock.getAsLong();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.leasehold.sim.world;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Carries messages as bytes, and loses, delays, repeats and reorders them. */
+public final class Network {
+  private final World world;
+  private final Message.Reader reader;
+  private final Map<Address, Node> nodes = new HashMap<>();
+  private final List<Cut> cuts = new ArrayList<>();
+  private final List<Rule> rules = new ArrayList<>();
+  private final List<Consumer<Packet>> watchers = new ArrayList<>();
+  private final ByteBuf buffer = Unpooled.buffer();
+  private Weather weather = Weather.CALM;
+
+  public Network(World world, Message.Reader reader) {
+    this.world = world;
+    this.reader = reader;
+  }
+
+  /**
+   * What happens to messages by chance. The shares are probabilities.
+   *
+   * @param shuffled whether messages that are not late overtake each other too
+   * @param usualNanos most messages take up to this long
+   * @param latestNanos late ones take up to this long
+   */
+  public record Weather(
+      double lost,
+      double repeated,
+      double late,
+      boolean shuffled,
+      long usualNanos,
+      long latestNanos) {
+    public static final Weather CALM = new Weather(0, 0, 0, false, World.MILLISECOND, World.SECOND);
+  }
+
+  /** A message on its way between two machines. */
+  public record Packet(Machine from, Machine to, Message message) {
+    /** Returns the message without its envelope, if it has one. */
+    public Message body() {
+      return message instanceof Request request
+          ? request.body()
+          : message instanceof Reply reply ? reply.body() : message;
+    }
+  }
+
+  /** Shows the watcher every message that leaves in the next {@code nanos}. */
+  public void watch(Consumer<Packet> watcher, long nanos) {
+    watchers.add(watcher);
+    world.after(nanos, () -> watchers.remove(watcher));
+  }
+
+  public void setWeather(Weather weather) {
+    this.weather = weather;
+  }
+
+  /** Loses, for a time, all that some machines send to others. The other direction still works. */
+  public void cut(List<Machine> from, List<Machine> to, long nanos) {
+    world.trace(
+        () -> "FAULT " + from + " cannot reach " + to + ", " + nanos / World.MILLISECOND + " ms");
+    Cut cut = new Cut(from, to);
+    cuts.add(cut);
+    world.after(nanos, () -> cuts.remove(cut));
+  }
+
+  /** Cuts both directions. */
+  public void separate(List<Machine> side, List<Machine> otherSide, long nanos) {
+    cut(side, otherSide, nanos);
+    cut(otherSide, side, nanos);
+  }
+
+  /** Delays by {@code delayNanos} every matching message that is sent in the next {@code nanos}. */
+  public void delay(Predicate<Packet> matches, long delayNanos, long nanos) {
+    Rule rule = new Rule(matches, delayNanos);
+    rules.add(rule);
+    world.after(nanos, () -> rules.remove(rule));
+  }
+
+  public boolean reaches(Machine from, Machine to) {
+    for (Cut cut : cuts) {
+      if (!from.equals(to) && cut.from.contains(from) && cut.to.contains(to)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void attach(Node node) {
+    nodes.put(node.self(), node);
+  }
+
+  void send(Node sender, Address to, Message message) {
+    Node receiver = nodes.get(to);
+    if (receiver == null
+        || !reaches(sender.machine(), receiver.machine())
+        || world.chance(weather.lost)) {
+      world.trace(() -> sender.self() + " -x " + to + " " + Printer.print(message));
+      mayNotice(sender, to, 0.1);
+      return;
+    }
+    message.write(buffer.clear());
+    byte[] bytes = ByteBufUtil.getBytes(buffer);
+    world.digest(bytes);
+    Packet packet = new Packet(sender.machine(), receiver.machine(), message);
+    watchers.forEach(watcher -> watcher.accept(packet));
+    long heldNanos = 0;
+    for (Rule rule : rules) {
+      if (rule.matches.test(packet)) {
+        heldNanos += rule.delayNanos;
+      }
+    }
+    int tag = message.tag();
+    long sentNanos = world.now();
+    do {
+      long delayNanos = heldNanos + drawDelay();
+      if (!weather.shuffled && delayNanos < weather.usualNanos) {
+        delayNanos = sender.lastArrivals.merge(to, sentNanos + delayNanos, Math::max) - sentNanos;
+      }
+      world.after(delayNanos, () -> arrive(sender, to, decode(tag, bytes), sentNanos));
+    } while (world.chance(weather.repeated));
+  }
+
+  private long drawDelay() {
+    return world.chance(weather.late)
+        ? world.between(weather.usualNanos, weather.latestNanos)
+        : world.random().nextLong(weather.usualNanos / 10, weather.usualNanos);
+  }
+
+  private Message decode(int tag, byte[] bytes) {
+    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    Message message = reader.read(tag, in);
+    if (message == null || in.isReadable()) {
+      throw world.fail("encoding", "a message with tag " + tag + " is not read as it was written");
+    }
+    return message;
+  }
+
+  /** The message goes to whoever has the address by now, which may be a later process. */
+  private void arrive(Node sender, Address to, Message message, long sentNanos) {
+    Node receiver = Objects.requireNonNull(nodes.get(to));
+    long tookMillis = (world.now() - sentNanos) / World.MILLISECOND;
+    world.trace(
+        () ->
+            sender.self()
+                + (receiver.dead() ? " -x " : " -> ")
+                + to
+                + (tookMillis > 10 ? " (" + tookMillis + " ms late) " : " ")
+                + Printer.print(message));
+    if (receiver.dead()) {
+      mayNotice(sender, to, 0.5);
+    } else {
+      receiver.deliver(actor -> actor.receive(sender.self(), message));
+    }
+  }
+
+  private void mayNotice(Node sender, Address peer, double probability) {
+    if (world.chance(probability)) {
+      world.after(drawDelay(), () -> sender.deliver(actor -> actor.disconnected(peer)));
+    }
+  }
+
+  private record Cut(List<Machine> from, List<Machine> to) {}
+
+  private record Rule(Predicate<Packet> matches, long delayNanos) {}
+}

@@ -1,0 +1,185 @@
+package dev.leasehold.sim.world;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Message;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The shell of one actor: its thread, its inbox and its timer. */
+public final class Node implements Env {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** When the last message to each address arrives, so that the next can stay behind it. */
+  final Map<Address, Long> lastArrivals = new HashMap<>();
+
+  private final World world;
+  private final Network network;
+  private final Machine machine;
+  private final Address address;
+  private final RandomGenerator random;
+  private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+  private final List<Runnable> outbox = new ArrayList<>();
+  private @Nullable Actor actor;
+  private long wantedNanos = NEVER;
+  private long timerNanos = NEVER;
+  private long pausedUntil;
+  private boolean turnComing;
+  private boolean listening = true;
+  private boolean dead;
+  private long turns;
+
+  /** Takes the address over from any earlier node. */
+  public Node(World world, Network network, Machine machine, Address address) {
+    this.world = world;
+    this.network = network;
+    this.machine = machine;
+    this.address = address;
+    this.random = world.random().split();
+    network.attach(this);
+  }
+
+  public void start(Actor actor) {
+    this.actor = actor;
+    wake();
+  }
+
+  /** Ends the actor at once. What it has not yet written is lost. */
+  public void kill() {
+    dead = true;
+    inbox.clear();
+  }
+
+  /** Stops this thread alone. */
+  public void pause(long nanos) {
+    world.trace(() -> "FAULT " + address + " hangs for " + nanos / World.MILLISECOND + " ms");
+    pausedUntil = Math.max(pausedUntil, world.now() + nanos);
+  }
+
+  /** Returns when the latest pause of this thread, or of its machine, ends or ended. */
+  public long pausedUntil() {
+    return Math.max(pausedUntil, machine.pausedUntil());
+  }
+
+  /** Sets whether messages reach the actor. */
+  public void listen(boolean listening) {
+    this.listening = listening;
+  }
+
+  public long turns() {
+    return turns;
+  }
+
+  public boolean dead() {
+    return dead;
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  @Override
+  public Address self() {
+    return address;
+  }
+
+  @Override
+  public Clock clock() {
+    return machine;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void send(Address to, Message message) {
+    outbox.add(() -> network.send(this, to, message));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!dead) {
+      inbox.add(task);
+      wake();
+    }
+  }
+
+  void deliver(Consumer<Actor> delivery) {
+    Actor receiver = actor;
+    if (listening && receiver != null) {
+      execute(() -> delivery.accept(receiver));
+    }
+  }
+
+  private void wake() {
+    if (!turnComing) {
+      turnComing = true;
+      world.after(world.random().nextLong(5, 100) * World.MICROSECOND, this::turn);
+    }
+  }
+
+  private void turn() {
+    if (dead || actor == null) {
+      turnComing = dead;
+      return;
+    }
+    if (world.now() < pausedUntil()) {
+      // Threads that wake together run in any order.
+      world.after(pausedUntil() - world.now() + world.between(1, World.MILLISECOND), this::turn);
+      return;
+    }
+    // A real shell reads only so much in a turn, so timers may run before all waiting mail is read.
+    int count = world.chance(0.1) ? world.random().nextInt(inbox.size() + 1) : inbox.size();
+    for (int i = 0; i < count && !dead; i++) {
+      inbox.remove().run();
+    }
+    if (dead) {
+      return;
+    }
+    turns++;
+    wantedNanos = actor.endTurn();
+    if (!dead) {
+      outbox.forEach(Runnable::run);
+    }
+    outbox.clear();
+    turnComing = false;
+    if (inbox.isEmpty()) {
+      setTimer();
+    } else {
+      wake();
+    }
+  }
+
+  private void setTimer() {
+    if (dead || wantedNanos > machine.peekNanos() + World.FOREVER) {
+      return;
+    }
+    long delayNanos = machine.delayUntil(Math.max(0, wantedNanos));
+    long atNanos = world.now() + delayNanos;
+    if (atNanos < timerNanos) {
+      timerNanos = atNanos;
+      world.after(delayNanos, () -> timerFired(atNanos));
+    }
+  }
+
+  private void timerFired(long atNanos) {
+    if (atNanos == timerNanos) {
+      timerNanos = NEVER;
+      if (machine.peekNanos() >= wantedNanos) {
+        wake();
+      } else {
+        setTimer();
+      }
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.leasehold.sim.check;
+
+import static dev.leasehold.sim.check.Step.ABSENT;
+import static dev.leasehold.sim.check.Step.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class SerializerTest {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  @Test
+  void aReadDuringAWriteMaySeeEitherValue() {
+    assertThat(objection(put(1, 1, 9), read(2, 3, ABSENT), read(4, 5, 1))).isEmpty();
+  }
+
+  @Test
+  void aReadMayNotGoBack() {
+    assertThat(objection(put(1, 1, 9), read(2, 3, 1), read(4, 5, ABSENT))).isPresent();
+  }
+
+  @Test
+  void aReadAfterAnAnswerMustSeeIt() {
+    assertThat(objection(put(1, 1, 2), put(2, 3, 4), read(5, 6, 1))).isPresent();
+  }
+
+  @Test
+  void overlappingWritesMayLandInEitherOrder() {
+    assertThat(objection(put(1, 1, 4), put(2, 2, 3), read(5, 6, 2))).isEmpty();
+  }
+
+  @Test
+  void twoUpdatesMayNotStartFromOneValue() {
+    Step first = step(2, 3, 6, new Step.Access(0, 1, NONE, 2));
+    Step second = step(3, 4, 5, new Step.Access(0, 1, NONE, 3));
+    assertThat(objection(put(1, 1, 2), first, second)).isPresent();
+  }
+
+  @Test
+  void anUnansweredDeleteExplainsOneAbsenceButNotTwo() {
+    Step delete = new Step(9, 3, NEVER, false, List.of(new Step.Access(0, NONE, NONE, ABSENT)));
+    assertThat(objection(put(1, 1, 2), delete, read(4, 5, 1), read(6, 7, ABSENT))).isEmpty();
+    assertThat(
+            objection(put(1, 1, 2), delete, read(4, 5, ABSENT), put(2, 6, 7), read(8, 9, ABSENT)))
+        .isPresent();
+  }
+
+  @Test
+  void halfATransferIsRejectedThoughEachKeyIsLinearizable() {
+    Step transfer =
+        step(1, 1, 9, new Step.Access(0, ABSENT, NONE, 1), new Step.Access(1, ABSENT, NONE, 1));
+    Step otherKey = step(0, 4, 5, new Step.Access(1, ABSENT, NONE, NONE));
+    assertThat(objection(transfer, read(2, 3, 1), otherKey)).isPresent();
+  }
+
+  private static Optional<String> objection(Step... steps) {
+    return Serializer.objection(List.of(steps), 2);
+  }
+
+  private static Step put(int request, long start, long end) {
+    return step(request, start, end, new Step.Access(0, NONE, NONE, request));
+  }
+
+  private static Step read(long start, long end, int saw) {
+    return step(0, start, end, new Step.Access(0, saw, NONE, NONE));
+  }
+
+  private static Step step(int request, long start, long end, Step.Access... accesses) {
+    return new Step(request, start, end, true, List.of(accesses));
+  }
+}
