@@ -98,12 +98,13 @@ record Mix(
         List.of());
   }
 
-  /** Whether nothing goes wrong, so that every call must succeed. */
+  /** Whether nothing goes wrong, so that every call must succeed. Always moving can starve one. */
   boolean gentle() {
     return faults.isEmpty()
         && weather.equals(Network.Weather.CALM)
         && smallMembers == 0
-        && retention.equals(DAY);
+        && retention.equals(DAY)
+        && policy != MovePolicy.ALWAYS_MOVE;
   }
 
   Machine newMachine(World world, String name) {

@@ -49,6 +49,7 @@ final class Service implements Observer {
     this.cluster = cluster;
     this.world = cluster.world;
     this.machine = machine;
+    machine.stallInClock(0, 0);
     boolean small = world.chance(cluster.mix.smallMembers());
     world.trace(
         () -> "START " + machine + (oldBuild ? ", an old build" : "") + (small ? ", small" : ""));
@@ -154,7 +155,7 @@ final class Service implements Observer {
                   MILLISECOND,
                   () -> {
                     world.require(
-                        waiting.isEmpty(),
+                        waiting.isEmpty() || world.now() <= machine.disturbedUntil(),
                         "deadline",
                         () -> machine + " closed with calls waiting: " + waiting);
                     crash();

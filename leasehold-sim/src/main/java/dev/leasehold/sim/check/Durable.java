@@ -6,6 +6,7 @@ import dev.leasehold.sim.world.World;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,8 @@ public final class Durable {
 
   /** The commits that were sent, by member and sequence; empty once one has landed. */
   private final Map<List<Long>, Optional<Commit>> undecided = new HashMap<>();
+
+  private final Map<Integer, List<Integer>> earlier = new HashMap<>();
 
   public Durable(World world) {
     this.world = world;
@@ -95,6 +98,10 @@ public final class Durable {
     for (int i = kept; trail != null && i < trail.length; i++) {
       int request = trail[i];
       boolean first = past.predecessors.put(request, i == 0 ? Step.ABSENT : trail[i - 1]) == null;
+      if (past.lastRequest != 0) {
+        earlier.computeIfAbsent(request, k -> new ArrayList<>()).add(past.lastRequest);
+      }
+      past.lastRequest = request;
       world.require(first, "P6", () -> "#" + request + " landed twice on " + key);
     }
     past.trail = trail;
@@ -118,6 +125,11 @@ public final class Durable {
     return predecessor(key, request) != Step.NONE || past(key).replacedNanos >= sinceNanos;
   }
 
+  /** Returns, for each key that a request shows in, the request that showed there before it. */
+  List<Integer> earlier(int request) {
+    return earlier.getOrDefault(request, List.of());
+  }
+
   private Past past(int key) {
     return pasts.computeIfAbsent(key, k -> new Past());
   }
@@ -125,6 +137,7 @@ public final class Durable {
   private static final class Past {
     final Map<Integer, Integer> predecessors = new HashMap<>();
     int @Nullable [] trail;
+    int lastRequest;
     long epoch;
     long version;
     long replacedNanos = -1;

@@ -78,14 +78,25 @@ public final class History {
         world.require(
             !landed || changed(answer), "P6", () -> request + " landed, yet ended in " + answer);
         steps.add(
-            new Step(request.number(), story.start, story.end, true, accesses(request, answer)));
+            new Step(
+                request.number(),
+                story.start,
+                story.end,
+                true,
+                accesses(request, answer),
+                durable.earlier(request.number())));
       } else if (story.open == 0) {
         world.require(
             !landed, "not applied", () -> request + " landed after it was answered 'not applied'");
       } else if (request.kind().writes()) {
         steps.add(
             new Step(
-                request.number(), story.start, Long.MAX_VALUE, landed, accesses(request, null)));
+                request.number(),
+                story.start,
+                Long.MAX_VALUE,
+                landed,
+                accesses(request, null),
+                durable.earlier(request.number())));
       }
     }
     Optional<String> objection = Serializer.objection(steps, keys);

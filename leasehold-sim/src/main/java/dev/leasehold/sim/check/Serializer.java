@@ -15,9 +15,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches for one order of all steps, over all keys, that explains every answer and puts no step
- * before one that had ended when it started: strict serializability, which for one key is
- * linearizability.
+ * Searches for one order of all steps, over all keys, that explains every answer, agrees with the
+ * order of commits, and puts no step before one that had ended when it started: strict
+ * serializability, which for one key is linearizability.
  *
  * <p>Three rules keep the search short. A step that writes nothing is placed as soon as it fits. A
  * state is never overwritten while a step that saw it is unplaced, since only absence can return.
@@ -30,6 +30,7 @@ public final class Serializer {
   private final List<Step> uncertain;
   private final Map<Long, BitSet> witnesses = new HashMap<>();
   private final Set<Position> visited = new HashSet<>();
+  private final Map<Integer, Integer> indexes = new HashMap<>();
   private Position farthest;
 
   private Serializer(List<Step> steps, int keys) {
@@ -37,6 +38,7 @@ public final class Serializer {
         steps.stream().filter(Step::certain).sorted(Comparator.comparingLong(Step::start)).toList();
     uncertain = steps.stream().filter(step -> !step.certain()).toList();
     for (int i = 0; i < certain.size(); i++) {
+      indexes.put(certain.get(i).request(), i);
       for (Step.Access access : certain.get(i).accesses()) {
         if (access.saw() > Step.ABSENT) {
           witnesses.computeIfAbsent(name(access.key(), access.saw()), k -> new BitSet()).set(i);
@@ -72,7 +74,9 @@ public final class Serializer {
         for (int index : ready) {
           Step step = certain.get(index);
           BitSet placed = with(position.placed, index);
-          if (step.fits(position.states) && hidesNothing(step, position.states, placed)) {
+          if (step.fits(position.states)
+              && hidesNothing(step, position.states, placed)
+              && step.follows().stream().map(indexes::get).allMatch(placed::get)) {
             open.push(new Position(placed, position.used, step.after(position.states)));
           }
         }

@@ -8,8 +8,15 @@ import java.util.List;
  *
  * @param start with {@code end}, positions in the order of all calls and answers
  * @param certain false if the request may have had no effect
+ * @param follows the requests that the store shows just before it on its keys
  */
-public record Step(int request, long start, long end, boolean certain, List<Access> accesses) {
+public record Step(
+    int request,
+    long start,
+    long end,
+    boolean certain,
+    List<Access> accesses,
+    List<Integer> follows) {
   public static final int ABSENT = 0;
 
   /** Stands for a state that the request did not learn, or did not write. */

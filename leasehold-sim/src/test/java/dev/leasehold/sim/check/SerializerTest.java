@@ -40,7 +40,8 @@ class SerializerTest {
 
   @Test
   void anUnansweredDeleteExplainsOneAbsenceButNotTwo() {
-    Step delete = new Step(9, 3, NEVER, false, List.of(new Step.Access(0, NONE, NONE, ABSENT)));
+    Step delete =
+        new Step(9, 3, NEVER, false, List.of(new Step.Access(0, NONE, NONE, ABSENT)), List.of());
     assertThat(objection(put(1, 1, 2), delete, read(4, 5, 1), read(6, 7, ABSENT))).isEmpty();
     assertThat(
             objection(put(1, 1, 2), delete, read(4, 5, ABSENT), put(2, 6, 7), read(8, 9, ABSENT)))
@@ -68,6 +69,6 @@ class SerializerTest {
   }
 
   private static Step step(int request, long start, long end, Step.Access... accesses) {
-    return new Step(request, start, end, true, List.of(accesses));
+    return new Step(request, start, end, true, List.of(accesses), List.of());
   }
 }
