@@ -88,7 +88,7 @@ public final class Server implements AutoCloseable {
   /** Hands over each group that this server leads, and stops. */
   @Override
   public synchronized void close() {
-    replicas.forEach(Replica::close);
+    replicas.parallelStream().forEach(Replica::close);
     closeFiles();
   }
 

@@ -20,9 +20,7 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.disk.VoteFile;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -81,12 +79,11 @@ final class RaftLink implements Actor {
     rule.trustDisk();
   }
 
-  /** While a replica is being replaced, the voters of the old and the new list are both asked. */
+  /** During a replacement these are the new list; JRaft also counts a quorum of the old one. */
   private List<Address> voters() {
-    Set<Address> voters = new LinkedHashSet<>(Peers.addresses(raft.getCurrentConf()));
-    voters.addAll(rule.peers());
-    voters.remove(settings.self());
-    return List.copyOf(voters);
+    return Peers.addresses(raft.getCurrentConf()).stream()
+        .filter(peer -> !peer.equals(settings.self()))
+        .toList();
   }
 
   @Override

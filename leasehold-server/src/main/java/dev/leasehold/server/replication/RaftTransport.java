@@ -30,18 +30,18 @@ public final class RaftTransport implements RaftRpcFactory {
 
   /** Connects on demand. JRaft is told that every peer is connected, so it never waits for one. */
   private static final class Client implements RpcClient {
-    private @Nullable RaftOptions options;
+    private @Nullable RaftSetup options;
 
     @Override
     public boolean init(RpcOptions nodeOptions) {
-      options = (RaftOptions) nodeOptions;
+      options = (RaftSetup) nodeOptions;
       return true;
     }
 
     @Override
     public void invokeAsync(
         Endpoint peer, Object request, InvokeContext context, InvokeCallback done, long timeoutMs) {
-      RaftOptions replica = Objects.requireNonNull(options);
+      RaftSetup replica = Objects.requireNonNull(options);
       replica.raftThread.execute(
           () ->
               replica.calls.call(

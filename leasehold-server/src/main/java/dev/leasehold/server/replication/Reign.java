@@ -24,7 +24,7 @@ final class Reign<T> {
    * JRaft would refuse an entry when a queue is full, and take the next. So no more than this are
    * let past the last one that is both applied and on this replica's disk.
    */
-  private static final int MAX_IN_RAFT = RaftOptions.QUEUE_SLOTS / 2;
+  private static final int MAX_IN_RAFT = RaftSetup.QUEUE_SLOTS / 2;
 
   private static final long RETRY_NANOS = 5 * Timing.MILLISECOND_NANOS;
   private static final byte[] NO_CONTEXT = {};

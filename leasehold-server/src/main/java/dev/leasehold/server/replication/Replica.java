@@ -37,6 +37,9 @@ public final class Replica<T> implements AutoCloseable {
   static {
     // JRaft sizes its shared pools by this; they only pass on heartbeats and failures.
     System.setProperty("jraft.available_processors", "1");
+    // It reads a piece of a snapshot into a buffer that it grows, and copies, by this much at a
+    // time.
+    System.setProperty("jraft.byte_buf.size", Integer.toString(RaftSetup.SNAPSHOT_PIECE_BYTES));
   }
 
   private final ReplicaSettings settings;
@@ -48,7 +51,7 @@ public final class Replica<T> implements AutoCloseable {
   private final FileLog log;
   private final RoleHost<T> host;
   private final RaftLink link;
-  private final RaftOptions options;
+  private final RaftSetup options;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean running;
@@ -115,7 +118,7 @@ public final class Replica<T> implements AutoCloseable {
     Applier<T> applier =
         new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), pool, this::fail);
     this.link = new RaftLink(raftNode.env(), settings, raft, votes, applier, pool);
-    this.options = new RaftOptions(settings, log, votes, this::onRaftThread, link.calls);
+    this.options = new RaftSetup(settings, log, votes, this::onRaftThread, link.calls);
     options.setFsm(applier);
   }
 

@@ -83,7 +83,8 @@ public final class ReplicaClient implements AutoCloseable {
         "The group did not become " + replicas,
         limit,
         () ->
-            leader(replicas).flatMap(l -> ask(l, ReplicaOrder.Kind.SET_REPLICAS, replicas).join()));
+            leaderOfEither(replicas)
+                .flatMap(l -> ask(l, ReplicaOrder.Kind.SET_REPLICAS, replicas).join()));
   }
 
   /**
@@ -94,6 +95,18 @@ public final class ReplicaClient implements AutoCloseable {
    */
   public Optional<ReplicaStatus> trustDisk(Address replica) {
     return ask(replica, ReplicaOrder.Kind.TRUST_DISK, List.of()).join();
+  }
+
+  /** The replica that is being replaced may be alive, and lead. */
+  private Optional<Address> leaderOfEither(List<Address> wanted) {
+    return leader(wanted)
+        .or(
+            () ->
+                leader(
+                    statuses(wanted).stream()
+                        .flatMap(status -> status.replicas().stream())
+                        .distinct()
+                        .toList()));
   }
 
   private <R> R await(String otherwise, Duration limit, Supplier<Optional<R>> attempt)

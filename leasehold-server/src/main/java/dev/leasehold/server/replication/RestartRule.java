@@ -123,7 +123,7 @@ final class RestartRule {
         : "the leader's entries up to " + leader.lastIndex();
   }
 
-  List<Address> peers() {
+  private List<Address> peers() {
     return replicas.stream().filter(replica -> !replica.equals(self)).toList();
   }
 }

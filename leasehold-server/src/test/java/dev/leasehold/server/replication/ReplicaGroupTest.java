@@ -158,6 +158,35 @@ class ReplicaGroupTest {
   }
 
   @Test
+  void aReplacementLeavesNoTraceInLaterUnanimousElections() throws Exception {
+    group = new TestGroup(root, 3);
+    Address old = group.leader();
+    Address successor = TestPorts.servers(1).get(0);
+    group.addresses.set(group.addresses.indexOf(old), successor);
+    group.start(successor);
+    group.client.setReplicas(group.addresses, PATIENCE);
+    group.client.awaitCaughtUp(successor, PATIENCE);
+    group.kill(old);
+    add(1, SMALL);
+
+    assertNothingLost();
+
+    // Only a replica that has run since before the replacement has the log, and so can win.
+    Address veteran =
+        group.addresses.stream().filter(a -> !a.equals(successor)).findFirst().orElseThrow();
+    List<Address> others = group.addresses.stream().filter(a -> !a.equals(veteran)).toList();
+    others.forEach(group::kill);
+    while (group.role(veteran).leading) {
+      Thread.sleep(10);
+    }
+    for (Address other : others) {
+      group.wipe(other);
+      group.start(other);
+    }
+    assertNothingLost();
+  }
+
+  @Test
   void aDeadReplicaIsReplacedOnANewAddress() throws Exception {
     group = new TestGroup(root, 3);
     add(40, LARGE);
@@ -204,7 +233,7 @@ class ReplicaGroupTest {
     group = new TestGroup(root, 3);
     NumbersRole leader = group.role(group.leader());
     List<CompletableFuture<Boolean>> writes = new ArrayList<>();
-    for (int i = 0; i < 3 * RaftOptions.QUEUE_SLOTS; i++) {
+    for (int i = 0; i < 3 * RaftSetup.QUEUE_SLOTS; i++) {
       writes.add(leader.add(++added, i == 100 ? 20 << 20 : SMALL));
     }
     assertThat(writes).allMatch(CompletableFuture::join);

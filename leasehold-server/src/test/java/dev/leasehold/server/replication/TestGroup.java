@@ -26,7 +26,7 @@ final class TestGroup implements AutoCloseable {
   final ReplicaClient client = new ReplicaClient("test", Security.loopbackOnly());
   final Map<Address, Throwable> failures = new ConcurrentHashMap<>();
   private final Map<Address, Replica<?>> running = new HashMap<>();
-  private final Map<Address, NumbersRole> roles = new HashMap<>();
+  private final Map<Address, NumbersRole> roles = new ConcurrentHashMap<>();
   private final Path root;
 
   /** Starts the group, and waits until every replica has caught up. */

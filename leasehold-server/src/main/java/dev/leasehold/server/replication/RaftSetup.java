@@ -2,21 +2,24 @@ package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import java.util.concurrent.Executor;
 
 /** How JRaft is set up, and how {@link RaftTransport} finds the replica that it serves. */
-final class RaftOptions extends NodeOptions {
+final class RaftSetup extends NodeOptions {
   /** The slots in each of JRaft's queues. It refuses an entry when one is full. */
   static final int QUEUE_SLOTS = 4096;
+
+  static final int SNAPSHOT_PIECE_BYTES = 512 << 10;
 
   private static final int LEADER_SILENCE_MILLIS = 600;
 
   final Executor raftThread;
   final RaftCalls calls;
 
-  RaftOptions(
+  RaftSetup(
       ReplicaSettings settings,
       LogStorage log,
       RaftMetaStorage votes,
@@ -29,14 +32,12 @@ final class RaftOptions extends NodeOptions {
     setServiceFactory(
         new DefaultJRaftServiceFactory() {
           @Override
-          public LogStorage createLogStorage(
-              String uri, com.alipay.sofa.jraft.option.RaftOptions options) {
+          public LogStorage createLogStorage(String uri, RaftOptions options) {
             return log;
           }
 
           @Override
-          public RaftMetaStorage createRaftMetaStorage(
-              String uri, com.alipay.sofa.jraft.option.RaftOptions options) {
+          public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
             return votes;
           }
         });
@@ -49,7 +50,7 @@ final class RaftOptions extends NodeOptions {
     getRaftOptions().setMaxAppendBufferSize(4 << 20);
     getRaftOptions().setMaxBodySize(1 << 20);
     getRaftOptions().setMaxReplicatorInflightMsgs(8);
-    getRaftOptions().setMaxByteCountPerRpc(512 << 10);
+    getRaftOptions().setMaxByteCountPerRpc(SNAPSHOT_PIECE_BYTES);
     getRaftOptions().setSyncMeta(true);
   }
 }
