@@ -1,0 +1,85 @@
+package dev.leasehold.server.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.store.Key;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens files that the first release wrote. They are never written again. */
+class StoredFormatTest {
+  private static final Path SAMPLES = Path.of("src/test/resources/store-v1");
+  private static final Key ADA = new Key("inventory", "ada");
+  private static final Key BO = new Key("inventory", "bo");
+  private static final RequestId ORDER =
+      RequestId.of("order-17", Instant.ofEpochMilli(TestShards.START_MILLIS));
+
+  private final TestShards cluster = new TestShards(1);
+
+  @Test
+  void aSnapshotAndTheLogEntryAfterIt(@TempDir Path folder) throws IOException {
+    Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
+    Folders.share(SAMPLES.resolve("snapshot"), snapshot, file -> false);
+    Storage storage = new RocksStorage(folder.resolve("work"));
+    try (ShardRole role =
+        new ShardRole(
+            cluster.env(),
+            cluster.shards.get(0),
+            List.of(),
+            0,
+            Duration.ZERO,
+            storage,
+            Audit.NONE)) {
+      role.restore(snapshot);
+      role.apply(9, Files.readAllBytes(SAMPLES.resolve("entry")), null);
+      Rows rows = new ShardState(storage, cluster.env(), Audit.NONE, 4096).rows;
+      assertThat(rows.read(ADA).row().value()).asString(UTF_8).isEqualTo("axe");
+      assertThat(rows.read(BO).row().value()).asString(UTF_8).isEqualTo("helmet");
+      assertThat(rows.findReceipt(ADA, ORDER).receipt().fingerprint()).isEqualTo(9);
+      assertThat(rows.head(new Key("inventory", "cy")))
+          .extracting(Head::epoch, Head::version)
+          .containsExactly(4L, 1L);
+      assertThat(rows.fences(null, 3)).isTrue();
+    }
+  }
+
+  @Test
+  void aBackup() throws IOException {
+    Backups.Shards shards = requests -> Map.of(0, cluster.call(0, requests.get(0)).join());
+    new Backups("new", 1, shards, cluster.env().clock()).restore(SAMPLES.resolve("backup"));
+    assertThat(cluster.read(ADA).join().row().value()).asString(UTF_8).isEqualTo("sword");
+    assertThat(cluster.read(BO).join().row().value()).isNull();
+  }
+
+  @Test
+  void anAuditFile() throws IOException {
+    List<AuditFile.Event> events = new ArrayList<>();
+    AuditFile.read(SAMPLES.resolve("audit"), events::add);
+    assertThat(events)
+        .hasSize(5)
+        .endsWith(new AuditFile.Event(6, AuditFile.Kind.COMMIT, ADA, 3, 1));
+  }
+
+  @Test
+  void anEntryOfALaterFormatIsRefused() {
+    ShardRole role = cluster.shards.get(0).roles.get(1);
+    assertThatThrownBy(() -> role.apply(9, new byte[] {2}, null)).hasMessageContaining("version 2");
+  }
+
+  /** Where each key is stored depends on it. */
+  @Test
+  void keysKeepTheirShards() {
+    assertThat(List.of(ADA.slot(1000), BO.slot(1000))).containsExactly(106, 166);
+  }
+}
