@@ -7,6 +7,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,18 +87,52 @@ final class RecordTable {
     }
   }
 
-  /** Returns the records, in no order. The table must not change while they are read. */
+  /**
+   * Returns the records in the order of their keys, in which a database takes them much faster. The
+   * table must not change while they are read.
+   */
   Stream<Entry> entries() {
-    return Arrays.stream(slots)
-        .filter(slot -> slot != 0)
-        .mapToObj(s -> new Entry(key(s), value(s)));
+    long[] order =
+        IntStream.range(0, slots.length).filter(i -> slots[i] != 0).asLongStream().toArray();
+    sort(order, 0, order.length, 0);
+    return Arrays.stream(order)
+        .map(item -> slots[(int) item])
+        .mapToObj(slot -> new Entry(key(slot), value(slot)));
+  }
+
+  /**
+   * Sorts slots' indexes, whose keys agree up to {@code depth}, by putting the next four bytes of
+   * each key in the high half of its item. So it makes no object, and reads each key seldom.
+   */
+  private void sort(long[] order, int from, int to, int depth) {
+    boolean longer = false;
+    for (int i = from; i < to; i++) {
+      long slot = slots[(int) order[i]];
+      int length = field(slot, KEY_LENGTH);
+      int digits = 0;
+      for (int at = depth; at < depth + Integer.BYTES; at++) {
+        digits =
+            digits << Byte.SIZE | (at < length ? slab(slot)[offset(slot) + KEY + at] & 0xFF : 0);
+      }
+      order[i] = (long) (digits ^ Integer.MIN_VALUE) << Integer.SIZE | (int) order[i];
+      longer |= length > depth + Integer.BYTES;
+    }
+    Arrays.sort(order, from, to);
+    for (int start = from, end = from; longer && start < to; start = end) {
+      while (end < to && highHalf(order[end]) == highHalf(order[start])) {
+        end++;
+      }
+      if (end - start > 1) {
+        sort(order, start, end, depth + Integer.BYTES);
+      }
+    }
   }
 
   private int find(byte[] key, int hash) {
     int mask = slots.length - 1;
     for (int index = hash & mask; ; index = (index + 1) & mask) {
       long slot = slots[index];
-      if (slot == 0 || (hashIn(slot) == hash && hasKey(slot, key))) {
+      if (slot == 0 || (highHalf(slot) == hash && hasKey(slot, key))) {
         return index;
       }
     }
@@ -133,7 +168,7 @@ final class RecordTable {
     int mask = larger.length - 1;
     for (long slot : slots) {
       if (slot != 0) {
-        int index = hashIn(slot) & mask;
+        int index = highHalf(slot) & mask;
         while (larger[index] != 0) {
           index = (index + 1) & mask;
         }
@@ -173,7 +208,7 @@ final class RecordTable {
     return (int) slot & OFFSET_MASK;
   }
 
-  private static int hashIn(long slot) {
+  private static int highHalf(long slot) {
     return (int) (slot >>> Integer.SIZE);
   }
 }
