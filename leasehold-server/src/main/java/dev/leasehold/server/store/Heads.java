@@ -1,10 +1,12 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.server.store.Records.ClaimRecord;
 import dev.leasehold.server.store.Records.RowRecord;
+import dev.leasehold.server.store.Storage.Entry;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Heads {
   private final Storage storage;
-  private final Clock clock;
+  private final Env env;
   private final long generationBytes;
   private RecordTable young;
   private RecordTable old;
@@ -21,13 +23,15 @@ final class Heads {
   /** Any commit of a key that is in neither generation had landed by this time. */
   private long forgottenNanos;
 
+  private boolean warming;
+
   Heads(Storage storage, Env env, long generationBytes) {
     this.storage = storage;
-    this.clock = env.clock();
+    this.env = env;
     this.generationBytes = generationBytes;
     this.young = new RecordTable(env.random().nextLong(), 0);
     this.old = young.successor();
-    this.forgottenNanos = clock.nanos();
+    this.forgottenNanos = env.clock().nanos();
   }
 
   /** Returns the head of a key, or null if it has no record. */
@@ -58,7 +62,8 @@ final class Heads {
     if (young.bytes() > generationBytes) {
       old = young;
       young = old.successor();
-      forgottenNanos = clock.nanos();
+      warming = false;
+      forgottenNanos = env.clock().nanos();
     }
     young.put(claimKey, fields);
   }
@@ -72,13 +77,48 @@ final class Heads {
 
   private @Nullable Head load(byte[] claimKey) {
     byte[] stored = storage.get(claimKey);
-    if (stored == null) {
-      return null;
-    }
-    ClaimRecord claim = ClaimRecord.of(stored);
-    byte[] row = storage.get(Records.rowKey(claimKey));
-    return row == null
+    return stored == null ? null : headOf(claimKey, stored, storage.get(Records.rowKey(claimKey)));
+  }
+
+  private Head headOf(byte[] claimKey, byte[] claimRecord, byte @Nullable [] rowRecord) {
+    ClaimRecord claim = ClaimRecord.of(claimRecord);
+    return rowRecord == null
         ? new Head(claimKey, claim.epoch(), claim.version(), Head.NEVER)
-        : new Head(claimKey, claim.epoch(), RowRecord.of(row).row().version(), forgottenNanos);
+        : new Head(
+            claimKey, claim.epoch(), RowRecord.of(rowRecord).row().version(), forgottenNanos);
+  }
+
+  /**
+   * Fills the young generation from a scan in the background, which costs far less than a look-up
+   * for each key. The scan may be out of date, but until a generation ends, every key that has
+   * changed is in memory already.
+   */
+  void startWarming() {
+    warming = true;
+    warmFrom(Records.KEYS);
+  }
+
+  void stopWarming() {
+    warming = false;
+  }
+
+  private void warmFrom(byte[] cursor) {
+    Tasks.then(storage.scan(cursor, Records.RECEIPTS), env, this::warm);
+  }
+
+  private void warm(List<Entry> page) {
+    // The last record is left for the next page, which may hold its row.
+    for (int i = 0; i < page.size() - 1 && warming; i++) {
+      Entry entry = page.get(i);
+      Entry next = page.get(i + 1);
+      if (Records.isClaim(entry.key()) && young.get(entry.key()) == null) {
+        boolean hasRow = Arrays.equals(next.key(), Records.rowKey(entry.key()));
+        put(headOf(entry.key(), entry.value(), hasRow ? next.value() : null));
+      }
+    }
+    if (warming && !page.isEmpty()) {
+      Entry last = page.get(page.size() - 1);
+      warmFrom(page.size() > 1 && Records.isClaim(last.key()) ? last.key() : last.nextKey());
+    }
   }
 }

@@ -128,16 +128,22 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   @Override
   public void restore(Path directory) throws IOException {
+    state.heads.stopWarming();
     storage.restore(directory);
     if (storage.get(Records.SUMMARY) == null) {
       throw new IOException(directory + " is not a whole snapshot of a store shard");
     }
     state = new ShardState(storage, env, audit, TABLE_BYTES);
+    // An unused store may yet load a backup, whose records do not pass through the heads.
+    if (state.summary.used) {
+      state.heads.startWarming();
+    }
   }
 
   @Override
   public void close() {
     stoppedLeading();
+    state.heads.stopWarming();
     storage.close();
     audit.close();
   }

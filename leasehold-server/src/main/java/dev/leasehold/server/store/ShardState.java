@@ -25,6 +25,7 @@ final class ShardState {
   final Summary summary;
   final Rows rows;
   final Storage storage;
+  final Heads heads;
   private final Map<Key, Attempt> locks = new HashMap<>();
 
   /** Takes up whatever state the storage holds. */
@@ -32,7 +33,8 @@ final class ShardState {
     byte[] stored = storage.get(Records.SUMMARY);
     this.storage = storage;
     this.summary = stored == null ? new Summary() : Summary.of(stored);
-    this.rows = new Rows(storage, summary, new Heads(storage, env, headBytes), env.clock(), audit);
+    this.heads = new Heads(storage, env, headBytes);
+    this.rows = new Rows(storage, summary, heads, env.clock(), audit);
     summary.prepared.forEach(this::lock);
   }
 
@@ -47,7 +49,8 @@ final class ShardState {
 
   Outcome apply(long index, Message step) {
     if (step instanceof CommitWrites commit) {
-      Outcome outcome = ifFits(commit.commit(), heads -> rows.write(index, commit.commit(), heads));
+      Outcome outcome =
+          ifFits(commit.commit(), fitting -> rows.write(index, commit.commit(), fitting));
       return !outcome.accepted() && rows.landed(commit.commit()) ? Outcome.ACCEPTED : outcome;
     } else if (step instanceof ClaimKey claim) {
       return claim(index, claim.key(), claim.epoch());
@@ -97,7 +100,7 @@ final class ShardState {
     }
     return ifFits(
         part,
-        heads -> {
+        fitting -> {
           summary.prepared.put(attempt, part);
           lock(attempt, part);
         });
@@ -106,8 +109,8 @@ final class ShardState {
   private Outcome decide(long index, Decide decide) {
     return ifFits(
         decide.part(),
-        heads -> {
-          rows.write(index, decide.part(), heads);
+        fitting -> {
+          rows.write(index, decide.part(), fitting);
           summary.decided.put(decide.attempt(), decide.others());
         });
   }
@@ -131,11 +134,11 @@ final class ShardState {
         return isStale(commit) ? Outcome.REFUSED : new Outcome(false, blocker);
       }
     }
-    Head[] heads = rows.fit(commit);
-    if (heads == null) {
+    Head[] fitting = rows.fit(commit);
+    if (fitting == null) {
       return Outcome.REFUSED;
     }
-    action.accept(heads);
+    action.accept(fitting);
     return Outcome.ACCEPTED;
   }
 

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -85,6 +86,26 @@ class ShardTest {
     }
     assertThat(state.rows.read(key).waitNanos()).isEqualTo(WINDOW_NANOS);
     assertThat(state.apply(4, new CommitWrites(cluster.commitOf(2, key))).accepted()).isTrue();
+  }
+
+  @Test
+  void warmingLoadsHeadsButOverwritesNoneThatChangedSinceItsScan() {
+    Storage storage = new MemoryStorage();
+    ShardState before = new ShardState(storage, cluster.env(), Audit.NONE, 1 << 20);
+    List<Key> keys = IntStream.range(0, 3000).mapToObj(i -> new Key("t", "k" + i)).toList();
+    keys.forEach(each -> before.apply(1, new ClaimKey(each, 1)));
+    keys.stream()
+        .skip(1)
+        .forEach(each -> before.apply(2, new CommitWrites(cluster.commitOf(1, each))));
+    ShardState state = new ShardState(storage, cluster.env(), Audit.NONE, 1 << 20);
+    state.heads.startWarming();
+    state.apply(3, new CommitWrites(cluster.commitOf(2, keys.get(1))));
+    cluster.settle();
+    storage.expire(Records.KEYS, Records.END);
+    assertThat(keys.stream().map(each -> state.rows.head(each).version()).toList())
+        .startsWith(0L, 2L)
+        .filteredOn(version -> version == 1)
+        .hasSize(2998);
   }
 
   @Test
