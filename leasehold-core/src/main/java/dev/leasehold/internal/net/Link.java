@@ -172,6 +172,14 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
     }
   }
 
+  /** Writes the rest of a large message at once, since another link is taking over. */
+  void finishMessage() {
+    while (large != null) {
+      writePiece(large);
+    }
+    channel.flush();
+  }
+
   boolean midMessage() {
     return large != null;
   }
@@ -212,9 +220,7 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
       retiring = true;
       idleSweeps = 0;
       board.stopUsing(this);
-      while (large != null) {
-        writePiece(large);
-      }
+      finishMessage();
       sendSignal(Frame.RETIRE);
     }
     if (otherRetired && !retired) {

@@ -11,6 +11,9 @@ final class Peer {
   /** The connection that messages go out on. Others may still be bringing messages in. */
   @Nullable Link link;
 
+  /** The connection before that one, which takes over if it closes. */
+  @Nullable Link spare;
+
   /** Whether a dial is under way, or is waiting out the pause after a failed one. */
   boolean dialling;
 

@@ -185,20 +185,21 @@ final class Switchboard {
     if (dialled) {
       peer.dialling = false;
     }
+    // The newest link is the one known to work: the other end may have lost the earlier one.
     Link earlier = peer.link;
-    // Of two crossed dials, both ends keep the one from the lower address.
-    boolean crossed = earlier != null && dialled != (earlier.dialled != null);
-    if (crossed && dialled != (self.toString().compareTo(peer.address.toString()) < 0)) {
-      link.retire();
+    peer.link = link;
+    peer.spare = earlier;
+    flushSoon(peer);
+    if (earlier == null) {
       return;
     }
-    peer.link = link;
-    // A second inbound link may come from a peer that knows this node by two names, and would
-    // dial again if the first were closed. That one is left to fall idle.
-    if (earlier != null && (crossed || earlier.midMessage())) {
-      earlier.retire();
+    earlier.finishMessage();
+    // Of two crossed dials, the end with the higher address closes its own. Two inbound links may
+    // come from a peer that knows this node by two names, so the earlier is left to fall idle.
+    boolean crossed = dialled != (earlier.dialled != null);
+    if (crossed && self.toString().compareTo(peer.address.toString()) > 0) {
+      (dialled ? link : earlier).retire();
     }
-    flushSoon(peer);
   }
 
   void deliver(Address from, Message message) {
@@ -217,8 +218,9 @@ final class Switchboard {
 
   void stopUsing(Link link) {
     Peer peer = peers.get(link.peer());
-    if (peer != null && peer.link == link) {
-      peer.link = null;
+    if (peer != null && (peer.link == link || peer.spare == link)) {
+      peer.link = peer.link == link ? peer.spare : peer.link;
+      peer.spare = null;
       flushSoon(peer);
     }
   }
@@ -239,11 +241,10 @@ final class Switchboard {
     Peer peer = peer(address);
     if (link.hello() == null) {
       peer.dialling = false;
-      failed(peer);
     } else {
-      failed(peer);
       reportLoss(peer);
     }
+    failed(peer);
   }
 
   private void failed(Peer peer) {
@@ -254,6 +255,7 @@ final class Switchboard {
       peer.failedNanos = now;
       peer.outbox.clear();
       reportLoss(peer);
+      turns.wantTurn();
     }
   }
 

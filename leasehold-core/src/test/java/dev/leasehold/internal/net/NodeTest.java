@@ -11,6 +11,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -34,6 +35,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class NodeTest {
@@ -268,6 +271,34 @@ class NodeTest {
           a.send(address, new Note(1));
         }
         assertThat(a.node.lastProblem().orElseThrow()).containsPattern("silent|no greeting");
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "when this node is called {0}")
+  @ValueSource(strings = {"0.invalid", "z.invalid"})
+  void aPeerThatLostItsConnectionUnnoticedIsAnsweredOnItsNewOne(String name) throws Exception {
+    Station a = start(server().advertise(new Address(name, 0)));
+    try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Address address = new Address("127.0.0.1", peer.getLocalPort());
+      Hello hello = new Hello("one", address, "");
+      byte[] note = Wire.toBytes(out -> Messages.put(out, new Note(1)));
+      byte[] greeting = afterHello(hello, out -> out.writeInt(note.length).writeBytes(note));
+      a.send(address, new Note(0));
+      try (Socket forgotten = peer.accept();
+          Socket fresh = new Socket(peer.getInetAddress(), a.address().port())) {
+        forgotten.getOutputStream().write(greeting);
+        a.nextNumber();
+        fresh.getOutputStream().write(greeting);
+        a.nextNumber();
+
+        a.send(address, new Note(1));
+
+        byte[] expected =
+            afterHello(
+                new Hello("one", a.address(), ""),
+                out -> out.writeInt(note.length).writeBytes(note));
+        assertThat(fresh.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
       }
     }
   }
