@@ -11,6 +11,7 @@ import dev.leasehold.lab.run.ReceiveCommand;
 import dev.leasehold.lab.run.RunCommand;
 import dev.leasehold.lab.run.SendCommand;
 import dev.leasehold.lab.run.SweepCommand;
+import dev.leasehold.lab.transport.TransportBench;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
@@ -40,7 +41,8 @@ public final class Main {
         MergeCommand.class,
         SendCommand.class,
         ReceiveCommand.class,
-        PlotCommand.class
+        PlotCommand.class,
+        TransportBench.class
       })
   static final class Lab {}
 

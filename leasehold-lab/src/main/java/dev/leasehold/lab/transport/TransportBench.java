@@ -32,10 +32,6 @@ public final class TransportBench implements Callable<Integer> {
   @Option(names = "--tls", paramLabel = "FOLDER", description = "Uses what certs wrote there.")
   @Nullable Path tls;
 
-  public static void main(String[] args) {
-    System.exit(new CommandLine(new TransportBench()).execute(args));
-  }
-
   @Override
   public Integer call() {
     Security security =
@@ -44,7 +40,7 @@ public final class TransportBench implements Callable<Integer> {
             : Security.pem(tls.resolve("tls.crt"), tls.resolve("tls.key"), tls.resolve("ca.crt"));
     System.out.printf(
         "%-34s %13s %9s %9s %12s %9s%n",
-        security, "round trips/s", "p50 us", "p99 us", "CPU us each", "4 MiB/s");
+        security, "round trips/s", "p50 us", "p99 us", "CPU us each", "large/s");
     measure("64 B, 1,000 in flight", security, 1000, SMALL_BYTES, null);
     measure("512 B, 1,000 in flight", security, 1000, 512, null);
     measure("64 B, paced from another thread", security, 0, SMALL_BYTES, null);
