@@ -6,7 +6,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.lab.load.Value;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +14,18 @@ import org.jspecify.annotations.Nullable;
 final class HazelcastPeer extends Peer {
   static final String MAP = "items";
 
-  /** Hazelcast's own back pressure blocks the caller, which an open loop must not allow. */
-  private static final int MAX_IN_FLIGHT = 8192;
+  /**
+   * Hazelcast's own back pressure blocks the caller, which an open loop must not allow. The cap is
+   * for each stripe of keys, since a key's calls wait for each other's commits.
+   */
+  private static final int MAX_IN_FLIGHT = 64;
+
+  private static final int STRIPES = 251;
 
   private final HazelcastInstance member;
   private final WriteThrough store;
   private final IMap<Integer, byte[]> map;
-  private final AtomicInteger inFlight = new AtomicInteger();
+  private final AtomicIntegerArray inFlight = new AtomicIntegerArray(STRIPES);
 
   HazelcastPeer(HazelcastInstance member, WriteThrough store) {
     this.member = member;
@@ -30,36 +35,37 @@ final class HazelcastPeer extends Peer {
 
   @Override
   public CompletableFuture<Void> load(int key, Value value) {
-    return call(() -> map.setAsync(key, EntryUpdate.entry(value)));
+    return call(key, () -> map.setAsync(key, EntryUpdate.entry(value)));
   }
 
   @Override
   public CompletableFuture<@Nullable Value> read(int key) {
-    return call(() -> map.getAsync(key))
+    return call(key, () -> map.getAsync(key))
         .<@Nullable Value>thenApply(entry -> entry == null ? null : EntryUpdate.value(entry));
   }
 
   @Override
   CompletableFuture<byte[]> update(Update update) {
-    return call(() -> map.submitToKey(update.key(), new EntryUpdate(update)));
+    return call(update.key(), () -> map.submitToKey(update.key(), new EntryUpdate(update)));
   }
 
   @Override
   CompletableFuture<byte[]> finish(Update update) {
-    return insist(() -> map.submitToKey(update.key(), new EntryUpdate(update)));
+    return insist(update.key(), () -> map.submitToKey(update.key(), new EntryUpdate(update)));
   }
 
-  private <T> CompletableFuture<T> call(Supplier<CompletionStage<T>> call) {
-    return inFlight.get() < MAX_IN_FLIGHT
-        ? insist(call)
+  private <T> CompletableFuture<T> call(int key, Supplier<CompletionStage<T>> call) {
+    return inFlight.get(key % STRIPES) < MAX_IN_FLIGHT
+        ? insist(key, call)
         : CompletableFuture.failedFuture(new NotAppliedException("Too many calls are in flight"));
   }
 
-  private <T> CompletableFuture<T> insist(Supplier<CompletionStage<T>> call) {
-    inFlight.incrementAndGet();
+  private <T> CompletableFuture<T> insist(int key, Supplier<CompletionStage<T>> call) {
+    inFlight.incrementAndGet(key % STRIPES);
     // Without an executor, Hazelcast would hand every callback to a pool.
     return call.get()
-        .whenCompleteAsync((result, failure) -> inFlight.decrementAndGet(), Runnable::run)
+        .whenCompleteAsync(
+            (result, failure) -> inFlight.decrementAndGet(key % STRIPES), Runnable::run)
         .toCompletableFuture();
   }
 

@@ -24,7 +24,7 @@ final class PostgresPeer extends Peer {
   private final Database database;
   private final Lanes<Item, Item> loads;
   private final Lanes<Integer, @Nullable Value> reads;
-  private final Lanes<Update, byte[]> writes;
+  private final List<Lanes<Update, byte[]>> writes = new ArrayList<>();
 
   PostgresPeer(String url) throws IOException {
     database = new Database(url);
@@ -36,9 +36,18 @@ final class PostgresPeer extends Peer {
     reads =
         database.lanes(
             READ_CONNECTIONS, "SELECT * FROM item WHERE key = ANY (?)", PostgresPeer::readAll);
-    writes =
-        database.lanes(
-            WRITE_CONNECTIONS, "SELECT * FROM write_all(?, ?, ?, ?, ?)", PostgresPeer::writeAll);
+    int queues = Integer.getInteger("t.queues", 1);
+    String sql = "SELECT * FROM write_all(?, ?, ?, ?, ?)";
+    if (Boolean.getBoolean("t.early")) {
+      sql =
+          "BEGIN; SET LOCAL synchronous_commit = off; "
+              + sql
+              + "; COMMIT; SELECT pg_logical_emit_message(false, '', '', true)";
+    }
+    for (int i = 0; i < queues; i++) {
+      writes.add(database.lanes(WRITE_CONNECTIONS / queues, sql, PostgresPeer::writeAll));
+      writes.get(i).maxBatch = Integer.getInteger("t.batch", 256);
+    }
   }
 
   private static List<Item> loadAll(PreparedStatement insert, List<Item> items)
@@ -84,7 +93,10 @@ final class PostgresPeer extends Peer {
     call.setObject(4, sorted.stream().mapToLong(Update::change).toArray());
     call.setObject(5, sorted.stream().map(Update::withReceipt).toArray(Boolean[]::new));
     byte[][] answers = new byte[updates.size()][];
-    try (var rows = call.executeQuery()) {
+    for (boolean found = call.execute(); !found; ) {
+      found = call.getMoreResults();
+    }
+    try (var rows = call.getResultSet()) {
       for (int i = 0; rows.next(); i++) {
         answers[order.get(i)] = rows.getBytes(1);
       }
@@ -104,7 +116,7 @@ final class PostgresPeer extends Peer {
 
   @Override
   CompletableFuture<byte[]> update(Update update) {
-    return writes.submit(update);
+    return writes.get(Math.floorMod(State.tag(update.key()), writes.size())).submit(update);
   }
 
   @Override

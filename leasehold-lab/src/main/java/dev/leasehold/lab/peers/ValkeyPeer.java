@@ -67,13 +67,16 @@ final class ValkeyPeer extends Peer {
       throws IOException {
     requests.forEach(request -> connection.sendCommand(request.command, request.arguments));
     String[] wait = System.getProperty("t.wait", "1,1,1").split(",", -1);
-    int extra = 1;
     if (!wait[0].equals("0")) {
       connection.sendCommand(Command.WAIT, wait[0], "0");
-      extra++;
+    } else {
+      connection.sendCommand(Command.WAITAOF, wait[1], wait[2], "0");
     }
-    connection.sendCommand(Command.WAITAOF, wait[1], wait[2], "0");
-    List<Object> replies = connection.getMany(requests.size() + extra);
+    List<Object> replies = connection.getMany(requests.size() + 1);
+    if (!wait[0].equals("0")) {
+      connection.sendCommand(Command.WAITAOF, wait[1], wait[2], "0");
+      connection.getOne();
+    }
     for (Object reply : replies) {
       if (reply instanceof Exception e) {
         throw new IOException(e);
