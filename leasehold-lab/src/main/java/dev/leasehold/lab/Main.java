@@ -2,6 +2,8 @@ package dev.leasehold.lab;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.lab.micro.CallsCommand;
+import dev.leasehold.lab.micro.ReadCommand;
 import dev.leasehold.lab.peers.PlotCommand;
 import dev.leasehold.lab.run.ClusterUpCommand;
 import dev.leasehold.lab.run.DemoCommand;
@@ -42,7 +44,9 @@ public final class Main {
         SendCommand.class,
         ReceiveCommand.class,
         PlotCommand.class,
-        TransportBench.class
+        TransportBench.class,
+        CallsCommand.class,
+        ReadCommand.class
       })
   static final class Lab {}
 
