@@ -21,7 +21,7 @@ public final class ReadOp extends Op {
   /** Leaves time for the directory to say that a silent owner has left already. */
   private static final long SILENT_PATIENCE_NANOS = 10 * Timing.MILLISECOND_NANOS;
 
-  private static final int MAX_DIRECT_READS = 4096;
+  private static final int MAX_DIRECT_READS = 1024;
 
   private final Completion<Value> completion;
   private long patienceNanos = PATIENCE_NANOS;

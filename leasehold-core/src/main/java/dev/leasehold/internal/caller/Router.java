@@ -204,16 +204,19 @@ public final class Router {
     }
   }
 
-  public void tick(long nowNanos) {
-    ops.forEach(op -> tick(op, nowNanos));
+  /**
+   * Runs the timers. A call that would be overdue by the next tick, {@code gapNanos} on, ends now.
+   */
+  public void tick(long nowNanos, long gapNanos) {
+    ops.forEach(op -> tick(op, nowNanos, nowNanos + gapNanos + TICK_NANOS));
   }
 
-  private void tick(Op op, long nowNanos) {
+  private void tick(Op op, long nowNanos, long nextTickNanos) {
     op.tick(this, nowNanos);
     if (op.done) {
       return;
     }
-    if (nowNanos + 2 * TICK_NANOS > op.deadlineNanos) {
+    if (nextTickNanos > op.deadlineNanos) {
       giveUp(op, "The call on " + op.key + " timed out");
     } else if (op.retryNanos != 0 && nowNanos >= op.retryNanos) {
       op.retryNanos = 0;
@@ -228,8 +231,9 @@ public final class Router {
     }
   }
 
-  public boolean busy() {
-    return ops.size() > 0;
+  /** Returns how many calls are under way. */
+  public int waiting() {
+    return ops.size();
   }
 
   /** Ends every call, since the member is closing. */

@@ -114,12 +114,15 @@ final class Dispatcher {
   }
 
   void tick(Work work, long nowNanos) {
-    work.queue.removeIf(job -> job.answered);
-    work.heldReads.removeIf(job -> job.answered);
     if (work.reservedBy != 0 && nowNanos >= work.reservedUntilNanos) {
       work.reservedBy = 0;
+      agenda.wake(work);
     }
-    agenda.wake(work);
+    if (!work.queue.isEmpty() || !work.heldReads.isEmpty()) {
+      work.queue.removeIf(job -> job.answered);
+      work.heldReads.removeIf(job -> job.answered);
+      agenda.wake(work);
+    }
   }
 
   private void answerReads(Work work) {

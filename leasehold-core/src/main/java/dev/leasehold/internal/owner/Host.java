@@ -230,10 +230,15 @@ public final class Host {
     jobs.tick(nowNanos);
     mover.tick(nowNanos);
     evictor.tick(nowNanos);
-    agenda.forEach(work -> dispatcher.tick(work, nowNanos));
-    agenda.forEach(work -> lender.tick(work, nowNanos));
-    agenda.forEach(work -> mover.tick(work, nowNanos));
-    agenda.forEach(work -> ownership.tick(work, nowNanos));
+    agenda.forEach(
+        work -> {
+          dispatcher.tick(work, nowNanos);
+          lender.tick(work, nowNanos);
+          mover.tick(work, nowNanos);
+          if (!work.dropped) {
+            ownership.tick(work, nowNanos);
+          }
+        });
   }
 
   public boolean hasJobs() {

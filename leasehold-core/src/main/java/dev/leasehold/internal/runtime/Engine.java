@@ -39,6 +39,9 @@ public final class Engine implements Actor {
   private static final long HUNG_NANOS = 4000 * Timing.MILLISECOND_NANOS;
   private static final long FORGET_PEERS_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  private static final long TICK_GAP_PER_CALL_NANOS = 2_000;
+  private static final long MAX_TICK_GAP_NANOS = 4 * Router.TICK_NANOS;
+
   /** Bounds a turn, so that local calls cannot keep the sockets waiting. */
   private static final int MAX_ROUNDS = 16;
 
@@ -133,7 +136,7 @@ public final class Engine implements Actor {
     long nextNanos =
         !quiet
             ? nowNanos
-            : router.busy() || host.busy() || drain != null
+            : router.waiting() > 0 || host.busy() || drain != null
                 ? tickNanos
                 : nowNanos + IDLE_TURN_NANOS;
     return Math.min(
@@ -157,9 +160,14 @@ public final class Engine implements Actor {
   }
 
   private void tick(long nowNanos) {
-    tickNanos = nowNanos + Router.TICK_NANOS;
+    // A tick looks at all that waits. Under overload that must not take the time that would end it.
+    long gapNanos =
+        Math.min(
+            MAX_TICK_GAP_NANOS,
+            Math.max(Router.TICK_NANOS, (long) router.waiting() * TICK_GAP_PER_CALL_NANOS));
+    tickNanos = nowNanos + gapNanos;
     host.tick(nowNanos);
-    router.tick(nowNanos);
+    router.tick(nowNanos, gapNanos);
     if (nowNanos >= forgetPeersNanos) {
       forgetPeersNanos = nowNanos + FORGET_PEERS_NANOS;
       context.peers.forgetIdle(nowNanos);
