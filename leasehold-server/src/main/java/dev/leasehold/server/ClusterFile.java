@@ -203,6 +203,7 @@ public record ClusterFile(
    * @throws IllegalArgumentException naming the file and the setting that is wrong
    */
   public static ClusterFile read(Path file) throws IOException {
+    require(!Files.isDirectory(file), file + " is a folder, not a cluster file");
     try {
       SettingsText text = new SettingsText(Files.readString(file));
       require(text.take("format", FORMAT::equals), "this build reads only format=" + FORMAT);

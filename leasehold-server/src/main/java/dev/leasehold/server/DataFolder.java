@@ -29,6 +29,9 @@ final class DataFolder implements Closeable {
 
   /** Takes a folder that is empty, or that was last used with the same identity lines. */
   static DataFolder take(Path folder, List<String> identity) throws IOException {
+    if (Files.isRegularFile(folder)) {
+      throw new IOException(folder + " is a file, not a data folder");
+    }
     Path path = DiskFiles.createFolder(folder).toRealPath();
     if (!Files.exists(path.resolve(IDENTITY))) {
       requireEmpty(path);

@@ -3,6 +3,11 @@ package dev.leasehold.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.replication.ReplicaClient;
 import java.io.IOException;
@@ -153,16 +158,43 @@ class ServerCommandsTest {
   }
 
   @Test
-  void aRebuiltCoordinatorHasANewGenerationAndRefusesItsOldFolder() throws IOException {
-    startCoordinators(1);
-    Address address = addresses.get(0);
-    assertThat(run("rebuild-coordinator")).isEqualTo(1);
-    assertThat(errors.toString()).contains("Stop every coordinator first");
+  void membersCarryOnAfterTheCoordinatorIsRebuiltFromNothing() throws Exception {
+    addresses = TestPorts.servers(2);
+    Address coordinator = addresses.get(0);
+    ClusterFile.create(List.of(coordinator), 1, List.of(addresses.subList(1, 2))).write(config());
+    for (Address address : addresses) {
+      start(address, data(address)).ready().join();
+    }
+    try (Leasehold member = Leasehold.builder().coordinators(coordinator.toString()).start()) {
+      Table<String> table = member.table("t", Codecs.string());
+      putPatiently(table, "before");
+      long oldMember = table.owner("key").orElseThrow().member();
+      assertThat(run("rebuild-coordinator")).isEqualTo(1);
+      assertThat(errors.toString()).contains("Stop every coordinator first");
 
-    servers.remove(address).close();
-    assertThat(run("rebuild-coordinator")).isZero();
-    assertThat(ClusterFile.read(config()).generation()).isEqualTo(2);
-    assertThatThrownBy(() -> start(address, data(address))).hasMessageContaining("generation=1");
-    assertThat(start(address, root.resolve("empty")).ready()).succeedsWithin(PATIENCE);
+      servers.remove(coordinator).abort();
+      assertThat(run("rebuild-coordinator")).isZero();
+      assertThatThrownBy(() -> start(coordinator, data(coordinator)))
+          .hasMessageContaining("generation=1");
+      start(coordinator, root.resolve("empty")).ready().join();
+
+      // Until the member hears that it is unknown, the store still takes writes at its old epoch.
+      do {
+        putPatiently(table, "after");
+      } while (table.owner("key").filter(owner -> owner.member() != oldMember).isEmpty());
+      assertThat(table.get("key")).isEqualTo("after");
+      assertThat(table.owner("key").orElseThrow().member()).isGreaterThan(oldMember);
+    }
+  }
+
+  private static void putPatiently(Table<String> table, String value) throws InterruptedException {
+    while (true) {
+      try {
+        table.put("key", value);
+        return;
+      } catch (NotAppliedException | OutcomeUnknownException retryable) {
+        Thread.sleep(10);
+      }
+    }
   }
 }

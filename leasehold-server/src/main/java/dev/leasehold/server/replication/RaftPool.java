@@ -1,12 +1,11 @@
 package dev.leasehold.server.replication;
 
-import java.util.concurrent.RunnableFuture;
-
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.NamedThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -37,16 +36,21 @@ final class RaftPool extends ThreadPoolExecutor {
   }
 
   /**
- * JRaft cancels the copy of a snapshot by a flag, and by its future too. It would then start the
- * next copy at once, in the folder that the cancelled one is about to delete.
- */
-@Override protected <V> RunnableFuture<V> newTaskFor(Runnable task, V value) {
-return new FutureTask<>(task, value) {
-@Override public boolean cancel(boolean interrupt) { return false; }
-};
-}
+   * JRaft cancels the copy of a snapshot by a flag, and by its future too. It would then start the
+   * next copy at once, in the folder that the cancelled one is about to delete.
+   */
+  @Override
+  protected <V> RunnableFuture<V> newTaskFor(Runnable task, V value) {
+    return new FutureTask<>(task, value) {
+      @Override
+      public boolean cancel(boolean interrupt) {
+        return false;
+      }
+    };
+  }
 
-@Override public Future<?> submit(Runnable task) {
+  @Override
+  public Future<?> submit(Runnable task) {
     Executor thread = raftThread;
     if (thread == null || task.getClass().getNestHost() != LogManagerImpl.class) {
       return super.submit(task);

@@ -6,13 +6,14 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,18 +27,27 @@ final class Reign<T> {
    */
   private static final int MAX_IN_RAFT = RaftSetup.QUEUE_SLOTS / 2;
 
+  private static final long HUNG_DISK_NANOS = 3000 * Timing.MILLISECOND_NANOS;
   private static final long RETRY_NANOS = 5 * Timing.MILLISECOND_NANOS;
+
+  /**
+   * A round of replication costs a dozen wake-ups and three syncs, whatever it carries. So entries
+   * wait for the round under way, but only this long, which keeps a slow network's pipeline full.
+   */
+  private static final long JOIN_NEXT_ROUND_NANOS = 2 * Timing.MILLISECOND_NANOS;
+
   private static final byte[] NO_CONTEXT = {};
 
   final long term;
   private final Node raft;
-  private final Clock clock;
+  private final LongSupplier nanos;
   private final Executor whileLeading;
   private final ArrayDeque<Task> held = new ArrayDeque<>();
   private final ArrayDeque<Proposal<T>> unapplied = new ArrayDeque<>();
   private List<Runnable> unconfirmed = new ArrayList<>();
   private boolean confirming;
   private long confirmNanos;
+  private long proposedNanos;
 
   /** JRaft fails a proposal only when the term is over, which the role hears of anyway. */
   record Proposal<T>(@Nullable T attachment) implements Closure {
@@ -46,10 +56,10 @@ final class Reign<T> {
   }
 
   /** Takes an executor that runs a task on the role's thread unless the term has ended. */
-  Reign(long term, Node raft, Clock clock, Executor whileLeading) {
+  Reign(long term, Node raft, LongSupplier nanos, Executor whileLeading) {
     this.term = term;
     this.raft = raft;
-    this.clock = clock;
+    this.nanos = nanos;
     this.whileLeading = whileLeading;
   }
 
@@ -70,19 +80,32 @@ final class Reign<T> {
   }
 
   /** Hands this turn's work to JRaft, and returns when another turn is needed. */
-  long endTurn(long appliedButUnsynced) {
-    while (!held.isEmpty() && unapplied.size() - held.size() + appliedButUnsynced < MAX_IN_RAFT) {
-      raft.apply(held.remove());
-    }
-    long nextNanos = held.isEmpty() ? Long.MAX_VALUE : clock.nanos() + RETRY_NANOS;
+  long endTurn(long appliedButUnsynced) throws IOException {
+    long nextNanos = held.isEmpty() ? Long.MAX_VALUE : propose(appliedButUnsynced);
     if (confirming || unconfirmed.isEmpty()) {
       return nextNanos;
     }
-    if (clock.nanos() < confirmNanos) {
+    if (nanos.getAsLong() < confirmNanos) {
       return Math.min(nextNanos, confirmNanos);
     }
     startRound();
     return nextNanos;
+  }
+
+  private long propose(long appliedButUnsynced) throws IOException {
+    long now = nanos.getAsLong();
+    int inRaft = unapplied.size() - held.size();
+    if (inRaft > 0 && now < proposedNanos + JOIN_NEXT_ROUND_NANOS) {
+      return proposedNanos + JOIN_NEXT_ROUND_NANOS;
+    }
+    if (appliedButUnsynced >= MAX_IN_RAFT && now - proposedNanos > HUNG_DISK_NANOS) {
+      throw new IOException("This leader's disk is far behind its followers', and holds up writes");
+    }
+    for (; !held.isEmpty() && inRaft + appliedButUnsynced < MAX_IN_RAFT; inRaft++) {
+      raft.apply(held.remove());
+      proposedNanos = now;
+    }
+    return held.isEmpty() ? Long.MAX_VALUE : now + RETRY_NANOS;
   }
 
   /**
@@ -109,7 +132,7 @@ final class Reign<T> {
       round.forEach(Runnable::run);
     } else {
       unconfirmed.addAll(0, round);
-      confirmNanos = clock.nanos() + RETRY_NANOS;
+      confirmNanos = nanos.getAsLong() + RETRY_NANOS;
     }
   }
 }

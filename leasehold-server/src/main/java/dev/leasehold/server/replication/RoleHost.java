@@ -115,7 +115,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
     }
     LOG.info("{} leads in term {}", settings.name(), term);
     leader = settings.self();
-    reign = new Reign<>(term, raft, env.clock(), task -> whileLeading(term, task));
+    reign = new Reign<>(term, raft, env.clock()::nanos, task -> whileLeading(term, task));
     role().startedLeading();
     caughtUp();
   }
@@ -226,7 +226,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
     return role != null && guard(this::endRoleTurn) ? nextTurnNanos : Long.MAX_VALUE;
   }
 
-  private void endRoleTurn() {
+  private void endRoleTurn() throws IOException {
     nextTurnNanos = role().endTurn();
     if (reign != null) {
       long unsynced = Math.max(0, appliedIndex - log.getLastLogIndex());
