@@ -1,0 +1,112 @@
+package dev.leasehold.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.lease.LeaseMessages.Identity;
+import dev.leasehold.internal.lease.LeaseMessages.Join;
+import dev.leasehold.internal.lease.LeaseMessages.Joined;
+import dev.leasehold.internal.lease.LeaseMessages.Renew;
+import dev.leasehold.internal.lease.LeaseMessages.Revoke;
+import dev.leasehold.internal.lease.LeaseMessages.Standing;
+import dev.leasehold.internal.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The races inside one leader, step by step. */
+class LeaseRoleTest {
+  private static final Standing RENEWED = new Standing(true);
+
+  private final List<Audit.Event> events = new ArrayList<>();
+  private final Script script = new Script(s -> new LeaseRole(s, s, Script.LAYOUT, 1, events::add));
+  private final Renew renew = join(1);
+
+  @Test
+  void aRenewalWaitsForAQuorumRoundThatBeganAfterItArrived() {
+    List<Message> first = script.call(renew);
+    List<Message> second = script.call(renew);
+    assertThat(first).isEmpty();
+    script.quorum();
+    assertThat(first).containsExactly(RENEWED);
+    assertThat(second).isEmpty();
+    script.run(100, true);
+    assertThat(second).containsExactly(RENEWED);
+  }
+
+  @Test
+  void aPunctualRenewalWritesNothingToTheLog() {
+    for (int i = 0; i < 10; i++) {
+      script.run(500, false);
+      script.call(renew);
+      assertThat(script.entries).isEmpty();
+      script.quorum();
+    }
+  }
+
+  @Test
+  void afterALoggedSilenceNoRenewalIsGrantedUntilTheLogHasTakenItBack() {
+    script.run(2000, true);
+    script.quorum();
+    List<Message> first = script.call(renew);
+    List<Message> second = script.call(renew);
+    assertThat(script.confirmations).isEmpty();
+    assertThat(first).isEmpty();
+    script.quorum();
+    assertThat(List.of(first, second)).containsOnly(List.of(RENEWED));
+  }
+
+  @Test
+  void aRenewalThatArrivesOnceExpiryIsProposedIsNotGranted() {
+    script.run(3000, true);
+    assertThat(script.entries).hasSize(1);
+    List<Message> answers = script.call(renew);
+    script.quorum();
+    script.repeat(renew);
+    script.quorum();
+    assertThat(answers).doesNotContain(RENEWED).endsWith(new Standing(false));
+  }
+
+  @Test
+  void aLeaderThatWakesRunsItsTimersBeforeItsMailAndExpiresNobody() {
+    script.stall(10_000);
+    script.run(1000, true);
+    assertStillAMember();
+  }
+
+  @Test
+  void theTimeForWhichALeaderHasNoQuorumDoesNotCount() {
+    script.run(10_000, false);
+    script.run(1000, true);
+    assertStillAMember();
+  }
+
+  @Test
+  void aSmallFleetHasOneMemberRevokedAtATime() {
+    Renew other = join(2);
+    script.role.receive(Script.CLIENT, new Revoke(renew.identity().member()));
+    script.role.receive(Script.CLIENT, new Revoke(other.identity().member()));
+    script.run(10, true);
+    script.quorum();
+    script.role.stoppedLeading();
+    script.role.startedLeading();
+
+    List<Message> refused = script.call(renew);
+    List<Message> granted = script.call(other);
+    script.quorum();
+    assertThat(refused).doesNotContain(RENEWED);
+    assertThat(granted).containsExactly(RENEWED);
+  }
+
+  private void assertStillAMember() {
+    List<Message> answers = script.call(renew);
+    script.quorum();
+    assertThat(answers).containsExactly(RENEWED);
+    assertThat(events).noneMatch(Audit.Expired.class::isInstance);
+  }
+
+  private Renew join(long nonce) {
+    List<Message> answers = script.call(new Join("", nonce, Script.CLIENT));
+    script.quorum();
+    return new Renew(new Identity("one", ((Joined) answers.get(0)).member(), nonce));
+  }
+}

@@ -1,0 +1,136 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Answer;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.replication.Role;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** The world of one leading role, in which time passes and quorums answer only when a test says. */
+final class Script implements Env, Clock, ReplicatedLog<Runnable> {
+  static final Address CLIENT = new Address("client", 1);
+  private static final List<Address> GROUP = List.of(new Address("replica", 1));
+  static final Layout LAYOUT = new Layout("one", GROUP, List.of(GROUP), List.of());
+
+  final ArrayDeque<Runnable> entries = new ArrayDeque<>();
+  final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
+  final Role<Runnable> role;
+  private final Map<Long, List<Message>> answers = new HashMap<>();
+  private long nanos;
+  private long calls;
+
+  Script(Function<Script, Role<Runnable>> roles) {
+    role = roles.apply(this);
+    role.startedLeading();
+  }
+
+  /** Delivers a new request in a turn of its own, and returns the list that its answers go to. */
+  List<Message> call(Message body) {
+    answers.put(++calls, new ArrayList<>());
+    repeat(body);
+    return answers.get(calls);
+  }
+
+  /** Delivers the last request again. */
+  void repeat(Message body) {
+    role.receive(CLIENT, new Request(calls, body));
+    role.endTurn();
+  }
+
+  /** The quorum answers everything that has been asked so far. */
+  void quorum() {
+    for (ArrayDeque<Runnable> waiting : List.of(entries, confirmations)) {
+      for (int left = waiting.size(); left > 0; left--) {
+        waiting.remove().run();
+      }
+    }
+    role.endTurn();
+  }
+
+  /** Time passes with no turn. */
+  void stall(long millis) {
+    nanos += millis * Timing.MILLISECOND_NANOS;
+  }
+
+  /** Time passes in turns of 10 ms. */
+  void run(long millis, boolean withQuorum) {
+    for (long passed = 0; passed < millis; passed += 10) {
+      if (withQuorum) {
+        quorum();
+      }
+      stall(10);
+      role.endTurn();
+    }
+  }
+
+  @Override
+  public void send(Address to, Message message) {
+    if (message instanceof Answer answer) {
+      answers.get(answer.call()).add(answer instanceof Reply reply ? reply.body() : answer);
+    }
+  }
+
+  @Override
+  public void append(byte[] entry, Runnable attachment) {
+    entries.add(() -> role.apply(0, entry, attachment));
+  }
+
+  @Override
+  public void confirm(Runnable then) {
+    confirmations.add(then);
+  }
+
+  @Override
+  public Address leader() {
+    return self();
+  }
+
+  @Override
+  public List<Address> replicas() {
+    return GROUP;
+  }
+
+  @Override
+  public Address self() {
+    return GROUP.get(0);
+  }
+
+  @Override
+  public Clock clock() {
+    return this;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return new SplittableRandom(1);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    throw new UnsupportedOperationException("The coordinator's roles start no tasks");
+  }
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return nanos / Timing.MILLISECOND_NANOS;
+  }
+}
