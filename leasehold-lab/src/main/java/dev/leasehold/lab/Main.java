@@ -2,6 +2,7 @@ package dev.leasehold.lab;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.lab.bench.CoordinatorCommand;
 import dev.leasehold.lab.micro.CallsCommand;
 import dev.leasehold.lab.micro.ReadCommand;
 import dev.leasehold.lab.peers.PlotCommand;
@@ -44,6 +45,7 @@ public final class Main {
         SendCommand.class,
         ReceiveCommand.class,
         PlotCommand.class,
+        CoordinatorCommand.class,
         TransportBench.class,
         CallsCommand.class,
         ReadCommand.class
