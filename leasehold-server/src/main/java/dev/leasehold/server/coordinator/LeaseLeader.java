@@ -145,6 +145,10 @@ final class LeaseLeader {
       return;
     }
     count.heardNanos = clock.nanos();
+    if (count.proposedSilenceNanos == 0 && count.silencesBeingTakenBack == 0) {
+      afterConfirm.add(() -> grant(caller, count));
+      return;
+    }
     count.proposedSilenceNanos = 0;
     count.silencesBeingTakenBack++;
     propose(
@@ -218,8 +222,7 @@ final class LeaseLeader {
     if (now >= nextScanNanos) {
       nextScanNanos = now + scan();
     }
-    if (!changes.isEmpty() && now >= nextRoundNanos) {
-      nextRoundNanos = now + ROUND_GAP_NANOS;
+    if (!changes.isEmpty()) {
       append();
     }
     if (!confirming && !afterConfirm.isEmpty() && now >= nextRoundNanos) {
@@ -227,7 +230,7 @@ final class LeaseLeader {
       confirm();
     }
     long next = table.holders().isEmpty() ? Long.MAX_VALUE : nextScanNanos;
-    return changes.isEmpty() && (confirming || afterConfirm.isEmpty()) ? next : Math.min(next, nextRoundNanos);
+    return confirming || afterConfirm.isEmpty() ? next : Math.min(next, nextRoundNanos);
   }
 
   /** Expires the leases that have run out, logs silence, and returns how soon to look again. */
