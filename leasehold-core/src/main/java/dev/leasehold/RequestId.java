@@ -8,9 +8,9 @@ import java.time.Instant;
  * it is retried. An id is scoped to the keys of its call. <b>The time is part of the id</b>: store
  * it with the order and pass the same one on every retry.
  *
- * <p>A caller's id is remembered for 24 hours from that time, by default. The library's own, which
- * {@link OutcomeUnknownException} carries, is remembered for 10 minutes. A later retry ends in that
- * exception, and does not run.
+ * <p>An id is remembered for 24 hours from that time, by default, and so is the library's own,
+ * which {@link OutcomeUnknownException} carries. A later retry ends in that exception, and does not
+ * run.
  *
  * @param name the caller's name for the request; empty in the library's own ids
  * @param member the member that made one of the library's ids; otherwise 0

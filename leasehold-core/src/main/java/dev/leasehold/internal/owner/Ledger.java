@@ -1,7 +1,6 @@
 package dev.leasehold.internal.owner;
 
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.MalformedException;
@@ -24,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * the value and follows the key through moves and crashes.
  *
  * <p>A receipt starts in the row and is dropped when its caller has the answer. One that may be
- * asked for later goes to the store's archive instead. Two marks say when a missing receipt proves
- * nothing: both are issue times of requests, so no clock decides whether a request runs twice.
+ * asked for later goes to the store's archive instead. A mark says when to look there. It is the
+ * issue time of a request, so no clock decides whether a request runs twice.
  */
 final class Ledger {
   private static final int FORMAT = 1;
-  private static final long KEEP_GENERATED_MILLIS = TimeUnit.MINUTES.toMillis(10);
+  private static final long QUIET_ROW_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
   /** A caller's id of this age is looked up in any case, so that the store's horizon applies. */
   private static final long FRESH_MILLIS = 30_000;
@@ -43,9 +42,6 @@ final class Ledger {
 
   /** No archived receipt was issued after this. */
   private long archivedUpToMillis;
-
-  /** No receipt that was dropped unanswered was issued after this. */
-  private long forgottenUpToMillis;
 
   /** As {@link #archivedUpToMillis}, for the receipts that {@link #archive} has not seen. */
   private long archivedEarlierMillis;
@@ -72,14 +68,6 @@ final class Ledger {
         id.issuedAtMillis() <= unseenUpToMillis
             || (!id.generated() && id.issuedAtMillis() < wallMillis - FRESH_MILLIS);
     return possible && (archive == null || !archive.knownAbsent(id));
-  }
-
-  /** Whether a request that has no receipt may have had one that is gone. */
-  boolean mayHaveForgotten(Stamp stamp, long wallMillis) {
-    long issuedAtMillis = stamp.id().issuedAtMillis();
-    return stamp.id().generated()
-        && (issuedAtMillis <= forgottenUpToMillis
-            || (stamp.supplied() && issuedAtMillis < wallMillis - KEEP_GENERATED_MILLIS));
   }
 
   void add(Receipt receipt, boolean supplied) {
@@ -110,10 +98,7 @@ final class Ledger {
       Receipt receipt = receipts.next();
       long ageMillis = nowMillis - receipt.id().issuedAtMillis();
       byte[] result = receipt.result();
-      if (ageMillis > KEEP_GENERATED_MILLIS) {
-        forgottenUpToMillis = Math.max(forgottenUpToMillis, receipt.id().issuedAtMillis());
-        receipts.remove();
-      } else if ((ageMillis > CROWDED_ROW_MILLIS && inRow.size() > FEW_RECEIPTS)
+      if (ageMillis > (inRow.size() > FEW_RECEIPTS ? CROWDED_ROW_MILLIS : QUIET_ROW_MILLIS)
           || (result != null && result.length > LARGE_RESULT_BYTES && !isValue(receipt, value))) {
         toArchive(receipt);
         receipts.remove();
@@ -141,7 +126,7 @@ final class Ledger {
           out.writeByte(FORMAT);
           Wire.putNumber(out, newestMillis);
           Wire.putNumber(out, archivedUpToMillis);
-          Wire.putNumber(out, forgottenUpToMillis);
+
           Wire.putNumber(out, inRow.size());
           for (Receipt receipt : inRow.values()) {
             boolean isValue = isValue(receipt, value);
@@ -161,7 +146,7 @@ final class Ledger {
     ledger.newestMillis = Wire.getNumber(in);
     ledger.archivedUpToMillis = Wire.getNumber(in);
     ledger.archivedEarlierMillis = ledger.archivedUpToMillis;
-    ledger.forgottenUpToMillis = Wire.getNumber(in);
+
     for (int left = Wire.getCount(in); left > 0; left--) {
       boolean isValue = in.readBoolean();
       Receipt receipt = Encodings.getReceipt(in);

@@ -174,12 +174,7 @@ final class Writer {
         return false;
       }
     }
-    for (Draft draft : drafts) {
-      if (draft.ledger.mayHaveForgotten(stamp, wallMillis)) {
-        jobs.answer(job, Result.Plain.FORGOTTEN);
-        return false;
-      }
-    }
+
     return true;
   }
 

@@ -3,7 +3,6 @@ package dev.leasehold.internal.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -86,16 +85,17 @@ class LedgerTest {
   }
 
   @Test
-  void aDroppedReceiptLeavesAMark() {
+  void anOldReceiptLeavesTheRowForTheArchive() {
     Receipt old = generated(1, NOW);
     long later = NOW + TimeUnit.MINUTES.toMillis(11);
     ledger.add(old, false);
     ledger.add(generated(2, later), false);
-    Ledger reloaded = reload(commit(later));
+    Commit.Write write = commit(later);
+    assertThat(write.archive()).containsExactly(old);
+    Ledger reloaded = reload(write);
     assertThat(reloaded.find(old.id())).isNull();
-    assertThat(reloaded.mayHaveForgotten(new Stamp(old.id(), false, 0), NOW)).isTrue();
-    assertThat(reloaded.mayHaveForgotten(new Stamp(generated(3, NOW + 1).id(), false, 0), later))
-        .isFalse();
+    assertThat(reloaded.needsLookup(old.id(), NOW)).isTrue();
+    assertThat(reloaded.needsLookup(generated(3, NOW + 1).id(), later)).isFalse();
   }
 
   @Test
@@ -119,7 +119,7 @@ class LedgerTest {
   @Test
   void opensFormatOne() {
     Ledger stored =
-        Ledger.decode(ByteBufUtil.decodeHexDump("01640000010064050900000101" + "07"), VALUE);
+        Ledger.decode(ByteBufUtil.decodeHexDump("016400010064050900000101" + "07"), VALUE);
     assertThat(stored.find(new RequestId("", 5, 9, 100)).result()).containsExactly(7);
   }
 }
