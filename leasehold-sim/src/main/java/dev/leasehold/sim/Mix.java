@@ -68,7 +68,7 @@ record Mix(
         random.nextInt(1, 4),
         random.nextInt(1, 3),
         world.pick(List.of(MovePolicy.values())),
-        world.chance(0.2) ? Duration.ofSeconds(random.nextInt(2, 20)) : DAY,
+        world.chance(0.2) ? Duration.ofSeconds(random.nextInt(6, 24)) : DAY,
         world.between(MILLISECOND / 2, 20 * MILLISECOND),
         world.chance(0.7),
         world.chance(0.2) ? 0.5 : 0,
@@ -80,11 +80,11 @@ record Mix(
   }
 
   /** A plain cluster, for a scenario that brings its own traffic and faults. */
-  static Mix plain(int members, int shards) {
+  static Mix plain(int members, int keys) {
     return new Mix(
         members,
-        3,
-        shards,
+        keys,
+        2,
         1,
         MovePolicy.NEVER_MOVE,
         DAY,
@@ -100,7 +100,8 @@ record Mix(
 
   /** Whether nothing goes wrong, so that every call must succeed. Always moving can starve one. */
   boolean gentle() {
-    return faults.isEmpty()
+    return !calls.isEmpty()
+        && faults.isEmpty()
         && weather.equals(Network.Weather.CALM)
         && smallMembers == 0
         && retention.equals(DAY)

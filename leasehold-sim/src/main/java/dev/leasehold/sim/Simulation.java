@@ -168,7 +168,7 @@ public final class Simulation {
               .pick(List.of(Duration.ofMinutes(1), Duration.ofMinutes(11), Duration.ofHours(25)))
               .toMillis();
       cluster.machines().forEach(machine -> machine.jumpWallClock(millis));
-      remembered &= millis <= 60_000;
+      remembered &= millis < Mix.DAY.toMillis();
       world.runFor(SECOND);
       for (int key = 0; key < mix.keys(); key++) {
         cluster.await(

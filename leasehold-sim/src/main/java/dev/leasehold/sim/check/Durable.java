@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The store's own record of what it accepted, checked as it is made. */
 public final class Durable {
   private final World world;
-  private final Map<Integer, Past> pasts = new HashMap<>();
+  private final Map<Key, Past> pasts = new HashMap<>();
 
   /** The commits that were sent, by member and sequence; empty once one has landed. */
   private final Map<List<Long>, Optional<Commit>> undecided = new HashMap<>();
@@ -30,7 +30,7 @@ public final class Durable {
   }
 
   public void claimed(Key key, long epoch) {
-    Past past = past(Request.indexOf(key));
+    Past past = past(key);
     world.trace(() -> "STORE claim of " + key + " at epoch " + epoch);
     world.require(
         epoch >= past.epoch, "P3", () -> key + " was claimed at " + epoch + " after " + past.epoch);
@@ -54,7 +54,7 @@ public final class Durable {
         commit ->
             commit.writes().forEach(write -> committed(write.key(), write.epoch(), write.row())));
     for (Commit.Write write : part.writes()) {
-      Past past = past(Request.indexOf(write.key()));
+      Past past = past(write.key());
       world.require(
           past.epoch == write.epoch() && past.version == write.row().version(),
           "P7",
@@ -63,8 +63,8 @@ public final class Durable {
   }
 
   private void committed(Key key, long epoch, Row row) {
-    Past past = past(Request.indexOf(key));
-    int[] trail = Trails.decode(row.value());
+    Past past = past(key);
+    int[] trail = Request.holdsTrail(key) ? Trails.decode(row.value()) : null;
     world.trace(
         () ->
             "STORE commit of "
@@ -131,6 +131,10 @@ public final class Durable {
   }
 
   private Past past(int key) {
+    return past(Request.key(key));
+  }
+
+  private Past past(Key key) {
     return pasts.computeIfAbsent(key, k -> new Past());
   }
 

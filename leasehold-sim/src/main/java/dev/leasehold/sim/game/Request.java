@@ -51,9 +51,9 @@ public record Request(
     return new Key("t" + index % Trails.CODECS.size(), "k" + index);
   }
 
-  /** Undoes {@link #key}. */
-  public static int indexOf(Key key) {
-    return Integer.parseInt(key.name().substring(1));
+  /** Whether this is one of the game's keys. A scenario may have other tables. */
+  public static boolean holdsTrail(Key key) {
+    return key.table().length() == 2;
   }
 
   /** Makes the call. The future gives its result as text, in which {@code <...>} holds trails. */
