@@ -7,6 +7,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class Job extends Roster.Item {
   boolean ran;
 
   boolean answered;
+
+  /** The receipt that a look-up found for it. */
+  @Nullable Receipt archived;
 
   /** Cancels the look-up that it is waiting for, should it be answered first. */
   @Nullable Runnable onAnswer;

@@ -71,6 +71,12 @@ final class Writer {
 
   /** Runs a job that has all of its loans. {@code work} is null if it has borrowed every key. */
   void run(Job job, Ask.Write write, @Nullable Work work) {
+    if (job.archived != null) {
+      // The commit that stored it may be so new that its owner still shows the value from before.
+      // A commit of our own lands only once no owner does.
+      commit(job, replay(write.stamp(), job.archived), 0, work);
+      return;
+    }
     List<Draft> drafts = drafts(job, work);
     if (!isFirstRun(job, write.stamp(), drafts, work)) {
       return;
@@ -133,6 +139,14 @@ final class Writer {
         draft.ledger.add(receipt, stamp.supplied());
       }
     }
+    if (work != null) {
+      work.entry.lastWrite = job.forward.call();
+    }
+    commit(job, result, resultBytes, work);
+  }
+
+  /** Gives a job its result once a commit of all of its keys is durable. */
+  private void commit(Job job, Result result, long resultBytes, @Nullable Work work) {
     Batch batch = work == null || work.open == null ? new Batch() : work.open;
     batch.bytes += resultBytes;
     for (Borrowed borrowed : job.loans) {
@@ -145,7 +159,6 @@ final class Writer {
       committer.sendBorrowed(batch);
     } else {
       work.open = batch;
-      work.entry.lastWrite = job.forward.call();
     }
   }
 
@@ -191,9 +204,9 @@ final class Writer {
                 found -> {
                   job.onAnswer = null;
                   unpin.run();
-                  Receipt receipt = found.receipt();
-                  if (receipt != null) {
-                    jobs.answer(job, replay(stamp, receipt));
+                  job.archived = found.receipt();
+                  if (job.archived != null) {
+                    resume.accept(job);
                   } else if (stamp.id().issuedAtMillis() <= found.horizonMillis()) {
                     jobs.answer(job, Result.Plain.FORGOTTEN);
                   } else {
