@@ -64,12 +64,16 @@ final class Cluster implements AutoCloseable {
     return services.get(index);
   }
 
+  /** Returns the processes that believe that they own a key, rightly or not, the latest last. */
+  List<Service> serversOf(int key) {
+    return servers.ownership.serversOf(Request.key(key)).stream()
+        .flatMap(member -> services.stream().filter(each -> each.up() && each.member() == member))
+        .toList();
+  }
+
   @Nullable Service ownerOf(int key) {
-    long member = servers.ownership.serverOf(Request.key(key));
-    return services.stream()
-        .filter(each -> each.up() && each.member() == member)
-        .findFirst()
-        .orElse(null);
+    List<Service> believers = serversOf(key);
+    return believers.isEmpty() ? null : believers.get(believers.size() - 1);
   }
 
   List<Machine> memberMachines() {

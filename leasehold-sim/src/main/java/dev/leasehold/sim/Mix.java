@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
  * @param smallMembers the share of members with room for about two keys and three calls
  * @param calls what sessions draw from; a kind that is listed twice is twice as likely
  * @param callerIds the share of writes that bring their own id
+ * @param echoes the share of answers that a read at the owner follows at once
  */
 record Mix(
     int members,
@@ -40,6 +41,7 @@ record Mix(
     Network.Weather weather,
     List<Request.Kind> calls,
     double callerIds,
+    double echoes,
     List<Faults.Kind> faults) {
   static final Duration DAY = Duration.ofHours(24);
 
@@ -76,6 +78,7 @@ record Mix(
         world.chance(0.2) ? Network.Weather.CALM : drawWeather(world),
         calls,
         world.pick(List.of(0.0, 0.2, 0.8)),
+        world.pick(List.of(0.0, 0.3, 1.0)),
         faults);
   }
 
@@ -94,6 +97,7 @@ record Mix(
         0,
         Network.Weather.CALM,
         List.of(),
+        0,
         0,
         List.of());
   }

@@ -101,12 +101,24 @@ final class Players {
               lastSeen[request.keys().get(i)] = seen.get(i);
             }
           }
+          if (answer != null && answer.settled() && world.chance(mix.echoes())) {
+            echo(request);
+          }
           boolean open = answer == null || !answer.settled();
           if (retries > 0 && ids.containsKey(request) && world.chance(open ? 0.8 : 0.2)) {
             retrySoon(request, retries - 1);
           }
           then.run();
         });
+  }
+
+  /** Reads from the heap just after an answer, which is when a stale value would show. */
+  private void echo(Request request) {
+    int key = world.chance(0.7) ? world.pick(request.keys()) : world.random().nextInt(mix.keys());
+    for (Service server : cluster.serversOf(key)) {
+      sessions++;
+      server.call(cluster.request(Kind.GET, Temper.WILLING, key), null, answer -> sessions--);
+    }
   }
 
   private void retrySoon(Request request, int retries) {

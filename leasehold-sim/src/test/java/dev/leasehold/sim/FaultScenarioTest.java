@@ -4,13 +4,19 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.Machine;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -142,6 +148,37 @@ class FaultScenarioTest extends Stage {
     assertThat(a.member()).isNotEqualTo(oldId);
     assertThat(retry(a, interrupted, order("shield")).outcome()).isEqualTo(Outcome.APPLIED);
     assertThat(read(a)).containsExactly(first, meanwhile.number(), interrupted.number());
+  }
+
+  @Test
+  void aRetryThatFindsItsReceiptInTheArchiveWaitsUntilTheOwnerShowsTheWrite() {
+    // An id of this age is always looked up. The second look-up arrives after the first copy's
+    // commit.
+    RequestId id = RequestId.of("old", Instant.ofEpochMilli(Machine.START_MILLIS - 60_000));
+    Request purchase = purchase();
+    start(a, purchase, id);
+    world.runFor(MILLISECOND / 5);
+    delay(a, FindReceipt.class, 10 * MILLISECOND, SECOND);
+    cluster.network.delay(p -> p.body() instanceof Verdict, 40 * MILLISECOND, SECOND);
+    assertThat(cluster.await(a, purchase, id).outcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(read(a)).containsExactly(first, purchase.number());
+  }
+
+  @Test
+  void aRunnerShowsNoOldValueOnceALenderHasReloadedTheNewOne() {
+    cluster.await(b, cluster.request(Kind.PUT, Temper.WILLING, 1), null);
+    read(b);
+    // The loan goes out with the call and is 80 ms old when the commit is sent.
+    delay(b, PeerMessage.Forward.class, 80 * MILLISECOND, MILLISECOND);
+    cluster.network.cut(List.of(a.machine()), List.of(b.machine()), SECOND);
+    cluster.network.delay(
+        p -> p.to().equals(a.machine()) && p.body() instanceof Verdict, 200 * MILLISECOND, SECOND);
+    Request trade = cluster.request(Kind.TRANSFER, Temper.WILLING, 1, 0);
+    start(b, trade, null);
+    awaitStored(trade);
+    assertThat(cluster.await(b, cluster.request(Kind.GET, Temper.WILLING, 1), null).text())
+        .endsWith("," + trade.number() + ">");
+    assertThat(read(a)).containsExactly(first, trade.number());
   }
 
   @Test

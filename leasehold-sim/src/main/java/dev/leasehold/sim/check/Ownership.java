@@ -65,10 +65,9 @@ public final class Ownership {
         !holds(member), "P5", () -> member + " was expired while it counted on its lease");
   }
 
-  /** Returns the id of the member that last began to serve the key and still does, or 0. */
-  public long serverOf(Key key) {
-    List<Serving> servers = servers(key);
-    return servers.isEmpty() ? 0 : servers.get(servers.size() - 1).member;
+  /** Returns the members that have begun to serve the key and not stopped, the latest last. */
+  public List<Long> serversOf(Key key) {
+    return servers(key).stream().map(Serving::member).toList();
   }
 
   /** Returns how many leases have run out. */
