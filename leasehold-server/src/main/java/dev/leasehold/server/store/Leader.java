@@ -21,7 +21,9 @@ import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,7 @@ final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final long CHORES_NANOS = 200 * Timing.MILLISECOND_NANOS;
   private static final int MOST_QUERIES = 20_000;
+  private static final int LARGE_BYTES = 64 << 10;
 
   final Rpc rpc;
   private final Env env;
@@ -43,6 +46,10 @@ final class Leader {
   private final Attempts attempts;
   private final Upkeep upkeep;
   private final BackupSource backups;
+
+  /** A large commit is slow enough to be sent again, and its copies would make it slower still. */
+  private final Set<Caller> largeInLog = new HashSet<>();
+
   private List<Runnable> unconfirmed = new ArrayList<>();
   private int queries;
   private long appliedIndex;
@@ -136,12 +143,20 @@ final class Leader {
   }
 
   private void write(Caller caller, Message request, Commit commit) {
+    long bytes = Attempts.bytesIn(commit);
+    boolean large = bytes >= LARGE_BYTES;
+    if (large && !largeInLog.add(caller)) {
+      return;
+    }
     proposals.propose(
         request,
         outcome -> {
+          if (large) {
+            largeInLog.remove(caller);
+          }
           Attempt blocker = outcome.blocker();
           if (blocker != null) {
-            retryAfter(blocker, caller, request, Attempts.bytesIn(commit));
+            retryAfter(blocker, caller, request, bytes);
           } else {
             caller.verdict(outcome.accepted());
           }
@@ -193,9 +208,9 @@ final class Leader {
     return true;
   }
 
-  void apply(long index, ShardRole.Batch batch, int bytes) {
+  void apply(long index, ShardRole.Batch batch) {
     appliedIndex = index;
-    proposals.applied(batch, bytes);
+    proposals.applied(batch);
     for (Proposals.Proposal proposal : batch.proposals) {
       proposal.then().accept(state.apply(index, proposal.step()));
     }

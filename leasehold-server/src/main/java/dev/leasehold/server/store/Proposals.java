@@ -2,10 +2,8 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
-import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.ReplicatedLog;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +11,7 @@ import java.util.function.Consumer;
 
 /** Gathers a leader's steps into log entries, and knows how many are not applied yet. */
 final class Proposals {
-  private static final int ENTRY_BYTES = 1 << 20;
+  private static final int ENTRY_BYTES = Pieces.MOST_BYTES / 2;
   private static final int MOST_STEPS = 50_000;
   private static final long MOST_BYTES = 64 << 20;
 
@@ -37,9 +35,6 @@ final class Proposals {
 
   /** Proposes a step. {@code then} runs right after it is applied, before any later step is. */
   void propose(Message step, Consumer<Outcome> then) {
-    if (gathered.isEmpty()) {
-      entry.writeByte(Blocks.VERSION);
-    }
     Messages.put(entry, step);
     gathered.add(new Proposal(step, then));
     steps++;
@@ -59,18 +54,21 @@ final class Proposals {
   }
 
   private void append() {
-    byte[] bytes = ByteBufUtil.getBytes(entry);
-    entry.clear();
-    entriesInFlight++;
-    bytesInFlight += bytes.length;
-    log.append(bytes, new ShardRole.Batch(gathered));
+    ShardRole.Batch batch = new ShardRole.Batch(gathered, entry.readableBytes());
     gathered = new ArrayList<>();
+    entriesInFlight++;
+    bytesInFlight += batch.bytes;
+    while (entry.isReadable()) {
+      byte[] piece = Pieces.cut(entry);
+      log.append(piece, entry.isReadable() ? null : batch);
+    }
+    entry.clear();
   }
 
-  void applied(ShardRole.Batch batch, int bytes) {
+  void applied(ShardRole.Batch batch) {
     entriesInFlight--;
     steps -= batch.proposals.size();
-    bytesInFlight -= bytes;
+    bytesInFlight -= batch.bytes;
   }
 
   record Proposal(Message step, Consumer<Outcome> then) {}

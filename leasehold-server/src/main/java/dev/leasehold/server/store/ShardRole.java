@@ -8,11 +8,9 @@ import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
-import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,11 +95,11 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   @Override
   public void apply(long index, byte[] entry, @Nullable Batch attachment) {
     if (leader != null && attachment != null) {
-      leader.apply(index, attachment, entry.length);
+      state.summary.pieces.clear();
+      leader.apply(index, attachment);
       return;
     }
-    ByteBuf in = Unpooled.wrappedBuffer(entry);
-    Blocks.checkVersion("an entry of the store's log", in.readUnsignedByte());
+    ByteBuf in = Pieces.join(state.summary.pieces, entry);
     while (in.isReadable()) {
       state.apply(index, Messages.get(in, Steps.READER));
     }
@@ -151,9 +149,11 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   /** The steps of one of the leader's own entries, and what follows each. */
   public static final class Batch {
     final List<Proposals.Proposal> proposals;
+    final int bytes;
 
-    Batch(List<Proposals.Proposal> proposals) {
+    Batch(List<Proposals.Proposal> proposals, int bytes) {
       this.proposals = proposals;
+      this.bytes = bytes;
     }
   }
 }

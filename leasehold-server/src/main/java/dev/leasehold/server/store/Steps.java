@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log entry is a format version and then steps. A step is either a request as it arrived (a
+ * The log carries batches of steps, in {@link Pieces}. A step is either a request as it arrived (a
  * claim, commit, prepare, finish or load) or one of these, which only a shard's own leader makes.
  */
 final class Steps {

@@ -6,6 +6,7 @@ import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.store.Commit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,9 @@ final class Summary {
   /** Attempts that committed here, with the other shards, until all of those have finished. */
   final Map<Attempt, List<Integer>> decided = new LinkedHashMap<>();
 
+  /** The start of a batch of steps whose last piece has not been applied. */
+  final List<byte[]> pieces = new ArrayList<>();
+
   byte[] toBytes() {
     return Wire.toBytes(
         out -> {
@@ -49,6 +53,7 @@ final class Summary {
           out.writeBoolean(used).writeLong(backup).writeBoolean(loading);
           putMap(out, prepared, ShardMessages::putCommit);
           putMap(out, decided, Steps::putShards);
+          Wire.putList(out, pieces, Wire::putBytes);
         });
   }
 
@@ -65,6 +70,7 @@ final class Summary {
     summary.loading = in.readBoolean();
     getMap(in, summary.prepared, ShardMessages::getCommit);
     getMap(in, summary.decided, Steps::getShards);
+    summary.pieces.addAll(Wire.getList(in, Wire::getBytes));
     return summary;
   }
 

@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.SpanMessages.Resolve;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -145,10 +147,12 @@ class CrossShardTest {
   void aStaleCopyDoesNotAbortTheAttemptThatItMeets() {
     Commit first = cluster.commitOf(1, b);
     cluster.commit(first);
+    cluster.commit(2, b);
     cluster.commit(1, a, c);
+    cluster.commit(2, a, c);
     cluster.shards.get(2).pause();
-    var second = cluster.commit(2, a, b, c);
-    assertThat(cluster.commit(first).reply).isTrue();
+    var second = cluster.commit(3, a, b, c);
+    assertThat(cluster.commit(first).reply).isFalse();
     cluster.shards.get(2).resume();
     assertThat(second.reply).isTrue();
   }
@@ -171,6 +175,28 @@ class CrossShardTest {
     cluster.resume();
     assertThat(List.of(one.reply, two.reply)).contains(false);
     assertThat(cluster.versions(a, b)).containsOnly(one.reply || two.reply ? 1L : 0L);
+  }
+
+  @Test
+  void norDoTheyWhenEachWasAskedAboutWhileItsDecisionWasInTheLog() {
+    cluster.stop(Verdict.class::isInstance);
+    var one = cluster.commit(1, a, b);
+    var two = cluster.commit(1, b, a);
+    cluster.read(a);
+    cluster.read(b);
+    home.pause();
+    other.pause();
+    cluster.resume();
+    cluster.pass(500);
+    cluster.stop(body -> body instanceof Verdict || body instanceof Resolve);
+    home.resume();
+    other.resume();
+    cluster.stop(Resolve.class::isInstance);
+    List.copyOf(cluster.stopped).stream()
+        .filter(packet -> packet.body() instanceof Verdict)
+        .forEach(cluster::deliver);
+    cluster.settle();
+    assertThat(Arrays.asList(one.reply, two.reply)).containsOnly(false);
   }
 
   @ParameterizedTest

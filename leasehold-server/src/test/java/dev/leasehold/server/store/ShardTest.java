@@ -48,13 +48,43 @@ class ShardTest {
   @Test
   void aFullQueueAnswersBusyAndRecovers() {
     shard.pause();
-    Row large = new Row(1, 0, new byte[0], new byte[Limits.MAX_VALUE_BYTES]);
     for (int i = 0; i < 20; i++) {
-      cluster.commit(cluster.commitOf(large, List.of(), key)).call.cancel();
+      cluster.commit(largeCommit()).call.cancel();
     }
     assertThat(cluster.delivered).anyMatch(packet -> packet.message() instanceof Busy);
     shard.resume();
     assertThat(cluster.commit(2, key).join()).isTrue();
+  }
+
+  @Test
+  void aLargeCommitIsLoggedOnceInPiecesThatASnapshotMayFallBetween(@TempDir Path folder)
+      throws IOException {
+    shard.pause();
+    cluster.commit(largeCommit());
+    cluster.pass(1000);
+    assertThat(shard.uncommittedSizes()).hasSize(5).allMatch(size -> size < 1_100_000);
+    shard.commitOne();
+    shard.roles.get(0).snapshot().writeTo(folder);
+    shard.roles.get(1).restore(folder);
+    shard.resume();
+    shard.changeLeader(false);
+    assertThat(cluster.read(key).join().row().value()).hasSize(Limits.MAX_VALUE_BYTES);
+  }
+
+  @Test
+  void thePiecesOfADeadLeadersUnfinishedCommitAreDropped() {
+    shard.pause();
+    cluster.commit(largeCommit()).call.cancel();
+    shard.commitOne();
+    shard.changeLeader(false);
+    assertThat(cluster.commit(1, key).join()).isTrue();
+    shard.changeLeader(false);
+    assertThat(cluster.read(key).join().row().value()).hasSize(2);
+  }
+
+  private Commit largeCommit() {
+    Row row = new Row(1, 0, new byte[0], new byte[Limits.MAX_VALUE_BYTES]);
+    return cluster.commitOf(row, List.of(), key);
   }
 
   @Test

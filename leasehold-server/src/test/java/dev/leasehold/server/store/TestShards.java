@@ -28,6 +28,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -284,12 +285,21 @@ final class TestShards implements AutoCloseable {
       return storages.get(1 - leader).scan(from, to).join().size();
     }
 
+    /** Commits the oldest entry, even while paused. */
+    void commitOne() {
+      var entry = uncommitted.remove(0);
+      index++;
+      roles.get(1 - leader).apply(index, entry.getKey(), null);
+      roles.get(leader).apply(index, entry.getKey(), entry.getValue());
+    }
+
+    List<Integer> uncommittedSizes() {
+      return uncommitted.stream().map(entry -> entry.getKey().length).toList();
+    }
+
     private void commitAll() {
       while (!paused && !uncommitted.isEmpty()) {
-        var entry = uncommitted.remove(0);
-        index++;
-        roles.get(1 - leader).apply(index, entry.getKey(), null);
-        roles.get(leader).apply(index, entry.getKey(), entry.getValue());
+        commitOne();
       }
       while (!paused && !unconfirmed.isEmpty()) {
         unconfirmed.remove(0).run();
@@ -298,7 +308,7 @@ final class TestShards implements AutoCloseable {
 
     @Override
     public void append(byte[] entry, ShardRole.Batch attachment) {
-      uncommitted.add(Map.entry(entry, attachment));
+      uncommitted.add(new SimpleEntry<>(entry, attachment));
       tasks.add(this::commitAll);
     }
 
