@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** JRaft's calls to its peers that await an answer. It runs on the replica's Raft thread. */
 final class RaftCalls {
+  private static final long REPEAT_NANOS =
+      RaftSetup.REPEAT_INSTALL_MILLIS * Timing.MILLISECOND_NANOS;
+
   private final Env env;
   private final RestartRule rule;
   private final Supplier<List<Address>> voters;
@@ -33,12 +37,12 @@ final class RaftCalls {
   private record Waiting(
       Address peer,
       InvokeCallback callback,
-      boolean isAppend,
+      RaftMessages.RaftCall sent,
       long deadlineNanos,
       @Nullable Election<Runnable> election) {
     /** Appends go on at once, which saves a wake-up for each. The others may wait for a disk. */
     void end(@Nullable Message answer, @Nullable Throwable failure) {
-      if (isAppend) {
+      if (sent.body() instanceof AppendEntriesRequest) {
         callback.complete(answer, failure);
       } else {
         callback.executor().execute(() -> callback.complete(answer, failure));
@@ -70,15 +74,19 @@ final class RaftCalls {
     long deadlineNanos = now + timeoutMillis * Timing.MILLISECOND_NANOS;
     Waiting call =
         new Waiting(
-            peer, callback, request instanceof AppendEntriesRequest, deadlineNanos, election);
+            peer, callback, new RaftMessages.RaftCall(++lastId, request), deadlineNanos, election);
     if (request instanceof ReadIndexRequest) {
       // JRaft would have the new leader confirm a read for a replica that has stopped leading.
       call.end(null, new RemotingException("not the leader"));
       return;
     }
-    waiting.put(++lastId, call);
-    sweepNanos = Math.min(sweepNanos, deadlineNanos);
-    env.send(Peers.raftAddress(peer), new RaftMessages.RaftCall(lastId, request));
+    send(call);
+  }
+
+  private void send(Waiting call) {
+    waiting.put(call.sent.id(), call);
+    sweepNanos = Math.min(sweepNanos, call.deadlineNanos);
+    env.send(Peers.raftAddress(call.peer), call.sent);
   }
 
   private Election<Runnable> electionOf(RequestVoteRequest vote, Address peer, long now) {
@@ -118,6 +126,15 @@ final class RaftCalls {
   long endTurn() {
     long now = env.clock().nanos();
     if (now >= sweepNanos) {
+      // A copy may take any time, so its request is repeated in case it or its answer was lost.
+      waiting.values().stream()
+          .filter(
+              call ->
+                  now >= call.deadlineNanos && call.sent.body() instanceof InstallSnapshotRequest)
+          .toList()
+          .forEach(
+              call ->
+                  send(new Waiting(call.peer, call.callback, call.sent, now + REPEAT_NANOS, null)));
       fail(call -> now >= call.deadlineNanos, InvokeTimeoutException::new);
       sweepNanos =
           waiting.values().stream().mapToLong(Waiting::deadlineNanos).min().orElse(Long.MAX_VALUE);

@@ -20,7 +20,9 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.disk.VoteFile;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,10 @@ final class RaftLink implements Actor {
   private final Applier<?> applier;
   private final Executor background;
   private final RestartRule rule;
+
+  /** The calls to install a snapshot that are not answered yet. The leader repeats them. */
+  private final Set<Long> installs = new HashSet<>();
+
   private boolean started;
   private boolean announced;
   private long pollNanos;
@@ -128,7 +134,9 @@ final class RaftLink implements Actor {
       inBackground(done, () -> FileService.getInstance().handleGetFile(file, done));
     } else if (request instanceof InstallSnapshotRequest install
         && rule.mayFollow(install.getTerm())) {
-      inBackground(done, () -> raft.handleInstallSnapshot(install, done));
+      if (installs.add(answerer.id)) {
+        inBackground(done, () -> raft.handleInstallSnapshot(install, done));
+      }
     } else if (request instanceof TimeoutNowRequest handOver && rule.caughtUp()) {
       answer = raft.handleTimeoutNowRequest(handOver, done);
     } else {
@@ -165,9 +173,14 @@ final class RaftLink implements Actor {
       RpcRequestClosure done, Supplier<com.google.protobuf.@Nullable Message> work) {
     background.execute(
         () -> {
-          com.google.protobuf.Message answer = work.get();
-          if (answer != null) {
-            done.sendResponse(answer);
+          try {
+            com.google.protobuf.Message answer = work.get();
+            if (answer != null) {
+              done.sendResponse(answer);
+            }
+          } catch (RuntimeException e) {
+            LOG.warn("{} could not copy a snapshot", settings.name(), e);
+            done.sendResponse(busy(e.toString()));
           }
         });
   }
@@ -227,7 +240,11 @@ final class RaftLink implements Actor {
     @Override
     public void sendResponse(Object answer) {
       Message result = new RaftMessages.Result(id, caughtUp, (com.google.protobuf.Message) answer);
-      env.execute(() -> env.send(caller, result));
+      env.execute(
+          () -> {
+            installs.remove(id);
+            env.send(caller, result);
+          });
     }
 
     @Override

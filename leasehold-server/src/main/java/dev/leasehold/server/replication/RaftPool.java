@@ -28,7 +28,8 @@ final class RaftPool extends ThreadPoolExecutor {
         10,
         TimeUnit.SECONDS,
         new SynchronousQueue<>(),
-        new NamedThreadFactory(name + "-background-", true));
+        new NamedThreadFactory(name + "-background-", true),
+        new CallerRunsPolicy());
   }
 
   void sendEntriesOn(@Nullable Executor thread) {

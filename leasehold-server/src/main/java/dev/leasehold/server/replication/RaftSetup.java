@@ -13,6 +13,7 @@ final class RaftSetup extends NodeOptions {
   static final int QUEUE_SLOTS = 4096;
 
   static final int SNAPSHOT_PIECE_BYTES = 512 << 10;
+  static final int REPEAT_INSTALL_MILLIS = 1000;
 
   private static final int LEADER_SILENCE_MILLIS = 600;
 
@@ -46,6 +47,7 @@ final class RaftSetup extends NodeOptions {
     setTimerPoolSize(1);
     setRpcProcessorThreadPoolSize(6);
     setRpcDefaultTimeout(3000);
+    setRpcInstallSnapshotTimeout(REPEAT_INSTALL_MILLIS);
     getRaftOptions().setDisruptorBufferSize(QUEUE_SLOTS);
     getRaftOptions().setMaxAppendBufferSize(4 << 20);
     getRaftOptions().setMaxBodySize(1 << 20);

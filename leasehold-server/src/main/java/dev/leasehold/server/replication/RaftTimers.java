@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.util.timer.TimerTask;
 import dev.leasehold.internal.actor.Clock;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * JRaft's timers, which it finds as a service. Its own wake a thousand times a second each, and
@@ -55,15 +56,21 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
       long delayMillis = ThreadLocalRandom.current().nextLong(leastMillis, mostMillis);
       long lateNanos =
           Clock.SYSTEM.nanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis + STALLED_MILLIS);
-      return super.newTimeout(
+      AtomicReference<Timeout> scheduled = new AtomicReference<>();
+      TimerTask watchful =
           timeout -> {
             if (Clock.SYSTEM.nanos() > lateNanos) {
               Thread.sleep(2 * STALLED_MILLIS);
+              Timeout own = scheduled.get();
+              if (own != null && own.isCancelled()) {
+                return;
+              }
             }
             task.run(timeout);
-          },
-          delayMillis,
-          TimeUnit.MILLISECONDS);
+          };
+      Timeout timeout = super.newTimeout(watchful, delayMillis, TimeUnit.MILLISECONDS);
+      scheduled.set(timeout);
+      return timeout;
     }
   }
 }

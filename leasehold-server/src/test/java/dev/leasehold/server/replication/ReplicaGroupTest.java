@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.net.LinkFilter;
 import dev.leasehold.server.TestPorts;
 import java.io.File;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ class ReplicaGroupTest {
 
   @AfterEach
   void stopGroup() {
+    LinkFilter.set(null);
     group.close();
   }
 
@@ -79,6 +81,21 @@ class ReplicaGroupTest {
     assertThat(group.client.statuses(group.addresses)).anyMatch(status -> status.term() > term);
     add(1, SMALL);
     assertNothingLost();
+  }
+
+  @Test
+  void aFollowerThatNeverHeardOfItsSnapshotIsToldAgain() throws Exception {
+    group = new TestGroup(root, 3);
+    Address follower = group.followers().get(0);
+    LinkFilter.set((peer, outgoing) -> !peer.equals(Peers.raftAddress(follower)));
+    // Long enough for the lost appends to time out, so that the leader turns to its snapshot.
+    for (int i = 0; i < 40; i++) {
+      add(2, LARGE);
+      Thread.sleep(100);
+    }
+    LinkFilter.set(null);
+    assertNothingLost();
+    assertThat(group.role(follower).restored).isTrue();
   }
 
   @Test
