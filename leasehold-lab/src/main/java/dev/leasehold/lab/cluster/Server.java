@@ -67,7 +67,7 @@ public final class Server {
   void checkRunning() throws IOException {
     Child now = child;
     if (now != null && !now.process().isAlive() && now.equals(child)) {
-      throw now.failure("ended with status " + now.process().exitValue());
+      throw now.failure();
     }
   }
 

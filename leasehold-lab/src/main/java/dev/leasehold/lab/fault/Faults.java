@@ -148,7 +148,7 @@ public final class Faults {
 
   private void harmMembers(Fault fault, boolean mixed, Random random)
       throws IOException, InterruptedException {
-    Set<Integer> victims = members.draw(options.victims, random);
+    Set<Integer> victims = members.draw(options.victims);
     switch (fault) {
       case KILL_OWNER -> members.kill(victims);
       case KILL_HOST -> members.killHost();

@@ -2,12 +2,15 @@ package dev.leasehold.lab.fault;
 
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
+import dev.leasehold.lab.history.State;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.measure.Owners;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.process.Cut;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -39,6 +42,7 @@ final class MemberFaults {
   private final Fleet fleet;
   private final World world;
   private final Owners owners;
+  private final List<Integer> deck;
   private final Consumer<String> say;
   private final List<Span.Recovery> recoveries = new CopyOnWriteArrayList<>();
 
@@ -52,6 +56,8 @@ final class MemberFaults {
     this.world = fleet.world();
     this.owners = owners;
     this.say = say;
+    deck = new ArrayList<>(new TreeSet<>(everyone()));
+    Collections.shuffle(deck, new Random(State.tag(world.seed())));
   }
 
   List<Span.Recovery> recoveries() {
@@ -62,14 +68,13 @@ final class MemberFaults {
     return IntStream.range(0, world.members()).boxed().collect(Collectors.toSet());
   }
 
-  /** Draws members at random. Every host draws the same. */
-  Set<Integer> draw(int count, Random random) {
-    return random
-        .ints(0, world.members())
-        .distinct()
-        .limit(count)
-        .boxed()
-        .collect(Collectors.toCollection(TreeSet::new));
+  /**
+   * Deals members from a shuffled deck, since one that was just harmed has few keys to lose. Every
+   * host deals the same.
+   */
+  Set<Integer> draw(int count) {
+    Collections.rotate(deck, count);
+    return new TreeSet<>(deck.subList(0, count));
   }
 
   void kill(Set<Integer> victims) throws IOException, InterruptedException {

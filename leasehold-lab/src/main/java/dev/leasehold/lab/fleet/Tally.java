@@ -41,14 +41,10 @@ public final class Tally {
   public synchronized String takeProgress() {
     Latencies reads = recent.reads(0, Integer.MAX_VALUE);
     Latencies writes = recent.writes(0, Integer.MAX_VALUE);
+    long errors = recent.sum(0, Integer.MAX_VALUE, Series.values()).failed();
     recent = new Timeline();
     return "%,9d reads, p99 %s; %,8d writes, p99 %s; %,d errors"
-        .formatted(
-            reads.answered(),
-            p99(reads),
-            writes.answered(),
-            p99(writes),
-            reads.failed() + writes.failed());
+        .formatted(reads.answered(), p99(reads), writes.answered(), p99(writes), errors);
   }
 
   private static String p99(Latencies latencies) {

@@ -29,11 +29,11 @@ public final class Figures {
     fields.put("offered_rate", Math.round(span.offeredRate()));
     fields.put(
         "achieved_rate", Math.round((reads.answered() + writes.answered()) / (double) seconds));
-    fields.put("errors", reads.failed() + writes.failed());
+    fields.put("errors", timeline.sum(0, seconds, Series.values()).failed());
     putLatencies("read", reads, s -> timeline.reads(s, s + WINDOW_SECONDS).percentileMillis(99));
     putLatencies("write", writes, s -> timeline.writes(s, s + WINDOW_SECONDS).percentileMillis(99));
-    putSplit("read", timeline, Series.READ, Series.AFFECTED_READ);
-    putSplit("write", timeline, Series.WRITE, Series.AFFECTED_WRITE);
+    putSplit("read", timeline, Series.READ, Series.AFFECTED_READ, Series.RECONNECT_READ);
+    putSplit("write", timeline, Series.WRITE, Series.AFFECTED_WRITE, Series.RECONNECT_WRITE);
     putUsage("cores", span.cpuSeconds(), seconds);
     putUsage("memory_mib", span.memoryMib(), 1);
     put("local_read_share", ratio(counter("localReads"), counter("reads")));
@@ -50,6 +50,15 @@ public final class Figures {
         "claims_per_orphaned_key",
         ratio(recoveries.stream().mapToLong(Span.Recovery::claims).sum(), orphans));
     fields.put("counters", new TreeMap<>(span.counters()));
+    Map<String, double[]> bySecond = new LinkedHashMap<>();
+    bySecond.put("errors", each(s -> (double) timeline.sum(s, s + 1, Series.values()).failed()));
+    bySecond.put("read_p99_ms", each(s -> timeline.reads(s, s + 1).percentileMillis(99)));
+    bySecond.put("write_p99_ms", each(s -> timeline.writes(s, s + 1).percentileMillis(99)));
+    fields.put("by_second", bySecond);
+  }
+
+  private double[] each(IntToDoubleFunction ofSecond) {
+    return IntStream.range(0, span.seconds()).mapToDouble(ofSecond).map(Figures::rounded).toArray();
   }
 
   private void putLatencies(String kind, Latencies latencies, IntToDoubleFunction windowP99) {
@@ -58,14 +67,13 @@ public final class Figures {
     put(kind + "_p999_ms", latencies.percentileMillis(99.9));
     IntStream starts = IntStream.rangeClosed(0, Math.max(0, span.seconds() - WINDOW_SECONDS));
     put("worst_5s_" + kind + "_p99_ms", starts.mapToDouble(windowP99).max().orElseThrow());
-    put("longest_" + kind + "_ms", latencies.longestMillis());
   }
 
-  private void putSplit(String kind, Timeline timeline, Series others, Series affected) {
+  private void putSplit(String kind, Timeline timeline, Series others, Series... affected) {
     Latencies other = timeline.sum(0, span.seconds(), others);
-    put(
-        "longest_affected_" + kind + "_ms",
-        timeline.sum(0, span.seconds(), affected).longestMillis());
+    double longestAffected = timeline.sum(0, span.seconds(), affected).longestMillis();
+    put("longest_" + kind + "_ms", Math.max(longestAffected, other.longestMillis()));
+    put("longest_affected_" + kind + "_ms", longestAffected);
     put("longest_other_" + kind + "_ms", other.longestMillis());
     put("other_" + kind + "_p99_ms", other.percentileMillis(99));
   }

@@ -5,8 +5,13 @@ public enum Series {
   READ,
   WRITE,
   AFFECTED_READ,
-  AFFECTED_WRITE;
+  AFFECTED_WRITE,
+  /** Asked of an orphaned key on top of the offered load, so no part of its rate or percentiles. */
+  RECONNECT_READ,
+  /** See {@link #RECONNECT_READ}. */
+  RECONNECT_WRITE;
 
+  /** Returns the series of an operation of the offered load. */
   public static Series of(boolean write, boolean affected) {
     if (affected) {
       return write ? AFFECTED_WRITE : AFFECTED_READ;

@@ -98,6 +98,22 @@ final class Caller {
     time(false, key, Recorder.NO_KEY, dueNanos, end, failure == null);
   }
 
+  /** Reads and writes an orphaned key, as its player does on reconnecting, and times both. */
+  CompletableFuture<Boolean> reconnect(int key) {
+    long start = System.nanoTime();
+    var unused = timed(Series.RECONNECT_READ, start, read(key, UNTIMED));
+    return timed(Series.RECONNECT_WRITE, start, write(Write.touch(key), false, UNTIMED));
+  }
+
+  private CompletableFuture<Boolean> timed(
+      Series series, long start, CompletableFuture<Boolean> call) {
+    return call.thenApply(
+        answered -> {
+          meter.record(series, start - originNanos, System.nanoTime() - start, answered);
+          return answered;
+        });
+  }
+
   /** Reads what the store holds for a key after the run. */
   CompletableFuture<Boolean> readBack(int key) {
     long start = System.nanoTime();

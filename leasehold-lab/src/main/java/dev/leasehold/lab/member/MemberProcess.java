@@ -68,6 +68,7 @@ public final class MemberProcess {
     try {
       pipe.send(new Pipe.Note(number, content));
     } catch (IOException brokenPipe) {
+      child.log("The lab could not send this process an order: " + brokenPipe);
       gone = true;
     }
     if (gone) {
@@ -92,6 +93,6 @@ public final class MemberProcess {
   private void failWaiting() {
     waiting
         .values()
-        .forEach(r -> r.completeExceptionally(new UncheckedIOException(child.failure("ended"))));
+        .forEach(r -> r.completeExceptionally(new UncheckedIOException(child.failure())));
   }
 }

@@ -123,13 +123,8 @@ public final class Worker {
         orphans,
         Generator.MAX_IN_FLIGHT / 3,
         RECONNECT_SPREAD_NANOS,
-        (key, first) -> {
-          long due = first ? System.nanoTime() : Caller.UNTIMED;
-          if (first) {
-            var unused = caller.read(key, due);
-          }
-          return caller.write(Write.touch(key), false, due);
-        });
+        (key, first) ->
+            first ? caller.reconnect(key) : caller.write(Write.touch(key), false, Caller.UNTIMED));
   }
 
   /**

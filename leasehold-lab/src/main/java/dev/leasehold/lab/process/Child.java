@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** A process that the lab started. */
 public final class Child {
@@ -83,6 +84,13 @@ public final class Child {
 
   synchronized long cpuNanos() {
     return cpu.values().stream().mapToLong(Duration::toNanos).sum();
+  }
+
+  /** Returns an error for a process that should not have ended, with the end of its log. */
+  public IOException failure() {
+    process.onExit().completeOnTimeout(process, 1, TimeUnit.SECONDS).join();
+    return failure(
+        process.isAlive() ? "stopped answering" : "ended with status " + process.exitValue());
   }
 
   /** Returns an error that says what went wrong, and shows the end of the process's log. */

@@ -29,12 +29,16 @@ public final class JvmOptions {
   private static final List<String> FRUGAL =
       List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1", "-Xss512k");
 
+  /** A young collection copies every value written since the last, which takes far over 2 ms. */
+  private static final List<String> CONCURRENT =
+      List.of("-XX:+UseZGC", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=2");
+
   private JvmOptions() {}
 
   /** Returns a member's options, when {@code members} on this machine each own that many keys. */
   public static List<String> member(int members, long keysEach, List<String> extra) {
     long heapMib = 96 + ((keysEach * HEAP_BYTES_PER_KEY) >> 20);
-    if (members > LARGE_FLEET || SMALL_MACHINE) {
+    if (members > Math.min(LARGE_FLEET, 2 * CORES) || SMALL_MACHINE) {
       List<String> options = new ArrayList<>(FRUGAL);
       // Overload can leave many calls in flight. The heap grows that far only if it must.
       options.addAll(
@@ -42,8 +46,11 @@ public final class JvmOptions {
       options.add("-XX:ActiveProcessorCount=2");
       return with(options, List.of("-XX:+UseSerialGC"), extra);
     }
-    long roomyMib = Math.max(heapMib, Math.min(512 + 3 * heapMib, MACHINE_MIB / 3 / members));
-    return with(heap(roomyMib), concurrentCollector(), extra);
+    long roomyMib = Math.max(heapMib, Math.min(384 + 2 * heapMib, MACHINE_MIB / 3 / members));
+    // The collector walks through all of its heap, and a first touch of a page stalls the caller.
+    List<String> heap =
+        List.of("-Xms" + roomyMib + "m", "-Xmx" + roomyMib + "m", "-XX:+AlwaysPreTouch");
+    return with(heap, CONCURRENT, extra);
   }
 
   /** Returns the options of one of that many servers on this machine. */
@@ -54,22 +61,15 @@ public final class JvmOptions {
       options.addAll(List.of("-Xmx" + heapMib + "m", "-Xmn32m"));
       return with(options, List.of("-XX:+UseSerialGC"), extra);
     }
-    return with(List.of("-Xmx" + heapMib + "m"), concurrentCollector(), extra);
-  }
-
-  private static List<String> heap(long mib) {
-    return List.of("-Xmx" + mib + "m");
-  }
-
-  private static List<String> concurrentCollector() {
-    return List.of("-XX:+UseZGC", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=2");
+    return with(List.of("-Xmx" + heapMib + "m"), CONCURRENT, extra);
   }
 
   /** Joins the options. A JVM takes the last value of each, but refuses two collectors. */
   private static List<String> with(
       List<String> options, List<String> collector, List<String> extra) {
     List<String> all = new ArrayList<>(COMMON);
-    all.addAll(options);
+    boolean ownHeap = extra.stream().anyMatch(option -> option.startsWith("-Xmx"));
+    options.stream().filter(option -> !ownHeap || !option.startsWith("-Xms")).forEach(all::add);
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       all.addAll(collector);
     }

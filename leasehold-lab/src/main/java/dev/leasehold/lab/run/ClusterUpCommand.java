@@ -21,7 +21,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       paramLabel = "N",
-      description = "The first of a new cluster's 60 ports. Default: 7400.")
+      description = "The first of a new cluster's 60 ports, or 0 for any free ones. Default: 7400.")
   int port = 7400;
 
   @Option(
@@ -33,9 +33,15 @@ public final class ClusterUpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     AtomicInteger next = new AtomicInteger(port);
-    Cluster.Ports ports = () -> next.getAndAdd(Cluster.PORTS_PER_SERVER);
+    int step = Cluster.PORTS_PER_SERVER;
     try (Processes processes = new Processes(folder, List.of());
-        Cluster cluster = new Cluster(processes, ClusterOptions.small(), ports, 0, null)) {
+        Cluster cluster =
+            new Cluster(
+                processes,
+                ClusterOptions.small(),
+                () -> port == 0 ? processes.freePorts(step) : next.getAndAdd(step),
+                0,
+                null)) {
       System.out.printf(
           """
           The cluster is up. Join it with:

@@ -62,7 +62,12 @@ final class Driver {
       throws IOException, InterruptedException, ExecutionException {
     int start = Math.max(0, fleet.second() + 2);
     int from = start + warmUpSeconds;
-    fleet.offer(start, rate);
+    // The rate climbs through the first half, or code that is not yet compiled would start a
+    // backlog.
+    int climb = warmUpSeconds / 2;
+    for (int i = 0; i <= climb; i++) {
+      fleet.offer(start + i, rate * (i + 1) / (climb + 1));
+    }
     watch(start, from, " (warming up)");
     fleet.sleepUntil(from);
     fleet.collect();

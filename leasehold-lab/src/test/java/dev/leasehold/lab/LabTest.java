@@ -1,0 +1,132 @@
+package dev.leasehold.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.lab.process.Processes;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whole clusters of real processes, through the lab's command line. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class LabTest {
+  private static final String SMALL = " --members 3 --keys 1000 --rate 300 --warm-up 0";
+  private static final String ONE_SHARD = " --shards 1 --directories 1";
+
+  @TempDir Path folder;
+
+  private final StringWriter errors = new StringWriter();
+
+  private String[] arguments(String line) {
+    return Stream.of(line.split(" ", -1))
+        .map(w -> w.replace("~", folder.toString()))
+        .toArray(String[]::new);
+  }
+
+  private int execute(String line) {
+    return Main.commandLine().setErr(new PrintWriter(errors, true)).execute(arguments(line));
+  }
+
+  private JsonNode passes(String line) throws IOException {
+    assertThat(execute(line + " --json ~/figures.json")).as(errors.toString()).isZero();
+    JsonNode figures = new ObjectMapper().readTree(folder.resolve("figures.json").toFile());
+    assertThat(figures.get("violations").asLong()).isZero();
+    assertThat(figures.get("operations_checked").asLong()).isGreaterThan(1000);
+    return figures;
+  }
+
+  private JsonNode survives(String options) throws IOException {
+    JsonNode figures =
+        passes("lab run trades --seconds 4 --folder ~/runs " + options + SMALL + ONE_SHARD);
+    assertThat(figures.get("tenures_checked").asLong()).isPositive();
+    assertThat(figures.get("store_events_checked").asLong()).isPositive();
+    assertThat(folder.resolve("runs")).isEmptyDirectory();
+    return figures;
+  }
+
+  @Test
+  void tradesSurviveOwnersThatAreKilledPausedAndCutOff() throws IOException {
+    JsonNode figures = survives("--faults kill-owner,pause-owner,partition-owner");
+
+    assertThat(figures.get("orphaned_keys").asLong()).isPositive();
+    assertThat(figures.fieldNames())
+        .toIterable()
+        .contains(
+            """
+            achieved_rate errors violations operations_checked cores local_read_share read_p50_ms
+            read_p99_ms write_p50_ms write_p99_ms longest_read_ms longest_write_ms moves_per_s
+            loans_per_s hottest_key_moves_per_s renewals_per_s false_expiries recovery_ms
+            claims_per_orphaned_key"""
+                .split("\\s", -1));
+  }
+
+  @Test
+  void tradesSurviveLostLeadersLostDisksAndACrashOfEverything() throws IOException {
+    survives("--faults kill-leader,wipe-replica,kill-all");
+  }
+
+  @Test
+  void twoHostsAreCheckedTogetherAndAKilledLabLeavesNoProcess() throws Exception {
+    try (Processes processes = new Processes(folder.resolve("test"), List.of())) {
+      Process up = startCluster(processes);
+      List<ProcessHandle> started = up.descendants().toList();
+      String config = " --config ~/cluster/data/cluster.properties";
+      String host = "lab host trades --seconds 3 --hosts 2" + SMALL + config + " --host-index ";
+      String address = "127.0.0.1:" + processes.freePorts(1);
+
+      CompletableFuture<Integer> second = inThread(host + "1 --out ~/there");
+      assertThat(execute(host + "0 --out ~/here")).as(errors.toString()).isZero();
+      assertThat(second.get()).as(errors.toString()).isZero();
+      assertThat(execute("lab merge ~/here" + config)).isOne();
+      assertThat(errors.toString()).contains("the check needs every host's folder");
+      CompletableFuture<Integer> received =
+          inThread("lab receive ~/here --senders 1 --listen " + address);
+      assertThat(execute("lab send ~/there --to " + address)).as(errors.toString()).isZero();
+      assertThat(received.get()).isZero();
+      passes("lab merge ~/here" + config);
+
+      up.toHandle().destroyForcibly();
+      assertThat(started).hasSizeGreaterThan(6);
+      for (ProcessHandle process : started) {
+        assertThat(process.onExit()).succeedsWithin(Duration.ofMinutes(1));
+      }
+    }
+  }
+
+  private CompletableFuture<Integer> inThread(String line) {
+    return CompletableFuture.supplyAsync(() -> execute(line), task -> new Thread(task).start());
+  }
+
+  private Process startCluster(Processes processes) throws IOException {
+    List<String> arguments = List.of(arguments("cluster up --port 0 --folder ~/cluster"));
+    ProcessBuilder command =
+        new ProcessBuilder(Processes.java(List.of(), Main.class.getName(), arguments));
+    Process up = processes.start("cluster", "up", command).process();
+    assertThat(up.inputReader().readLine()).startsWith("The cluster is up");
+    return up;
+  }
+
+  @Test
+  void optionsThatCannotWorkAreRefusedBeforeAnythingStarts() {
+    assertThat(execute("lab run tidewater --folder ~ --members 8 --keys 10")).isOne();
+    assertThat(execute("lab run tidewater --folder ~ --members 1 --faults kill-owner")).isOne();
+    assertThat(execute("lab run tidewater --folder ~ --backend valkey --faults mixed")).isOne();
+    assertThat(execute("lab run tidewater --folder ~ --faults kill-owners")).isEqualTo(2);
+
+    assertThat(errors.toString())
+        .contains(
+            "--keys must be", "more --members", "only with --backend leasehold", "kill-owner,");
+    assertThat(folder).isEmptyDirectory();
+  }
+}
