@@ -145,7 +145,7 @@ public final class Gate {
     } else {
       Op op = order.op().apply(pending);
       long deadlineNanos = clock.nanos() + context.settings.timeoutNanos();
-      context.env.execute(() -> router.start(op, deadlineNanos));
+      context.env.execute(() -> router.submit(op, deadlineNanos));
     }
     return pending;
   }

@@ -31,6 +31,9 @@ public abstract class Op extends Roster.Item {
 
   boolean done;
 
+  /** What let it in, unless it is part of another call. */
+  @Nullable Throttle throttle;
+
   Op(Key key) {
     this.key = key;
   }

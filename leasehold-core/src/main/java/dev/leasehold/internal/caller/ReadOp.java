@@ -60,8 +60,7 @@ public final class ReadOp extends Op {
   void tick(Router router, long nowNanos) {
     if (stored != null && nowNanos >= storedShowsNanos) {
       succeed(router, stored);
-    } else if (nowNanos - (deadlineNanos - router.context.settings.timeoutNanos())
-        >= patienceNanos) {
+    } else if (router.ageNanos(this, nowNanos) >= patienceNanos) {
       readStore(router);
     }
   }

@@ -42,6 +42,8 @@ public final class Router {
   final Map<Key, ReserveOp> reserving = new HashMap<>();
   int directReads;
 
+  private final Throttle reads = new Throttle();
+  private final Throttle writes = new Throttle();
   private final Roster<Op> ops = new Roster<>();
   private final LongObjectHashMap<Op> calls = new LongObjectHashMap<>();
 
@@ -59,7 +61,18 @@ public final class Router {
     return host;
   }
 
-  public void start(Op op, long deadlineNanos) {
+  /** Starts a call of this process's, unless too many are queueing already. */
+  public void submit(Op op, long deadlineNanos) {
+    Throttle throttle = op instanceof WriteOp ? writes : reads;
+    if (throttle.admit()) {
+      op.throttle = throttle;
+      start(op, deadlineNanos);
+    } else {
+      op.giveUp("The cluster is overloaded");
+    }
+  }
+
+  void start(Op op, long deadlineNanos) {
     op.deadlineNanos = deadlineNanos;
     ops.add(op);
     op.attempt(this);
@@ -71,6 +84,14 @@ public final class Router {
     ops.remove(op);
     forget(op);
     op.ended(this);
+    if (op.throttle != null) {
+      long nowNanos = context.now();
+      op.throttle.ended(ageNanos(op, nowNanos), nowNanos);
+    }
+  }
+
+  long ageNanos(Op op, long nowNanos) {
+    return nowNanos - (op.deadlineNanos - context.settings.timeoutNanos());
   }
 
   void route(Op op) {
