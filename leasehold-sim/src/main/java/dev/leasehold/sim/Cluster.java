@@ -10,6 +10,7 @@ import dev.leasehold.sim.check.History;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
+import dev.leasehold.sim.game.Trails;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.World;
@@ -43,6 +44,7 @@ final class Cluster implements AutoCloseable {
   Cluster(World world, Mix mix) {
     this.world = world;
     this.mix = mix;
+    requests = mix.bulky() ? Trails.FIRST_BULKY_REQUEST : 0;
     network = new Network(world, READER);
     servers = new Servers(world, network, mix);
     history = new History(world, servers.durable);

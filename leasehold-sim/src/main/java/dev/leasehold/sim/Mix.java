@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
  * with a few kinds of call and of fault goes deeper into them than one with all.
  *
  * @param retention how long the store keeps receipts
+ * @param bulky whether some values are hundreds of kilobytes
  * @param drift whether clocks run as far apart as {@link Timing} allows
  * @param oldBuilds the share of members that lack the game's procedures
  * @param smallMembers the share of members with room for about two keys and three calls
@@ -35,6 +36,8 @@ record Mix(
     MovePolicy policy,
     Duration retention,
     long roundNanos,
+    long timeoutNanos,
+    boolean bulky,
     boolean drift,
     double oldBuilds,
     double smallMembers,
@@ -44,6 +47,8 @@ record Mix(
     double echoes,
     List<Faults.Kind> faults) {
   static final Duration DAY = Duration.ofHours(24);
+
+  private static final long TIMEOUT_NANOS = 3 * SECOND;
 
   static Mix draw(World world) {
     SplittableRandom random = world.random();
@@ -72,6 +77,8 @@ record Mix(
         world.pick(List.of(MovePolicy.values())),
         world.chance(0.2) ? Duration.ofSeconds(random.nextInt(6, 24)) : DAY,
         world.between(MILLISECOND / 2, 20 * MILLISECOND),
+        world.chance(0.2) ? world.between(200 * MILLISECOND, 8 * SECOND) : TIMEOUT_NANOS,
+        world.chance(0.01),
         world.chance(0.7),
         world.chance(0.2) ? 0.5 : 0,
         world.chance(0.2) ? 0.7 : 0,
@@ -92,6 +99,8 @@ record Mix(
         MovePolicy.NEVER_MOVE,
         DAY,
         MILLISECOND,
+        TIMEOUT_NANOS,
+        false,
         false,
         0,
         0,
@@ -108,6 +117,7 @@ record Mix(
         && faults.isEmpty()
         && weather.equals(Network.Weather.CALM)
         && smallMembers == 0
+        && timeoutNanos >= TIMEOUT_NANOS
         && retention.equals(DAY)
         && policy != MovePolicy.ALWAYS_MOVE;
   }

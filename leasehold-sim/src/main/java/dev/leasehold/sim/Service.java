@@ -1,7 +1,6 @@
 package dev.leasehold.sim;
 
 import static dev.leasehold.sim.world.World.MILLISECOND;
-import static dev.leasehold.sim.world.World.SECOND;
 
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One service process: a production member on two simulated threads, and its callers. */
 final class Service implements Observer {
-  private static final long TIMEOUT_NANOS = 3 * SECOND;
 
   /** A turn comes up to a millisecond after a pause has ended, and may leave mail for the next. */
   private static final long SLACK_NANOS = 20 * MILLISECOND;
@@ -57,8 +55,8 @@ final class Service implements Observer {
     keeper = new Node(world, cluster.network, machine, new Address(machine.name(), 0));
     MemberSettings settings =
         new MemberSettings(
-            TIMEOUT_NANOS,
-            small ? world.random().nextInt(100, 1000) : 32_000,
+            cluster.mix.timeoutNanos(),
+            small ? world.random().nextInt(100, 1000) : cluster.mix.bulky() ? 4 << 20 : 32_000,
             small ? world.random().nextInt(2, 10) : 1000,
             cluster.mix.policy(),
             oldBuild ? List.of() : List.copyOf(Rules.ALL),
@@ -251,8 +249,8 @@ final class Service implements Observer {
 
     /** A process that is stopped cannot answer, and a suspended one does not count the time. */
     void watchDeadline() {
-      long dueNanos = machine.peekNanos() + TIMEOUT_NANOS;
-      world.after(Timing.surelyAfter(TIMEOUT_NANOS), () -> checkDeadline(dueNanos));
+      long dueNanos = machine.peekNanos() + cluster.mix.timeoutNanos();
+      world.after(Timing.surelyAfter(cluster.mix.timeoutNanos()), () -> checkDeadline(dueNanos));
     }
 
     private void checkDeadline(long dueNanos) {

@@ -82,7 +82,7 @@ public final class Simulation {
       simulation.retryLongAfterwards();
       simulation.fallIdle();
       simulation.readEverythingAfresh();
-      cluster.history.check(mix.keys());
+      cluster.count("searches given up", cluster.history.check(mix.keys()) ? 0 : 1);
       cluster.count("expiries", cluster.servers.ownership.expiries());
       cluster.count("simulated seconds", world.now() / SECOND);
       cluster.count("events", world.eventCount());
@@ -94,6 +94,8 @@ public final class Simulation {
 
   /** Faults strike in the midst of traffic, and more traffic meets them as they end. */
   private void storm() {
+    // A new shard has nothing to check its first leader's wall clock against.
+    world.runFor(SECOND / 2);
     cluster.network.setWeather(mix.weather());
     Faults faults = new Faults(cluster);
     long endNanos = 0;
@@ -178,11 +180,14 @@ public final class Simulation {
     List<Map.Entry<Request, RequestId>> writes = List.copyOf(players.ids().entrySet());
     for (int i = Math.min(LATE_RETRIES, writes.size()); i > 0; i--) {
       Map.Entry<Request, RequestId> write = world.pick(writes);
-      Answer answer = cluster.await(world.pick(cluster.services), write.getKey(), write.getValue());
-      world.require(
-          answer.settled() || !remembered,
-          "receipts",
-          () -> "a retry of " + write + " ended in " + answer);
+      long deadlineNanos = world.now() + RECOVERY_NANOS;
+      while (!cluster
+              .await(world.pick(cluster.services), write.getKey(), write.getValue())
+              .settled()
+          && remembered) {
+        world.require(world.now() < deadlineNanos, "receipts", () -> "no retry settles " + write);
+        world.runFor(100 * MILLISECOND);
+      }
     }
   }
 

@@ -48,7 +48,7 @@ class MassFailureTest {
           .isEqualTo(KEYS);
       assertThat(cluster.servers.ownership.expiries()).isEqualTo(OWNERS);
       assertThat(survivors).allMatch(Service::steady);
-      cluster.history.check(KEYS);
+      assertThat(cluster.history.check(KEYS)).isTrue();
     }
   }
 }

@@ -31,7 +31,7 @@ abstract class Stage {
 
   @AfterEach
   void theHistoryIsSerializable() {
-    cluster.history.check(KEYS);
+    assertThat(cluster.history.check(KEYS)).isTrue();
     cluster.close();
   }
 

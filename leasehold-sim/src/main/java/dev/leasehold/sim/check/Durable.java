@@ -25,6 +25,9 @@ public final class Durable {
 
   private final Map<Integer, List<Integer>> earlier = new HashMap<>();
 
+  private final Map<Integer, Long> landings = new HashMap<>();
+  private long position;
+
   public Durable(World world) {
     this.world = world;
   }
@@ -102,6 +105,7 @@ public final class Durable {
         earlier.computeIfAbsent(request, k -> new ArrayList<>()).add(past.lastRequest);
       }
       past.lastRequest = request;
+      landings.putIfAbsent(request, position);
       world.require(first, "P6", () -> "#" + request + " landed twice on " + key);
     }
     past.trail = trail;
@@ -123,6 +127,16 @@ public final class Durable {
    */
   boolean holds(int key, int request, long sinceNanos) {
     return predecessor(key, request) != Step.NONE || past(key).replacedNanos >= sinceNanos;
+  }
+
+  /** Numbers a call or an answer, in one order with the commits. */
+  long nextPosition() {
+    return ++position;
+  }
+
+  /** Returns the position at which a request first showed in a commit, or 0 if it never did. */
+  long landing(int request) {
+    return landings.getOrDefault(request, 0L);
   }
 
   /** Returns, for each key that a request shows in, the request that showed there before it. */

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +25,6 @@ public final class History {
   /** The requests that appear in some value that a caller saw. */
   private final Set<Integer> witnessed = new HashSet<>();
 
-  private long order;
-
   public History(World world, Durable durable) {
     this.world = world;
     this.durable = durable;
@@ -35,7 +32,9 @@ public final class History {
 
   /** Notes a first call or a retry, before it is made. */
   public void called(Request request) {
-    stories.computeIfAbsent(request.number(), n -> new Story(request, ++order, world.now())).open++;
+    stories.computeIfAbsent(
+            request.number(), n -> new Story(request, durable.nextPosition(), world.now()))
+        .open++;
   }
 
   public void answered(Request request, Answer answer) {
@@ -54,7 +53,7 @@ public final class History {
           "outcome",
           () -> request + " was blamed for a fault that is not its own: " + answer);
       story.answer = answer;
-      story.end = ++order;
+      story.end = durable.nextPosition();
       requireDurable(story, answer);
     }
   }
@@ -64,15 +63,18 @@ public final class History {
     return Objects.requireNonNull(stories.get(request.number())).answer != null;
   }
 
-  /** Checks the whole history of keys 0 to {@code keys - 1}. */
-  public void check(int keys) {
+  /**
+   * Checks the whole history of keys 0 to {@code keys - 1}, and returns whether the search for an
+   * order finished.
+   */
+  public boolean check(int keys) {
     List<Step> steps = new ArrayList<>();
     for (Story story : stories.values()) {
       Request request = story.request;
-      boolean landed =
-          witnessed.contains(request.number())
-              || request.keys().stream()
-                  .anyMatch(key -> durable.predecessor(key, request.number()) != Step.NONE);
+      long landing = durable.landing(request.number());
+      boolean landed = landing != 0 || witnessed.contains(request.number());
+      // Nobody may see a write before it is durable, and knowing so shortens the search.
+      long start = Math.max(story.start, landing);
       Answer answer = story.answer;
       if (answer != null) {
         world.require(
@@ -80,7 +82,7 @@ public final class History {
         steps.add(
             new Step(
                 request.number(),
-                story.start,
+                start,
                 story.end,
                 true,
                 accesses(request, answer),
@@ -92,15 +94,18 @@ public final class History {
         steps.add(
             new Step(
                 request.number(),
-                story.start,
+                start,
                 Long.MAX_VALUE,
                 landed,
                 accesses(request, null),
                 durable.earlier(request.number())));
       }
     }
-    Optional<String> objection = Serializer.objection(steps, keys);
-    world.require(objection.isEmpty(), "P2/P7", objection::orElseThrow);
+    Serializer.Verdict verdict = Serializer.judge(steps, keys);
+    if (verdict.objection() != null) {
+      throw world.fail("P2/P7", verdict.objection());
+    }
+    return verdict.finished();
   }
 
   private void requireDurable(Story story, Answer answer) {

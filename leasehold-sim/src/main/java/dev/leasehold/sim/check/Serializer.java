@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,19 +20,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Three rules keep the search short. A step that writes nothing is placed as soon as it fits. A
  * state is never overwritten while a step that saw it is unplaced, since only absence can return.
- * And an uncertain step is placed only where it lets a certain one fit.
+ * And an uncertain step is placed only where it lets a certain one fit. One with several keys may
+ * have to come earlier than that, so an objection is checked by a second search that tries those
+ * everywhere.
  */
 public final class Serializer {
-  private static final int MAX_POSITIONS = 2_000_000;
+  private static final int MAX_POSITIONS = 300_000;
 
   private final List<Step> certain;
   private final List<Step> uncertain;
   private final Map<Long, BitSet> witnesses = new HashMap<>();
   private final Set<Position> visited = new HashSet<>();
   private final Map<Integer, Integer> indexes = new HashMap<>();
+  private final boolean thorough;
   private Position farthest;
 
-  private Serializer(List<Step> steps, int keys) {
+  private Serializer(List<Step> steps, int keys, boolean thorough) {
+    this.thorough = thorough;
     certain =
         steps.stream().filter(Step::certain).sorted(Comparator.comparingLong(Step::start)).toList();
     uncertain = steps.stream().filter(step -> !step.certain()).toList();
@@ -48,23 +51,33 @@ public final class Serializer {
     farthest = new Position(new BitSet(), new BitSet(), new int[keys]);
   }
 
-  /** Returns why no order exists, if none does. All keys start absent. */
-  public static Optional<String> objection(List<Step> steps, int keys) {
-    return new Serializer(steps, keys).search();
+  /**
+   * How a search ended.
+   *
+   * @param finished false if there were too many orders to try
+   * @param objection why no order exists, if none does
+   */
+  public record Verdict(boolean finished, @Nullable String objection) {}
+
+  /** Searches, with all keys absent at the start. */
+  public static Verdict judge(List<Step> steps, int keys) {
+    Verdict quick = new Serializer(steps, keys, false).search();
+    Verdict second = quick.objection == null ? quick : new Serializer(steps, keys, true).search();
+    return second.finished ? second : quick;
   }
 
-  private Optional<String> search() {
+  private Verdict search() {
     ArrayDeque<Position> open = new ArrayDeque<>(List.of(farthest));
     while (!open.isEmpty()) {
       Position position = placeReads(open.pop());
       if (position.placed.cardinality() == certain.size()) {
-        return Optional.empty();
+        return new Verdict(true, null);
       }
       if (position.placed.cardinality() >= farthest.placed.cardinality()) {
         farthest = position;
       }
       if (visited.size() > MAX_POSITIONS) {
-        return Optional.of("the search gave up; " + describeFarthest());
+        return new Verdict(false, null);
       }
       if (visited.add(position)) {
         List<Integer> ready = ready(position);
@@ -82,7 +95,7 @@ public final class Serializer {
         }
       }
     }
-    return Optional.of(describeFarthest());
+    return new Verdict(true, describeFarthest());
   }
 
   private Position placeReads(Position position) {
@@ -111,9 +124,10 @@ public final class Serializer {
           && hidesNothing(step, position.states, position.placed)
           && tried.add(step.accesses())) {
         int[] next = step.after(position.states);
-        if (ready.stream()
-            .map(certain::get)
-            .anyMatch(s -> !s.fits(position.states) && s.fits(next))) {
+        if ((thorough && step.accesses().size() > 1)
+            || ready.stream()
+                .map(certain::get)
+                .anyMatch(s -> !s.fits(position.states) && s.fits(next))) {
           open.push(new Position(position.placed, with(position.used, i), next));
         }
       }

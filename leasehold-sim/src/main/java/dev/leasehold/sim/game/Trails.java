@@ -17,6 +17,12 @@ public final class Trails {
       List.of(
           new TrailCodec(true, false), new TrailCodec(false, false), new TrailCodec(true, true));
 
+  /** A value that a request with this number or a higher one wrote last may be padded. */
+  public static final int FIRST_BULKY_REQUEST = 10_000;
+
+  /** Past the sizes at which members treat results, loans and receipts differently. */
+  private static final int[] PADDING_BYTES = {0, 0, 0, 0, 20 << 10, 20 << 10, 70 << 10, 300 << 10};
+
   private Trails() {}
 
   /** Returns the last request that wrote the trail, or 0 if the key is absent. */
@@ -25,7 +31,7 @@ public final class Trails {
   }
 
   public static int @Nullable [] decode(byte @Nullable [] bytes) {
-    return bytes == null ? null : parse(new String(bytes, StandardCharsets.US_ASCII));
+    return bytes == null ? null : parse(new String(bytes, StandardCharsets.US_ASCII).strip());
   }
 
   static int[] extend(int @Nullable [] trail, int request) {
@@ -59,7 +65,9 @@ public final class Trails {
       implements Codec<int[]> {
     @Override
     public byte[] encode(int[] trail) {
-      return print(trail).getBytes(StandardCharsets.US_ASCII);
+      int padding =
+          head(trail) < FIRST_BULKY_REQUEST ? 0 : PADDING_BYTES[head(trail) % PADDING_BYTES.length];
+      return (print(trail) + " ".repeat(padding)).getBytes(StandardCharsets.US_ASCII);
     }
 
     @Override

@@ -20,7 +20,7 @@ public final class Printer {
     if (value instanceof byte[] bytes) {
       String text = new String(bytes, StandardCharsets.ISO_8859_1);
       if (text.matches("[ -~]*")) {
-        return "'" + text + "'";
+        return "'" + text.strip() + "'";
       }
       int from = Math.max(0, bytes.length - MOST_BYTES);
       return (from > 0 ? "#.." : "#") + HexFormat.of().formatHex(bytes, from, bytes.length);

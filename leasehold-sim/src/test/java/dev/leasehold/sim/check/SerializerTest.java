@@ -49,6 +49,17 @@ class SerializerTest {
   }
 
   @Test
+  void anUnansweredDeleteOfTwoKeysMayBeNoticedOnlyAfterOneIsWrittenAgain() {
+    List<Step.Access> both =
+        List.of(new Step.Access(0, NONE, NONE, ABSENT), new Step.Access(1, NONE, NONE, ABSENT));
+    Step delete = new Step(9, 3, NEVER, false, both, List.of());
+    Step rewrite = step(2, 4, 5, new Step.Access(1, NONE, NONE, 2));
+    Step readBoth =
+        step(0, 6, 7, new Step.Access(0, ABSENT, NONE, NONE), new Step.Access(1, 2, NONE, NONE));
+    assertThat(objection(put(1, 1, 2), delete, rewrite, readBoth)).isEmpty();
+  }
+
+  @Test
   void halfATransferIsRejectedThoughEachKeyIsLinearizable() {
     Step transfer =
         step(1, 1, 9, new Step.Access(0, ABSENT, NONE, 1), new Step.Access(1, ABSENT, NONE, 1));
@@ -57,7 +68,9 @@ class SerializerTest {
   }
 
   private static Optional<String> objection(Step... steps) {
-    return Serializer.objection(List.of(steps), 2);
+    Serializer.Verdict verdict = Serializer.judge(List.of(steps), 2);
+    assertThat(verdict.finished()).isTrue();
+    return Optional.ofNullable(verdict.objection());
   }
 
   private static Step put(int request, long start, long end) {
