@@ -21,8 +21,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Whole clusters of real processes, through the lab's command line. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class LabTest {
-  private static final String SMALL = " --members 3 --keys 1000 --rate 300 --warm-up 0";
-  private static final String ONE_SHARD = " --shards 1 --directories 1";
+  private static final String SMALL =
+      " --members 3 --keys 1000 --rate 300 --warm-up 0 --member-jvm=-XX:-AlwaysPreTouch";
+  private static final String ONE_SHARD =
+      " --shards 1 --directories 1 --server-jvm=-XX:-AlwaysPreTouch";
 
   @TempDir Path folder;
 

@@ -66,6 +66,11 @@ public final class Cluster implements AutoCloseable {
     }
     file = ClusterFile.read(data.resolve(FILE));
 
+    for (Address server : file.servers()) {
+      if (!Processes.isFree(server.port())) {
+        throw new IOException(server + " is in use; is a cluster up already?");
+      }
+    }
     Map<String, Address> named = new LinkedHashMap<>();
     name(named, "coordinator-", file.coordinators());
     for (int shard = 0; shard < file.shards().size(); shard++) {

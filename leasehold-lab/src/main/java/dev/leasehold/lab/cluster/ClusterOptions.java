@@ -1,5 +1,6 @@
 package dev.leasehold.lab.cluster;
 
+import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.server.ClusterFile;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public final class ClusterOptions {
   /** Returns the options of the smallest cluster that survives any one server's failure. */
   public static ClusterOptions small() {
     ClusterOptions options = new ClusterOptions();
+    options.jvmOptions = JvmOptions.LEAN;
     options.shards = 1;
     options.directories = 1;
     return options;

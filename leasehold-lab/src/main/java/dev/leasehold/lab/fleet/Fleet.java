@@ -126,6 +126,11 @@ public final class Fleet {
     announceAway();
   }
 
+  /** Has the members make room for the records of that many operations of all hosts. */
+  public void prepare(double operations) {
+    tell(awake.values(), worker -> worker.prepare(operations));
+  }
+
   /** Returns the whole seconds since the traffic's clock began. */
   public int second() {
     return (int) Math.floorDiv(System.nanoTime() - originNanos, SECOND_NANOS);

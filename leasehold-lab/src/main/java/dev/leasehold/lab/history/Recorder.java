@@ -43,6 +43,12 @@ public final class Recorder {
         : Files.createTempDirectory("leasehold-records");
   }
 
+  /** Makes room for that many more calls, so that recording them waits for no page of memory. */
+  public void prepare(long moreReads, long moreWrites) {
+    reads.prepare(moreReads);
+    writes.prepare(moreWrites);
+  }
+
   /** Records a read that was answered. One that failed says nothing, and is not recorded. */
   public void read(int key, long startNanos, long endNanos, State seen) {
     read(Outcome.READ, key, startNanos, endNanos, seen);

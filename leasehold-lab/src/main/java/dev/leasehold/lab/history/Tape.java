@@ -30,6 +30,7 @@ final class Tape {
   /** The format's name and version. */
   private static final long MAGIC = 0x4C48_5441_5045_0001L;
 
+  private static final int PAGE_BYTES = 4096;
   private static final int HEADER_BYTES = 24;
   static final int SEGMENT_BITS = 15;
   static final int SEGMENT_ROWS = 1 << SEGMENT_BITS;
@@ -112,6 +113,18 @@ final class Tape {
     tape.mapUpTo(segments - 1, MapMode.READ_ONLY);
     tape.rows.set(segments * SEGMENT_ROWS);
     return tape;
+  }
+
+  /**
+   * Has the operating system find memory for that many more rows now, not when they are written.
+   */
+  void prepare(long moreRows) {
+    int first = rows.get();
+    int last = (int) Math.min(Integer.MAX_VALUE - SEGMENT_ROWS, first + moreRows);
+    mapUpTo(last >>> SEGMENT_BITS, MapMode.READ_WRITE);
+    for (int row = first; row <= last; row += PAGE_BYTES / rowBytes) {
+      long unused = (long) LONGS.getAndAdd(segments[row >>> SEGMENT_BITS], offset(row, 0), 0L);
+    }
   }
 
   /** Reserves the next row. */

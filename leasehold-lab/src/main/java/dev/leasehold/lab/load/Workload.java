@@ -13,7 +13,7 @@ public enum Workload {
   HOTBANK(0, 0, 1);
 
   /** The share of operations that are reads. */
-  final double reads;
+  public final double reads;
 
   /** The share of operations on keys that have no home process. */
   final double shared;

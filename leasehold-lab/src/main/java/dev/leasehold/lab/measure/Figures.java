@@ -16,6 +16,7 @@ public final class Figures {
   private static final int WINDOW_SECONDS = 5;
 
   private final Map<String, Object> fields = new LinkedHashMap<>();
+  private final Map<String, double[]> bySecond = new LinkedHashMap<>();
   private final Span span;
 
   public Figures(Span span) {
@@ -50,7 +51,7 @@ public final class Figures {
         "claims_per_orphaned_key",
         ratio(recoveries.stream().mapToLong(Span.Recovery::claims).sum(), orphans));
     fields.put("counters", new TreeMap<>(span.counters()));
-    Map<String, double[]> bySecond = new LinkedHashMap<>();
+
     bySecond.put("errors", each(s -> (double) timeline.sum(s, s + 1, Series.values()).failed()));
     bySecond.put("read_p99_ms", each(s -> timeline.reads(s, s + 1).percentileMillis(99)));
     bySecond.put("write_p99_ms", each(s -> timeline.writes(s, s + 1).percentileMillis(99)));
@@ -109,6 +110,11 @@ public final class Figures {
 
   public double number(String name) {
     return ((Number) Objects.requireNonNull(fields.get(name), name)).doubleValue();
+  }
+
+  /** Returns a figure of the last second alone. */
+  public double lastSecond(String name) {
+    return Objects.requireNonNull(bySecond.get(name), name)[span.seconds() - 1];
   }
 
   /** Returns the main figures in one line. */

@@ -32,6 +32,7 @@ public final class Worker {
 
   private static final long DRAIN_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final int POLL_MILLIS = 10;
+  private static final double SPARE_RECORDS = 1.05;
   private static final int WARM_UP_KEYS = 200;
 
   /**
@@ -61,6 +62,7 @@ public final class Worker {
   private final int processNumber;
   private final Backend backend;
   private final Meter meter = new Meter();
+  private final Recorder recorder;
   private final Caller caller;
   private Map<String, Long> reportedCounters = Map.of();
   private volatile @Nullable Generator generator;
@@ -71,7 +73,7 @@ public final class Worker {
     processNumber = settings.processNumber;
     Path records = Path.of(settings.records);
     Owners owners = new Owners(records, world.keys());
-    Recorder recorder = new Recorder(records, "member-" + member);
+    recorder = new Recorder(records, "member-" + member);
     Observer tenures =
         settings.audit ? new TenureRecorder(records, "member-" + member) : Observer.NONE;
     Watch watch = new Watch(owners, world.keys(), member, tenures);
@@ -148,6 +150,13 @@ public final class Worker {
       }
     }
     return latest;
+  }
+
+  /** Makes room for the records of this member's share of that many operations. */
+  public void prepare(double fleetOperations) {
+    double share = SPARE_RECORDS * fleetOperations / world.members();
+    double reads = world.workload().reads;
+    recorder.prepare((long) (share * reads), (long) (share * (1 - reads)));
   }
 
   /** Starts the clock of the traffic, with none offered yet. */

@@ -1,5 +1,6 @@
 package dev.leasehold.lab.process;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -9,6 +10,15 @@ import java.util.List;
 public final class JvmOptions {
   /** Above this many members, a small footprint matters more than each one's speed. */
   public static final int LARGE_FLEET = 64;
+
+  /** Extra options for a trial, which should take little of a laptop however many cores it has. */
+  public static final List<String> LEAN =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-XX:TieredStopAtLevel=1",
+          "-XX:-AlwaysPreTouch",
+          "-Xmx512m",
+          "-Xmn32m");
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final long MACHINE_MIB =
@@ -31,7 +41,10 @@ public final class JvmOptions {
 
   /** A young collection copies every value written since the last, which takes far over 2 ms. */
   private static final List<String> CONCURRENT =
-      List.of("-XX:+UseZGC", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=2");
+      List.of(
+          jvmHas("ShenandoahGCHeuristics") ? "-XX:+UseShenandoahGC" : "-XX:+UseZGC",
+          "-XX:ConcGCThreads=1",
+          "-XX:ParallelGCThreads=2");
 
   private JvmOptions() {}
 
@@ -46,22 +59,39 @@ public final class JvmOptions {
       options.add("-XX:ActiveProcessorCount=2");
       return with(options, List.of("-XX:+UseSerialGC"), extra);
     }
-    long roomyMib = Math.max(heapMib, Math.min(384 + 2 * heapMib, MACHINE_MIB / 3 / members));
-    // The collector walks through all of its heap, and a first touch of a page stalls the caller.
-    List<String> heap =
-        List.of("-Xms" + roomyMib + "m", "-Xmx" + roomyMib + "m", "-XX:+AlwaysPreTouch");
-    return with(heap, CONCURRENT, extra);
+    long roomyMib = Math.max(heapMib, Math.min(320 + 3 * heapMib, MACHINE_MIB / 3 / members));
+    return with(touchedHeap(roomyMib), CONCURRENT, extra);
+  }
+
+  /** A first touch of a page can stall a virtual machine for longer than a read may take. */
+  private static List<String> touchedHeap(long mib) {
+    List<String> options =
+        new ArrayList<>(List.of("-Xms" + mib + "m", "-Xmx" + mib + "m", "-XX:+AlwaysPreTouch"));
+    if (jvmHas("UseTransparentHugePages")) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
+  }
+
+  /** Only Linux builds have huge pages, and Oracle's have no Shenandoah. */
+  private static boolean jvmHas(String option) {
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(option);
+      return true;
+    } catch (IllegalArgumentException unknown) {
+      return false;
+    }
   }
 
   /** Returns the options of one of that many servers on this machine. */
   public static List<String> server(int servers, List<String> extra) {
-    long heapMib = Math.max(512, Math.min(2048, MACHINE_MIB / 5 / servers));
+    long heapMib = Math.max(512, Math.min(1024, MACHINE_MIB / 5 / servers));
     if (SMALL_MACHINE) {
       List<String> options = new ArrayList<>(FRUGAL);
       options.addAll(List.of("-Xmx" + heapMib + "m", "-Xmn32m"));
       return with(options, List.of("-XX:+UseSerialGC"), extra);
     }
-    return with(List.of("-Xmx" + heapMib + "m"), CONCURRENT, extra);
+    return with(touchedHeap(heapMib), CONCURRENT, extra);
   }
 
   /** Joins the options. A JVM takes the last value of each, but refuses two collectors. */

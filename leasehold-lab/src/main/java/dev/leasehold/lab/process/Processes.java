@@ -103,6 +103,16 @@ public final class Processes implements AutoCloseable {
     throw new IOException("No free ports between " + FIRST_PORT + " and " + LAST_PORT);
   }
 
+  /** Returns whether a server could listen on a loopback port now. */
+  public static boolean isFree(int port) throws IOException {
+    try {
+      listen(port).close();
+      return true;
+    } catch (BindException taken) {
+      return false;
+    }
+  }
+
   private static ServerSocket listen(int port) throws IOException {
     return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
   }

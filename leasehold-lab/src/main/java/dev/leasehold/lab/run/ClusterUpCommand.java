@@ -32,6 +32,10 @@ public final class ClusterUpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (port != 0 && !Processes.isFree(port)) {
+      throw new IOException(
+          "Port " + port + " is in use. Is a cluster up already? --port picks others");
+    }
     AtomicInteger next = new AtomicInteger(port);
     int step = Cluster.PORTS_PER_SERVER;
     try (Processes processes = new Processes(folder, List.of());

@@ -5,6 +5,7 @@ import dev.leasehold.lab.fault.Fault;
 import dev.leasehold.lab.fault.FaultOptions;
 import dev.leasehold.lab.load.Workload;
 import dev.leasehold.lab.measure.Figures;
+import dev.leasehold.lab.process.JvmOptions;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -16,8 +17,8 @@ import picocli.CommandLine;
     description = "Runs game traffic on a small cluster, kills an owner, and checks every answer.")
 public final class DemoCommand implements Callable<Integer> {
   private static final int MEMBERS = 4;
-  private static final int KEYS = 20_000;
-  private static final int RATE = 2000;
+  private static final int KEYS = 8000;
+  private static final int RATE = 1000;
   private static final int WARM_UP_SECONDS = 4;
   private static final int SECONDS = 24;
 
@@ -36,6 +37,7 @@ public final class DemoCommand implements Callable<Integer> {
     options.load.workload = Workload.TRADES;
     options.load.members = MEMBERS;
     options.load.keys = KEYS;
+    options.load.jvmOptions = JvmOptions.LEAN;
     Figures figures;
     Findings findings;
     try (LocalRun run = new LocalRun(options, true, (long) RATE * SECONDS, new Progress())) {

@@ -60,11 +60,11 @@ final class Driver {
   /** Offers a rate for a warm-up and then for that many seconds, or until the faults are over. */
   Span offer(double rate, int warmUpSeconds, int seconds, FaultOptions options)
       throws IOException, InterruptedException, ExecutionException {
+    fleet.prepare(rate * (warmUpSeconds + seconds));
     int start = Math.max(0, fleet.second() + 2);
     int from = start + warmUpSeconds;
-    // The rate climbs through the first half, or code that is not yet compiled would start a
-    // backlog.
-    int climb = warmUpSeconds / 2;
+    // The rate climbs at first, or code that is not yet compiled would start a backlog.
+    int climb = warmUpSeconds * 2 / 3;
     for (int i = 0; i <= climb; i++) {
       fleet.offer(start + i, rate * (i + 1) / (climb + 1));
     }

@@ -73,6 +73,8 @@ public final class HostCommand implements Callable<Integer> {
       say.accept("started this host's members");
       Driver driver = new Driver(fleet, processes, null, owners, say);
       driver.load();
+      // Now, so that no host is late for the start.
+      fleet.prepare((double) load.rate * (load.warmUpSeconds + load.seconds));
       long beginMillis = fleet.meetHosts(PATIENCE) + MARGIN_MILLIS;
       say.accept("every host is ready; the load begins at " + Instant.ofEpochMilli(beginMillis));
       fleet.begin(

@@ -40,8 +40,8 @@ final class LoadOptions {
   @Option(
       names = "--warm-up",
       paramLabel = "N",
-      description = "Seconds of checked but unmeasured load before that. Default: 15.")
-  int warmUpSeconds = 15;
+      description = "Seconds of checked but unmeasured load before that. Default: 30.")
+  int warmUpSeconds = 30;
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
   long seed = 1;

@@ -3,6 +3,7 @@ package dev.leasehold.lab.run;
 import dev.leasehold.lab.fault.FaultOptions;
 import dev.leasehold.lab.measure.Figures;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -46,6 +47,11 @@ public final class SweepCommand implements Callable<Integer> {
       return figures.number("read_p99_ms") <= read && figures.number("write_p99_ms") <= write;
     }
 
+    boolean heldAtTheEndOf(Figures figures) {
+      return figures.lastSecond("read_p99_ms") <= read
+          && figures.lastSecond("write_p99_ms") <= write;
+    }
+
     @Override
     public String toString() {
       return name().toLowerCase(Locale.ROOT);
@@ -82,7 +88,7 @@ public final class SweepCommand implements Callable<Integer> {
     try (LocalRun run = new LocalRun(options, false, 10L * load.rate * load.seconds, say)) {
       Driver driver = run.start();
       driver.reportEvery(Integer.MAX_VALUE);
-      measure(driver, steps, load.rate, load.warmUpSeconds, stepSeconds);
+      step(driver, Collections.min(limits), load.rate, load.warmUpSeconds);
       for (Limits each : new TreeSet<>(limits)) {
         sustained.put(each, confirm(driver, each, search(driver, each)));
       }
@@ -116,7 +122,16 @@ public final class SweepCommand implements Callable<Integer> {
       if (next.isEmpty() || steps.size() >= MAX_STEPS) {
         return RateSearch.best(held);
       }
-      measure(driver, steps, next.getAsLong(), SETTLE_SECONDS, stepSeconds);
+      step(driver, wanted, next.getAsLong(), SETTLE_SECONDS);
+    }
+  }
+
+  /** Tries a rate, twice if it failed by a stall that passed: a step is too short to judge that. */
+  private void step(Driver driver, Limits wanted, long rate, int warmUpSeconds)
+      throws IOException, InterruptedException, ExecutionException {
+    Figures first = measure(driver, steps, rate, warmUpSeconds, stepSeconds);
+    if (!wanted.heldBy(first) && wanted.heldAtTheEndOf(first)) {
+      measure(driver, steps, rate, SETTLE_SECONDS, stepSeconds);
     }
   }
 
@@ -136,12 +151,13 @@ public final class SweepCommand implements Callable<Integer> {
     return confirmations.descendingMap().values().stream().filter(wanted::heldBy).findFirst();
   }
 
-  private void measure(
+  private Figures measure(
       Driver driver, Map<Long, Figures> results, long rate, int warmUpSeconds, int seconds)
       throws IOException, InterruptedException, ExecutionException {
     Figures figures =
         new Figures(driver.offer((double) rate, warmUpSeconds, seconds, FaultOptions.of()));
     say.accept(seconds + " s at " + figures.line());
     results.put(rate, figures);
+    return figures;
   }
 }
