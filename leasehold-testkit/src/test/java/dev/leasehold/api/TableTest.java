@@ -8,6 +8,7 @@ import dev.leasehold.AsyncTable;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Limits;
+import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
 import dev.leasehold.UpdateFailedException;
@@ -180,6 +181,14 @@ class TableTest extends ClusterTest {
     assertThatThrownBy(() -> a.banks().update("k", old -> a.banks().apply("other", ADD, 1L)))
         .isInstanceOf(UpdateFailedException.class)
         .hasMessageContaining("blocking call");
+  }
+
+  @Test
+  void futuresEndWhileAnUpdateBlocksTheEngine() {
+    CompletableFuture<Long> unblocked = new CompletableFuture<>();
+    CompletableFuture<Long> blocking = a.banks().async().update("k", old -> unblocked.join());
+    assertThatThrownBy(blocking::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+    unblocked.complete(1L);
   }
 
   @Test

@@ -61,7 +61,7 @@ final class BlockingTable<V> implements Table<V> {
     for (String key : distinct) {
       Value value = local(key);
       Pending<Value, Value> pending = value == null ? gate.begin(orders.get(key)) : null;
-      reads.add(() -> pending == null ? value : gate.await(pending, null));
+      reads.add(() -> pending == null ? value : gate.await(pending));
     }
     return FutureTable.present(distinct, i -> reads.get(i).get().decode(codec));
   }

@@ -1,4 +1,8 @@
 package dev.leasehold.internal.api;
+import java.util.Queue;
+import java.util.Iterator;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
@@ -36,12 +40,16 @@ public final class Gate {
   private static final int BYTES_PER_CALL = 4096;
   private static final long FUTURE_ID_MILLIS = TimeUnit.HOURS.toMillis(1);
 
+  /** A call's deadline, and the call until it ends. */
+  record Watch(long deadlineNanos, AtomicReference<@Nullable Pending<?, ?>> pending) {}
+
   final LongAdder localReads = new LongAdder();
   final Clock clock;
 
   private final Context context;
   private final Router router;
   private final BooleanSupplier onEngineThread;
+  private final Queue<Watch> watches = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inFlight = new AtomicInteger();
   private final AtomicLong sequence = new AtomicLong();
   private final AtomicBoolean open = new AtomicBoolean(true);
@@ -97,7 +105,7 @@ public final class Gate {
 
   /** Makes a call and waits. The answer is decoded on the caller's thread. */
   <A, T> T await(Order<A, T> order) {
-    return order.decode().apply(await(begin(order), order.stamp()));
+    return order.decode().apply(await(begin(order)));
   }
 
   <A> Pending<A, A> begin(Order<A, ?> order) {
@@ -109,14 +117,14 @@ public final class Gate {
   }
 
   /** The engine ends each call in time. The wait has its own limit in case the engine hangs. */
-  <A> A await(Pending<A, A> pending, @Nullable Stamp stamp) {
+  <A> A await(Pending<A, A> pending) {
     try {
       return pending.future.get(context.settings.timeoutNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      pending.fail(abandoned("The calling thread was interrupted", stamp));
+      pending.abandon("The calling thread was interrupted");
     } catch (TimeoutException e) {
-      pending.fail(abandoned("The call timed out", stamp));
+      pending.abandon("The call timed out");
     } catch (ExecutionException e) {
       throw (RuntimeException) Objects.requireNonNull(e.getCause());
     }
@@ -127,33 +135,39 @@ public final class Gate {
     }
   }
 
-  private static RuntimeException abandoned(String reason, @Nullable Stamp stamp) {
-    return stamp == null
-        ? new NotAppliedException(reason)
-        : new OutcomeUnknownException(reason, stamp.id());
-  }
-
   private <A, T> Pending<A, T> submit(Order<A, ?> order, Function<A, T> decode, Executor executor) {
     int limit = context.settings.maxInFlight();
     int weight = Math.min(limit, 1 + order.bytes() / BYTES_PER_CALL);
-    Pending<A, T> pending = new Pending<>(this, weight, decode, executor);
+    long deadlineNanos = clock.nanos() + context.settings.timeoutNanos();
+    Pending<A, T> pending = new Pending<>(this, weight, deadlineNanos, order.stamp(), decode, executor);
     if (inFlight.addAndGet(weight) > limit) {
-      pending.fail(
-          refused("This process has reached its limit of " + limit + " calls in flight", order));
+      pending.refuse("This process has reached its limit of " + limit + " calls in flight");
     } else if (!open.get()) {
-      pending.fail(refused("This member is closed", order));
+      pending.refuse("This member is closed");
     } else {
       Op op = order.op().apply(pending);
-      long deadlineNanos = clock.nanos() + context.settings.timeoutNanos();
+      watches.add(pending.watch);
       context.env.execute(() -> router.submit(op, deadlineNanos));
     }
     return pending;
   }
 
-  /** A retry of a call with an unknown outcome leaves that outcome unknown. */
-  private static RuntimeException refused(String reason, Order<?, ?> order) {
-    Stamp stamp = order.stamp();
-    return abandoned(reason, stamp != null && stamp.retriesUnknown() ? stamp : null);
+  /**
+   * Ends the calls that were due by {@code nanos}. The engine does that itself unless user code has
+   * blocked it or it has stopped, so another thread calls this now and then.
+   */
+  public void abandonOverdue(long nanos) {
+    for (Iterator<Watch> oldest = watches.iterator(); oldest.hasNext(); ) {
+      Watch watch = oldest.next();
+      Pending<?, ?> pending = watch.pending.get();
+      if (pending != null && watch.deadlineNanos > nanos) {
+        return;
+      }
+      oldest.remove();
+      if (pending != null) {
+        pending.abandon("The member's engine did not answer in time");
+      }
+    }
   }
 
   /** Returns the calls that have entered and not yet ended, by weight. */

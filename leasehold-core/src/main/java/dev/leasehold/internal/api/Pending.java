@@ -1,4 +1,9 @@
 package dev.leasehold.internal.api;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.internal.peer.Stamp;
 
 import dev.leasehold.internal.caller.Completion;
 import java.util.concurrent.CompletableFuture;
@@ -14,13 +19,18 @@ import org.jspecify.annotations.Nullable;
 final class Pending<A, T> implements Completion<A> {
   final CompletableFuture<T> future = new CompletableFuture<>();
 
-  private final AtomicBoolean ended = new AtomicBoolean();
+  /** Empties when the call ends, so that the gate's list of deadlines keeps no answer alive. */
+  final Gate.Watch watch;
+
+  private final @Nullable Stamp stamp;
   private final Gate gate;
   private final int weight;
   private final Function<A, T> decode;
   private final Executor executor;
 
-  Pending(Gate gate, int weight, Function<A, T> decode, Executor executor) {
+  Pending(Gate gate, int weight, long deadlineNanos, @Nullable Stamp stamp, Function<A, T> decode, Executor executor) {
+    this.stamp = stamp;
+    watch = new Gate.Watch(deadlineNanos, new AtomicReference<>(this));
     this.gate = gate;
     this.weight = weight;
     this.decode = decode;
@@ -45,14 +55,28 @@ final class Pending<A, T> implements Completion<A> {
     return end(() -> future.completeExceptionally(failure), failure);
   }
 
+  /** Ends the call without the engine, which may yet run it. */
+  void abandon(String reason) {
+    fail(stamp == null ? new NotAppliedException(reason) : new OutcomeUnknownException(reason, stamp.id()));
+  }
+
+  /** Ends a call that the engine will never see. A retry leaves an unknown outcome unknown. */
+  void refuse(String reason) {
+    if (stamp != null && stamp.retriesUnknown()) {
+      abandon(reason);
+    } else {
+      fail(new NotAppliedException(reason));
+    }
+  }
+
   private boolean end(Runnable complete, @Nullable RuntimeException failure) {
-    if (ended.getAndSet(true)) {
+    if (watch.pending().getAndSet(null) == null) {
       return false;
     }
     gate.leave(weight, failure);
     try {
       executor.execute(complete);
-    } catch (java.util.concurrent.RejectedExecutionException e) {
+    } catch (RejectedExecutionException e) {
       // The user's executor has shut down, and the caller must hear the outcome all the same.
       complete.run();
     }

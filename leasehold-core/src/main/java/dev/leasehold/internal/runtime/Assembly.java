@@ -106,14 +106,20 @@ public final class Assembly {
       engine.context.env.execute(
           () ->
               engine.close(
-                  () -> gate.inFlight() == 0, () -> keeper.leave(() -> closed.complete(null))));
+                  () -> gate.inFlight() == 0, () -> keeper.leave(this::left)));
     }
     return closed;
+  }
+
+  private void left() {
+    gate.abandonOverdue(Long.MAX_VALUE);
+    closed.complete(null);
   }
 
   /** Stops answering at once, as a crash would. */
   public void abort() {
     gate.shut();
+    gate.abandonOverdue(Long.MAX_VALUE);
     Joined current = joined;
     if (current != null) {
       current.lease.end();
@@ -165,6 +171,7 @@ public final class Assembly {
 
     @Override
     public boolean working() {
+      gate.abandonOverdue(engine.context.now());
       return engine.working();
     }
   }
