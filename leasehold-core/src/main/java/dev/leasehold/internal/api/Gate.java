@@ -1,8 +1,4 @@
 package dev.leasehold.internal.api;
-import java.util.Queue;
-import java.util.Iterator;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
@@ -18,10 +14,13 @@ import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +28,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -139,7 +139,8 @@ public final class Gate {
     int limit = context.settings.maxInFlight();
     int weight = Math.min(limit, 1 + order.bytes() / BYTES_PER_CALL);
     long deadlineNanos = clock.nanos() + context.settings.timeoutNanos();
-    Pending<A, T> pending = new Pending<>(this, weight, deadlineNanos, order.stamp(), decode, executor);
+    Pending<A, T> pending =
+        new Pending<>(this, weight, deadlineNanos, order.stamp(), decode, executor);
     if (inFlight.addAndGet(weight) > limit) {
       pending.refuse("This process has reached its limit of " + limit + " calls in flight");
     } else if (!open.get()) {

@@ -1,14 +1,13 @@
 package dev.leasehold.internal.api;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicReference;
+
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
-import dev.leasehold.internal.peer.Stamp;
-
 import dev.leasehold.internal.caller.Completion;
+import dev.leasehold.internal.peer.Stamp;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,13 @@ final class Pending<A, T> implements Completion<A> {
   private final Function<A, T> decode;
   private final Executor executor;
 
-  Pending(Gate gate, int weight, long deadlineNanos, @Nullable Stamp stamp, Function<A, T> decode, Executor executor) {
+  Pending(
+      Gate gate,
+      int weight,
+      long deadlineNanos,
+      @Nullable Stamp stamp,
+      Function<A, T> decode,
+      Executor executor) {
     this.stamp = stamp;
     watch = new Gate.Watch(deadlineNanos, new AtomicReference<>(this));
     this.gate = gate;
@@ -57,7 +62,10 @@ final class Pending<A, T> implements Completion<A> {
 
   /** Ends the call without the engine, which may yet run it. */
   void abandon(String reason) {
-    fail(stamp == null ? new NotAppliedException(reason) : new OutcomeUnknownException(reason, stamp.id()));
+    fail(
+        stamp == null
+            ? new NotAppliedException(reason)
+            : new OutcomeUnknownException(reason, stamp.id()));
   }
 
   /** Ends a call that the engine will never see. A retry leaves an unknown outcome unknown. */

@@ -104,9 +104,7 @@ public final class Assembly {
   public CompletableFuture<Void> close() {
     if (gate.shut()) {
       engine.context.env.execute(
-          () ->
-              engine.close(
-                  () -> gate.inFlight() == 0, () -> keeper.leave(this::left)));
+          () -> engine.close(() -> gate.inFlight() == 0, () -> keeper.leave(this::left)));
     }
     return closed;
   }
