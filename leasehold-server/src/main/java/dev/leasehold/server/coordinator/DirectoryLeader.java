@@ -179,12 +179,7 @@ final class DirectoryLeader {
   void learn(Roster roster) {
     if (roster.version() > proposedRosterVersion) {
       proposedRosterVersion = roster.version();
-      append(
-          List.of(roster),
-          () -> {
-            orphaned.clear();
-            orphaned.addAll(waiters.orphaned());
-          });
+      append(List.of(roster), () -> waiters.orphaned(orphaned::add));
     }
   }
 
@@ -250,7 +245,10 @@ final class DirectoryLeader {
     boolean waiting = !waiters.all().isEmpty();
     if (waiting && now >= nextRecallsNanos) {
       nextRecallsNanos = now + Recalls.ROUND_NANOS;
-      recall(now);
+      // A round looks at every wait, and would hold up the keys that can be granted now.
+      if (orphaned.isEmpty()) {
+        recall(now);
+      }
     }
     long rosterPauseNanos = waiting ? ROSTER_WHILE_WAITING_NANOS : ROSTER_NANOS;
     if (now >= askedRosterNanos + rosterPauseNanos) {

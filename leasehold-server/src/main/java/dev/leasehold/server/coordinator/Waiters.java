@@ -12,9 +12,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The acquires that wait, at a partition's leader, for a silent owner to lose its key. */
 final class Waiters {
@@ -28,6 +32,10 @@ final class Waiters {
 
   private final DirectoryTable table;
   private final Map<Key, Wait> waits = new LinkedHashMap<>();
+
+  /** So that an expiry costs only its own member's waits, when many die together. */
+  private final Map<Long, Set<Wait>> byOwner = new LinkedHashMap<>();
+
   private final Map<Long, Integer> wins = new HashMap<>();
   private int size;
 
@@ -63,7 +71,12 @@ final class Waiters {
     if (size >= MAX_WAITERS || waits.size() >= MAX_WAITERS) {
       return false;
     }
-    Wait wait = waits.computeIfAbsent(acquire.key(), key -> new Wait(key, placement, now));
+    Wait wait = waits.get(acquire.key());
+    if (wait == null) {
+      wait = new Wait(acquire.key(), placement, now);
+      waits.put(wait.key, wait);
+      byOwner.computeIfAbsent(placement.owner().id(), owner -> new LinkedHashSet<>()).add(wait);
+    }
     wait.wantedNanos = now;
     if (wait.waiters.stream().noneMatch(waiter -> waiter.caller.equals(caller))) {
       wait.waiters.add(new Waiter(caller, acquire, now));
@@ -88,13 +101,20 @@ final class Waiters {
     }
   }
 
-  /** Returns the keys whose owner has expired, and starts a new count of who wins them. */
-  List<Key> orphaned() {
+  /** Names, once, each key whose owner has expired, and starts a new count of who wins them. */
+  void orphaned(Consumer<Key> keys) {
     wins.clear();
-    return waits.values().stream()
-        .filter(wait -> table.expired(wait.placement.owner().id()))
-        .map(wait -> wait.key)
-        .toList();
+    for (Long owner : byOwner.keySet().stream().filter(table::expired).toList()) {
+      Objects.requireNonNull(byOwner.remove(owner)).forEach(wait -> keys.accept(wait.key));
+    }
+  }
+
+  private void forget(Wait wait) {
+    long owner = wait.placement.owner().id();
+    Set<Wait> ofOwner = byOwner.get(owner);
+    if (ofOwner != null && ofOwner.remove(wait) && ofOwner.isEmpty()) {
+      byOwner.remove(owner);
+    }
   }
 
   /**
@@ -107,6 +127,7 @@ final class Waiters {
     if (wait == null) {
       return List.of();
     }
+    forget(wait);
     List<Waiter> woken = wait.waiters;
     size -= woken.size();
     woken.removeIf(waiter -> table.expired(waiter.member()));
@@ -137,6 +158,7 @@ final class Waiters {
       }
       if (wait.waiters.isEmpty() && now - wait.wantedNanos >= LINGER_NANOS) {
         all.remove();
+        forget(wait);
       }
     }
   }
