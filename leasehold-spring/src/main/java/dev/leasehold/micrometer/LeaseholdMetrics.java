@@ -1,0 +1,72 @@
+package dev.leasehold.micrometer;
+
+import dev.leasehold.Leasehold;
+import dev.leasehold.Stats;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+
+/**
+ * Shows a member's {@link Stats} as meters named {@code leasehold.*}. It needs no Spring: {@code
+ * new LeaseholdMetrics(leasehold).bindTo(registry)}.
+ */
+public final class LeaseholdMetrics implements MeterBinder {
+  private record Figure(String name, ToLongFunction<Stats> value, String description) {}
+
+  private static final List<Figure> GAUGES =
+      List.of(
+          new Figure("owned.keys", Stats::ownedKeys, "Keys that this member owns"),
+          new Figure("owned.bytes", Stats::ownedBytes, "Their memory, as counted against the cap"),
+          new Figure("in.flight", Stats::inFlight, "Calls in flight"));
+
+  private static final List<Figure> COUNTERS =
+      List.of(
+          new Figure("local.reads", Stats::localReads, "Reads answered from this process's heap"),
+          new Figure(
+              "direct.reads", Stats::directReads, "Reads sent to the store for a silent owner"),
+          new Figure("writes", Stats::writes, "Writes that this process's callers made"),
+          new Figure("forwards", Stats::forwards, "Calls sent to another owner"),
+          new Figure("served", Stats::served, "Calls that other members sent here"),
+          new Figure("lookups", Stats::lookups, "Questions to the directory"),
+          new Figure("claims", Stats::claims, "Keys loaded from the store"),
+          new Figure("commits", Stats::commits, "Commits to the store"),
+          new Figure("moves", Stats::moves, "Keys handed to another member"),
+          new Figure("loans", Stats::loans, "Keys lent for a transaction"),
+          new Figure("evictions", Stats::evictions, "Keys evicted"),
+          new Figure("renewals", Stats::renewals, "Renewals of the lease"),
+          new Figure("expiries", Stats::expiries, "Times that this member lost its lease"),
+          new Figure("not.applied", Stats::notApplied, "Calls that ended as not applied"),
+          new Figure("unknown", Stats::unknown, "Writes that ended with an unknown outcome"));
+
+  private static final String PREFIX = "leasehold.";
+
+  private final Leasehold member;
+
+  /** Creates a binder. Meters hold the member weakly, as is usual in Micrometer. */
+  public LeaseholdMetrics(Leasehold member) {
+    this.member = Objects.requireNonNull(member, "member");
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    Gauge.builder(PREFIX + "ready", member, m -> m.isReady() ? 1 : 0)
+        .description("1 while this member holds a lease")
+        .register(registry);
+    for (Figure gauge : GAUGES) {
+      Gauge.builder(
+              PREFIX + gauge.name(), member, m -> (double) gauge.value().applyAsLong(m.stats()))
+          .description(gauge.description())
+          .register(registry);
+    }
+    for (Figure counter : COUNTERS) {
+      FunctionCounter.builder(
+              PREFIX + counter.name(), member, m -> (double) counter.value().applyAsLong(m.stats()))
+          .description(counter.description())
+          .register(registry);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.leasehold.spring;
+
+import dev.leasehold.MovePolicy;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.ConfigurationProperties;
+import org.springframework.boot.context.properties.bind.DefaultValue;
+import org.springframework.util.unit.DataSize;
+
+/**
+ * The {@code leasehold.*} properties. One that is absent keeps the builder's default, and a
+ * misspelt one stops the start.
+ *
+ * @param coordinators The coordinator's replicas, as host:port. Required.
+ * @param listen Where other members reach this one, as host:port. Default: a free loopback port.
+ * @param advertise The address that others dial, if it is not the one listened on.
+ * @param plaintext Allows connections to and from other machines with no protection at all.
+ * @param tls Mutual TLS.
+ * @param postgres PostgreSQL as the store.
+ * @param timeout The longest that a call waits. Default: 3s.
+ * @param startTimeout How long the start waits for the coordinator. Default: 30s.
+ * @param maxMemory The cap on the memory of owned keys. Default: a third of the heap.
+ * @param maxInFlight The cap on calls in flight. Default: 32768.
+ * @param movePolicy When keys move to the processes that use them. Default: adaptive.
+ * @param callbackExecutor The name of the Executor bean on which futures complete.
+ */
+@ConfigurationProperties(prefix = "leasehold", ignoreUnknownFields = false)
+public record LeaseholdProperties(
+    @DefaultValue List<String> coordinators,
+    @Nullable String listen,
+    @Nullable String advertise,
+    boolean plaintext,
+    @Nullable Tls tls,
+    @Nullable Postgres postgres,
+    @Nullable Duration timeout,
+    @Nullable Duration startTimeout,
+    @Nullable DataSize maxMemory,
+    @Nullable Integer maxInFlight,
+    @Nullable MovePolicy movePolicy,
+    @Nullable String callbackExecutor) {
+
+  /**
+   * The paths of three PEM files.
+   *
+   * @param cert This process's certificate.
+   * @param key Its private key.
+   * @param ca The authority to trust.
+   */
+  public record Tls(@Nullable String cert, @Nullable String key, @Nullable String ca) {}
+
+  /**
+   * A PostgreSQL database.
+   *
+   * @param url The JDBC URL.
+   * @param username The user, if it is not in the URL.
+   * @param password The password, if it is not in the URL.
+   * @param receiptRetention How long request ids are remembered. Default: 24h.
+   */
+  public record Postgres(
+      @Nullable String url,
+      @Nullable String username,
+      @Nullable String password,
+      @Nullable Duration receiptRetention) {
+    /** Leaves out whatever may hold the password. */
+    @Override
+    public String toString() {
+      return "Postgres[username=" + username + "]";
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.leasehold.spring;
+
+import dev.leasehold.LeaseholdBuilder;
+import dev.leasehold.Security;
+import dev.leasehold.postgres.PostgresStore;
+import dev.leasehold.store.Store;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.springframework.beans.BeansException;
+import org.springframework.beans.factory.BeanFactory;
+import org.springframework.util.ClassUtils;
+
+/** Passes the properties to a builder. The builder checks them; a failure names its property. */
+final class Settings {
+  private Settings() {}
+
+  static void apply(LeaseholdProperties from, BeanFactory beans, LeaseholdBuilder to) {
+    set(
+        "coordinators",
+        required("coordinators", String.join(",", from.coordinators())),
+        to::coordinators);
+    set("listen", from.listen(), to::listen);
+    set("advertise", from.advertise(), to::advertise);
+    set("timeout", from.timeout(), to::timeout);
+    set("start-timeout", from.startTimeout(), to::startTimeout);
+    set("max-memory", from.maxMemory(), size -> to.maxMemoryBytes(size.toBytes()));
+    set("max-in-flight", from.maxInFlight(), to::maxInFlight);
+    set("move-policy", from.movePolicy(), to::movePolicy);
+    set(
+        "callback-executor",
+        from.callbackExecutor(),
+        name -> to.callbackExecutor(beans.getBean(name.strip(), Executor.class)));
+    if (from.plaintext()) {
+      if (from.tls() != null) {
+        throw new StartFailure("Set leasehold.tls.* or leasehold.plaintext, not both", null);
+      }
+      to.security(Security.plaintext());
+    }
+    set(
+        "tls",
+        from.tls(),
+        tls ->
+            to.security(
+                Security.pem(
+                    Path.of(required("tls.cert", tls.cert())),
+                    Path.of(required("tls.key", tls.key())),
+                    Path.of(required("tls.ca", tls.ca())))));
+    set("postgres", from.postgres(), postgres -> to.store(store(postgres)));
+  }
+
+  private static Store.Provider store(LeaseholdProperties.Postgres postgres) {
+    if (!ClassUtils.isPresent(
+        "dev.leasehold.postgres.PostgresStore", Settings.class.getClassLoader())) {
+      throw new IllegalArgumentException("add the dependency dev.leasehold:leasehold-postgres");
+    }
+    String url = required("postgres.url", postgres.url());
+    PostgresStore store =
+        PostgresStore.at(
+            with(with(url, "user", postgres.username()), "password", postgres.password()));
+    Duration retention = postgres.receiptRetention();
+    return retention == null ? store : store.withReceiptRetention(retention);
+  }
+
+  private static String with(String url, String parameter, @Nullable String value) {
+    return value == null
+        ? url
+        : url
+            + (url.contains("?") ? '&' : '?')
+            + parameter
+            + '='
+            + URLEncoder.encode(value, StandardCharsets.UTF_8);
+  }
+
+  private static String required(String property, @Nullable String value) {
+    if (value == null || value.isBlank()) {
+      throw new StartFailure("leasehold." + property + " is missing", null);
+    }
+    return value.strip();
+  }
+
+  private static <T> void set(String property, @Nullable T value, Consumer<T> setter) {
+    try {
+      if (value != null) {
+        setter.accept(value);
+      }
+    } catch (IllegalArgumentException | BeansException e) {
+      throw new StartFailure("leasehold." + property + ": " + e.getMessage(), e);
+    }
+  }
+}

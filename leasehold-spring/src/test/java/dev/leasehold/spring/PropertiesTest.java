@@ -1,0 +1,165 @@
+package dev.leasehold.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Table;
+import dev.leasehold.testkit.EmbeddedCluster;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.springframework.boot.autoconfigure.AutoConfigurations;
+import org.springframework.boot.test.context.FilteredClassLoader;
+import org.springframework.boot.test.context.runner.ApplicationContextRunner;
+import org.springframework.context.annotation.Bean;
+
+class PropertiesTest {
+  @AutoClose private final EmbeddedCluster cluster = EmbeddedCluster.start();
+
+  private final ApplicationContextRunner runner =
+      new ApplicationContextRunner()
+          .withConfiguration(AutoConfigurations.of(LeaseholdAutoConfiguration.class))
+          .withPropertyValues("leasehold.coordinators=" + cluster.coordinators());
+
+  static class Procedures {
+    @Bean
+    Command<Long, Void, String> where() {
+      return whereIs("the service");
+    }
+  }
+
+  private static Command<Long, Void, String> whereIs(String place) {
+    return new Command<>("where", 1, Codecs.none(), Codecs.string(), (cell, none) -> place);
+  }
+
+  @Test
+  void aProcedureBeanRunsForOtherMembers() {
+    runner
+        .withUserConfiguration(Procedures.class)
+        .withPropertyValues("leasehold.move-policy=never-move")
+        .run(
+            context -> {
+              context.getBean(Leasehold.class).table("gold", Codecs.int64()).put("ada", 1L);
+              Table<Long> elsewhere = cluster.member().table("gold", Codecs.int64());
+              elsewhere.get("ada"); // it learns who owns the key
+
+              assertThat(elsewhere.apply("ada", whereIs("the caller"), null))
+                  .isEqualTo("the service");
+            });
+  }
+
+  @Test
+  void settingsReachTheMember() {
+    AtomicInteger callbacks = new AtomicInteger();
+    Executor counting =
+        task -> {
+          callbacks.incrementAndGet();
+          task.run();
+        };
+    runner
+        .withBean("counting", Executor.class, () -> counting)
+        .withPropertyValues(
+            "leasehold.listen=127.0.0.1:0",
+            "leasehold.advertise=localhost:0",
+            "leasehold.timeout=20s",
+            "leasehold.start-timeout=1m",
+            "leasehold.max-memory=64MB",
+            "leasehold.max-in-flight=100",
+            "leasehold.move-policy=never-move",
+            "leasehold.callback-executor=counting")
+        .run(
+            context -> {
+              Table<Long> gold = context.getBean(Leasehold.class).table("gold", Codecs.int64());
+              gold.async().put("ada", 1L).get();
+
+              assertThat(callbacks).hasPositiveValue();
+              assertThat(gold.owner("ada").orElseThrow().toString()).contains("localhost");
+            });
+  }
+
+  @Test
+  void aCustomizerHasTheLastWord() {
+    runner
+        .withPropertyValues("leasehold.advertise=127.0.0.1:0")
+        .withBean(
+            LeaseholdBuilderCustomizer.class, () -> builder -> builder.advertise("localhost:0"))
+        .run(
+            context -> {
+              Table<Long> gold = context.getBean(Leasehold.class).table("gold", Codecs.int64());
+              gold.put("ada", 1L);
+
+              assertThat(gold.owner("ada").orElseThrow().toString()).contains("localhost");
+            });
+  }
+
+  @Test
+  void coordinatorsMayBeAList() {
+    new ApplicationContextRunner()
+        .withConfiguration(AutoConfigurations.of(LeaseholdAutoConfiguration.class))
+        .withPropertyValues("leasehold.coordinators[0]=" + cluster.coordinators())
+        .run(context -> assertThat(context).hasSingleBean(Leasehold.class));
+  }
+
+  @Test
+  void micrometerIsOptional() {
+    runner
+        .withClassLoader(new FilteredClassLoader("io.micrometer"))
+        .run(
+            context ->
+                assertThat(context)
+                    .hasSingleBean(Leasehold.class)
+                    .doesNotHaveBean("leaseholdMetrics"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      coordinators=                        | leasehold.coordinators is missing
+      coordinators=nowhere                 | leasehold.coordinators:
+      listen=7600                          | leasehold.listen:
+      timeout=3                            | leasehold.timeout: timeout must be from 100 ms
+      start-timeout=0s                     | leasehold.start-timeout:
+      max-memory=0                         | leasehold.max-memory:
+      max-in-flight=0                      | leasehold.max-in-flight:
+      callback-executor=absent             | leasehold.callback-executor:
+      tls.cert=a.crt                       | leasehold.tls.key is missing
+      tls.cert=a.crt tls.key=b tls.ca=c    | a.crt
+      tls.cert=a.crt plaintext=true        | not both
+      postgres.username=game               | leasehold.postgres.url is missing
+      postgres.url=postgres://game:pw@db/g | leasehold.postgres: The store needs a JDBC URL
+      postgres.url=jdbc:postgresql:game    | This cluster has a bundled store
+      """)
+  void aBadSettingIsReportedInAFewLines(String settings, String expected) {
+    runner
+        .withPropertyValues(
+            Arrays.stream(settings.split(" ")).map(s -> "leasehold." + s).toArray(String[]::new))
+        .run(
+            context ->
+                assertThat(
+                        new StartFailureAnalyzer()
+                            .analyze(context.getStartupFailure())
+                            .getDescription())
+                    .contains(expected)
+                    .doesNotContain("pw@"));
+  }
+
+  @Test
+  void aMisspeltPropertyStopsTheStart() {
+    runner
+        .withPropertyValues("leasehold.timout=5s")
+        .run(
+            context ->
+                assertThat(context)
+                    .getFailure()
+                    .rootCause()
+                    .hasMessageContaining("leasehold.timout"));
+  }
+}
