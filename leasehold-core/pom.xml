@@ -11,6 +11,10 @@
   <artifactId>leasehold-core</artifactId>
   <description>The library that a service embeds.</description>
 
+  <properties>
+    <javadoc.skip>false</javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.netty</groupId>

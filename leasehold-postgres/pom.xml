@@ -11,6 +11,10 @@
   <artifactId>leasehold-postgres</artifactId>
   <description>The store on PostgreSQL.</description>
 
+  <properties>
+    <javadoc.skip>false</javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.leasehold</groupId>

@@ -1,0 +1,25 @@
+/**
+ * An in-process key-value cache whose owners hold leases on their keys. Start at {@link
+ * dev.leasehold.Leasehold}. A module must open the packages of the classes that it stores as JSON.
+ */
+@SuppressWarnings("module") // The PostgreSQL store is built after this module.
+module dev.leasehold {
+  requires com.fasterxml.jackson.databind;
+  requires com.fasterxml.jackson.datatype.jsr310;
+  requires io.netty.buffer;
+  requires io.netty.codec;
+  requires io.netty.common;
+  requires io.netty.handler;
+  requires io.netty.transport;
+  requires transitive org.jspecify;
+  requires org.slf4j;
+
+  exports dev.leasehold;
+  exports dev.leasehold.store;
+
+  // The servers, the test kit and the lab run on the class path, and so need no export.
+  exports dev.leasehold.internal.protocol to
+      dev.leasehold.postgres;
+  exports dev.leasehold.internal.wire to
+      dev.leasehold.postgres;
+}

@@ -1,0 +1,5 @@
+module game {
+  requires dev.leasehold;
+
+  opens game;
+}
