@@ -33,8 +33,21 @@ At 8,000 entries of 12 KB a second:
 | Entries go to Raft | Cores, all three | p50 / p99 ms |
 |---|---|---|
 | at the end of every turn (as in 4584782) | 3.2 | 0.98 / 6.6 |
-| **when the round under way ends, or after 2 ms** | 2.1 | 1.60 / 5.1 |
+| when the round under way ends, or after 2 ms | 2.1 | 1.60 / 5.1 |
 | the same, and at most once a millisecond | 2.0 | 1.60 / 5.4 |
+
+In the whole product (`lab run tidewater`, 4 members, 20,000 keys, 2 shards, 100,000 operations a second, 6 s measured,
+load average 58 to 155 from other work), a follower's two applying threads woke for every round too. Now it learns of
+commits every 10 ms.
+
+| | Cores of the six store replicas | Write p50 / p99 ms |
+|---|---|---|
+| no pacing but the shard's own two entries in flight | 4.85 | 1.9 / 9.3 |
+| wait for the round under way; followers apply every 10 ms | 3.45 | 2.1 / 5.0 |
+| **the same, and rounds at least 1 ms apart** | 3.18 | 2.4 / 5.5 |
+| the same, 2 ms apart | 2.40 | 3.6 / 7.6 |
+
+The last row is the cheapest, but leaves too little of a 10 ms limit. It is `ROUND_GAP_NANOS` in `Reign`.
 
 Two hops were avoided from the start, and not measured apart. Answers to appends run on the Raft thread instead of a pool,
 and so does the sending of new entries (`RaftPool`). Raft has a thread and a port apart from the role's: sharing them would

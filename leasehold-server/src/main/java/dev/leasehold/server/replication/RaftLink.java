@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftLink implements Actor {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLink.class);
+  private static final long APPLY_GAP_NANOS = 10 * Timing.MILLISECOND_NANOS;
   private static final long POLL_NANOS = 40 * Timing.MILLISECOND_NANOS;
   private static final long EXPLAIN_NANOS = 5000 * Timing.MILLISECOND_NANOS;
 
@@ -53,6 +54,7 @@ final class RaftLink implements Actor {
   private boolean started;
   private boolean announced;
   private long pollNanos;
+  private long applyNanos;
   private long explainNanos;
 
   RaftLink(
@@ -155,7 +157,19 @@ final class RaftLink implements Actor {
     // JRaft holds every entry in memory until it is applied.
     return request.getEntriesCount() > 0 && applier.isBacklogged()
         ? busy("applying")
-        : raft.handleAppendEntriesRequest(request, done);
+        : raft.handleAppendEntriesRequest(withCommitsGathered(request), done);
+  }
+
+  /**
+   * A follower applies nothing that anyone waits for, so its two threads need not wake each round.
+   */
+  private AppendEntriesRequest withCommitsGathered(AppendEntriesRequest request) {
+    long now = env.clock().nanos();
+    if (request.getEntriesCount() > 0 && now < applyNanos) {
+      return request.toBuilder().setCommittedIndex(0).build();
+    }
+    applyNanos = now + APPLY_GAP_NANOS;
+    return request;
   }
 
   private com.google.protobuf.Message vote(RequestVoteRequest request) {

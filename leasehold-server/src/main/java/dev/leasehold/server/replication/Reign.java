@@ -36,6 +36,11 @@ final class Reign<T> {
    */
   private static final long JOIN_NEXT_ROUND_NANOS = 2 * Timing.MILLISECOND_NANOS;
 
+  /**
+   * The least time between two rounds' starts. An entry that follows a quiet spell goes at once.
+   */
+  private static final long ROUND_GAP_NANOS = Timing.MILLISECOND_NANOS;
+
   private static final byte[] NO_CONTEXT = {};
 
   final long term;
@@ -95,8 +100,9 @@ final class Reign<T> {
   private long propose(long appliedButUnsynced) throws IOException {
     long now = nanos.getAsLong();
     int inRaft = unapplied.size() - held.size();
-    if (inRaft > 0 && now < proposedNanos + JOIN_NEXT_ROUND_NANOS) {
-      return proposedNanos + JOIN_NEXT_ROUND_NANOS;
+    long dueNanos = proposedNanos + (inRaft > 0 ? JOIN_NEXT_ROUND_NANOS : ROUND_GAP_NANOS);
+    if (now < dueNanos) {
+      return dueNanos;
     }
     if (appliedButUnsynced >= MAX_IN_RAFT && now - proposedNanos > HUNG_DISK_NANOS) {
       throw new IOException("This leader's disk is far behind its followers', and holds up writes");

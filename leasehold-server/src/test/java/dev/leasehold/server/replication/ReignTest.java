@@ -20,7 +20,7 @@ class ReignTest {
   private final List<Task> proposed = new ArrayList<>();
   private final List<ReadIndexClosure> rounds = new ArrayList<>();
   private final List<String> confirmed = new ArrayList<>();
-  private long now;
+  private long now = SECOND;
 
   private final Reign<String> reign =
       new Reign<>(
@@ -53,6 +53,7 @@ class ReignTest {
     assertThat(proposed).singleElement().extracting(Task::getExpectedTerm).isEqualTo(7L);
 
     assertThat(reign.applied(proposed.get(0).getDone()).attachment()).isEqualTo("first");
+    now += Timing.MILLISECOND_NANOS;
     reign.endTurn(0);
     assertThat(proposed).hasSize(3);
   }
