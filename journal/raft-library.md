@@ -76,6 +76,8 @@ Each record names the first index of its sync. A broken record with no later syn
 dropped. One with a later sync after it is damage, and stops the replica. On a 40 MB file system that filled up, a
 replica stopped with "No space left on device", and led again once there was room.
 
+A wiped follower of a real shard copied a 671 MiB snapshot and the log after it, and had caught up, in 5.4 s.
+
 ## What reading JRaft's source turned up
 
 | It does this | So |
