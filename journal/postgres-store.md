@@ -60,6 +60,11 @@ planner's choice of join, and it serves commits of several keys as well.
 - **A restore changes a token that every batch checks,** and moves the horizon to the present. Otherwise a member from
   before it could write on top of rolled-back rows, and a retry whose receipt was lost would run as new.
 
+## Under faults
+
+`trades` with 4 members ran through owners killed and paused, a promotion, crashes of the database, everything killed at
+once, and `mixed`: 1.6 million operations checked in three runs, and no violation.
+
 ## Not settled
 
 - **Twice PostgreSQL alone is not shown.** Two runs of `tidewater` at 400,000/s with 16 members and 2 million keys, at a
