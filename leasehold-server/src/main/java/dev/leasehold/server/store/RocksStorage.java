@@ -29,6 +29,7 @@ public final class RocksStorage implements Storage {
 
   private final Path folder;
   private final long bufferBytes;
+  private final SlowDeleter deleter;
   private final ExecutorService worker =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "leasehold-store-writer"));
 
@@ -56,6 +57,7 @@ public final class RocksStorage implements Storage {
     this.bufferBytes = bufferBytes;
     Folders.delete(folder);
     this.database = new Database(Files.createDirectories(databaseFolder()), true, bufferBytes);
+    this.deleter = new SlowDeleter(folder.resolve("links"));
   }
 
   private Path databaseFolder() {
@@ -112,6 +114,7 @@ public final class RocksStorage implements Storage {
               database.write(full.entries().iterator(), range);
               frozen.remove(full);
               database.flush();
+              deleter.watch(databaseFolder());
             },
             worker);
   }
@@ -199,6 +202,7 @@ public final class RocksStorage implements Storage {
           .thenAccept(Database::close)
           .join();
       worker.shutdown();
+      deleter.close();
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksStorageTest {
@@ -76,6 +77,23 @@ class RocksStorageTest {
       assertThatThrownBy(() -> rocks.get(new byte[] {1})).hasMessageContaining("checksum");
       assertThatThrownBy(() -> rocks.scan(FIRST, END).join()).hasMessageContaining("checksum");
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void aFileIsFreedOnlyWhenNeitherTheDatabaseNorASnapshotHasIt() throws Exception {
+    Path dead = Files.write(folder.resolve("1.sst"), new byte[100]);
+    Path inSnapshot = Files.write(folder.resolve("2.sst"), new byte[100]);
+    Path snapshot = Files.createLink(folder.resolve("snapshot"), inSnapshot);
+    try (SlowDeleter deleter = new SlowDeleter(folder.resolve("links"))) {
+      deleter.watch(folder);
+      Files.delete(inSnapshot);
+      Files.delete(dead);
+      while (Folders.list(folder.resolve("links")).size() > 1) {
+        Thread.sleep(20);
+      }
+    }
+    assertThat(snapshot).hasSize(100);
   }
 
   @Test
