@@ -35,6 +35,7 @@ public final class Faults {
   private final @Nullable Cluster cluster;
   private final Consumer<String> say;
   private final MemberFaults members;
+  private final @Nullable Group chosenGroup;
   private final Lock harmingMembers = new ReentrantLock(true);
 
   /**
@@ -54,6 +55,7 @@ public final class Faults {
     this.cluster = cluster;
     this.say = say;
     members = new MemberFaults(fleet, owners, say);
+    chosenGroup = cluster == null || options.group == null ? null : cluster.group(options.group);
   }
 
   /** Returns how the keys of failed owners recovered. */
@@ -130,8 +132,8 @@ public final class Faults {
 
   private List<Group> groups(boolean mixed, Random random) {
     List<Group> all = cluster().groups();
-    if (options.group != null) {
-      return List.of(cluster().group(options.group));
+    if (chosenGroup != null) {
+      return List.of(chosenGroup);
     }
     return mixed
         ? List.of(all.get(random.nextInt(all.size())))

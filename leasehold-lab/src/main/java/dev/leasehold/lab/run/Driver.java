@@ -60,6 +60,7 @@ final class Driver {
   /** Offers a rate for a warm-up and then for that many seconds, or until the faults are over. */
   Span offer(double rate, int warmUpSeconds, int seconds, FaultOptions options)
       throws IOException, InterruptedException, ExecutionException {
+    Faults faults = new Faults(options, fleet, cluster, owners, say);
     fleet.prepare(rate * (warmUpSeconds + seconds));
     int start = Math.max(0, fleet.second() + 2);
     int from = start + warmUpSeconds;
@@ -75,7 +76,6 @@ final class Driver {
     long hottestBefore = owners.claims(World.HOTTEST_KEY);
     Map<String, Double> cpuBefore = Usage.cpuSeconds(processes);
 
-    Faults faults = new Faults(options, fleet, cluster, owners, say);
     int until = from + seconds;
     Future<?> harm = options.any() ? start(faults, from, until) : null;
     watch(from, until - 1, "");
