@@ -9,18 +9,22 @@ import java.util.Objects;
 
 /** Asks a key's owner for a loan, for a transaction that runs in this member. */
 final class BorrowOp extends Op {
-  private final boolean mayWait;
   private final Borrower.Listener listener;
 
-  BorrowOp(Key key, boolean mayWait, Borrower.Listener listener) {
+  BorrowOp(Key key, Borrower.Listener listener) {
     super(key);
-    this.mayWait = mayWait;
     this.listener = listener;
   }
 
   @Override
   Ask ask(Router router, Member owner) {
-    return mayWait ? Ask.Plain.BORROW : Ask.Plain.BORROW_IF_FREE;
+    return Ask.Plain.BORROW;
+  }
+
+  /** The first copy's loan would go unused, and stall the key until it timed out. */
+  @Override
+  boolean repeatable() {
+    return false;
   }
 
   /**
@@ -32,8 +36,7 @@ final class BorrowOp extends Op {
     router.end(this);
     if (result instanceof Result.Lent lent) {
       listener.lent(Objects.requireNonNull(callee).address(), lent.loan());
-    } else if (result == Result.Plain.CONFLICT) {
-      listener.taken();
+
     } else {
       throw unexpected(result);
     }

@@ -31,9 +31,6 @@ public abstract class Op extends Roster.Item {
 
   boolean done;
 
-  /** What let it in, unless it is part of another call. */
-  @Nullable Throttle throttle;
-
   Op(Key key) {
     this.key = key;
   }
@@ -45,6 +42,11 @@ public abstract class Op extends Roster.Item {
 
   /** Whether the call is for the key's owner, wherever that is, and not only for this member. */
   boolean followsKey() {
+    return true;
+  }
+
+  /** Whether a second copy, sent while the first may only be slow, does no harm. */
+  boolean repeatable() {
     return true;
   }
 

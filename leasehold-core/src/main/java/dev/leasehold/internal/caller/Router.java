@@ -42,8 +42,6 @@ public final class Router {
   final Map<Key, ReserveOp> reserving = new HashMap<>();
   int directReads;
 
-  private final Throttle reads = new Throttle();
-  private final Throttle writes = new Throttle();
   private final Roster<Op> ops = new Roster<>();
   private final LongObjectHashMap<Op> calls = new LongObjectHashMap<>();
 
@@ -53,26 +51,14 @@ public final class Router {
         new Host(
             context,
             entries,
-            (key, mayWait, deadlineNanos, listener) ->
-                start(new BorrowOp(key, mayWait, listener), deadlineNanos));
+            (key, deadlineNanos, listener) -> start(new BorrowOp(key, listener), deadlineNanos));
   }
 
   public Host host() {
     return host;
   }
 
-  /** Starts a call of this process's, unless too many are queueing already. */
-  public void submit(Op op, long deadlineNanos) {
-    Throttle throttle = op instanceof WriteOp ? writes : reads;
-    if (throttle.admit()) {
-      op.throttle = throttle;
-      start(op, deadlineNanos);
-    } else {
-      op.giveUp("The cluster is overloaded");
-    }
-  }
-
-  void start(Op op, long deadlineNanos) {
+  public void start(Op op, long deadlineNanos) {
     op.deadlineNanos = deadlineNanos;
     ops.add(op);
     op.attempt(this);
@@ -84,10 +70,6 @@ public final class Router {
     ops.remove(op);
     forget(op);
     op.ended(this);
-    if (op.throttle != null) {
-      long nowNanos = context.now();
-      op.throttle.ended(ageNanos(op, nowNanos), nowNanos);
-    }
   }
 
   long ageNanos(Op op, long nowNanos) {
@@ -161,7 +143,7 @@ public final class Router {
     } else if (result == Result.Plain.GONE) {
       waitOut(op);
     } else if (result == Result.Plain.OVERLOADED) {
-      giveUp(op, "The owner of " + op.key + " is overloaded");
+      giveUp(op, "A key of the call on " + op.key + " is overloaded or out of reach");
     } else if (result == Result.Plain.EXPIRED) {
       giveUp(op, "The call on " + op.key + " timed out");
     } else {
@@ -245,7 +227,7 @@ public final class Router {
     } else if (op.call != 0 && op.callee != null && !context.isSelf(op.callee.address())) {
       if (context.peers.quietNanos(op.callee.address(), op.sentNanos, nowNanos) > SILENT_NANOS) {
         waitOut(op);
-      } else if (nowNanos - op.sentNanos > RESEND_NANOS) {
+      } else if (nowNanos - op.sentNanos > RESEND_NANOS && op.repeatable()) {
         forget(op);
         op.attempt(this);
       }

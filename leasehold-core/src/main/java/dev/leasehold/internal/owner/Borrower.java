@@ -11,11 +11,8 @@ public interface Borrower {
   interface Listener {
     void lent(Address lender, Loan loan);
 
-    /** The key is lent to another, and the request was not to wait. */
-    void taken();
-
     void failed();
   }
 
-  void borrow(Key key, boolean mayWait, long deadlineNanos, Listener listener);
+  void borrow(Key key, long deadlineNanos, Listener listener);
 }

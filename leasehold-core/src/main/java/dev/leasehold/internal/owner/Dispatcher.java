@@ -20,6 +20,9 @@ final class Dispatcher {
    */
   private static final long RESERVATION_NANOS = 20 * Timing.MILLISECOND_NANOS;
 
+  private static final int BACKED_UP_BORROWERS = 16;
+  private static final long BACKED_UP_NANOS = 150 * Timing.MILLISECOND_NANOS;
+
   private final Context context;
   private final Entries entries;
   private final Agenda agenda;
@@ -59,13 +62,20 @@ final class Dispatcher {
     Entry entry = entries.get(job.key());
     if (!context.joined() || (entry == null && !job.borrowsAll())) {
       jobs.answer(job, new Result.Redirect(context.hints.use(job.key()), false, false));
-    } else if (job.missingLoan() != null) {
+    } else if (borrowsBeforeQueueing(job)) {
       borrow(job);
     } else if (entry == null || job.borrowsAll()) {
       writer.run(job, (Ask.Write) job.ask(), null);
     } else {
       enqueue(job, agenda.open(job.key(), entry));
     }
+  }
+
+  /** Keys are taken in their order, the owned one too: later ones are borrowed once it is held. */
+  private static boolean borrowsBeforeQueueing(Job job) {
+    Key missing = job.missingLoan();
+    return missing != null
+        && (job.borrowsAll() || job.held != null || missing.compareTo(job.key()) < 0);
   }
 
   private void enqueue(Job job, Work work) {
@@ -77,12 +87,27 @@ final class Dispatcher {
       if (swap.endsReservation()) {
         work.reservedBy = 0;
       }
+    } else if (job.held == work) {
+      job.queuedNanos = context.now();
+      work.queue.addFirst(job);
+    } else if (isBackedUp(work)) {
+      jobs.answer(job, Result.Plain.OVERLOADED);
     } else {
-      work.queue.add(job);
-      if (work.loan != 0) {
-        yieldToLoan(job);
+      // A hold that it still has is on an entry that has since been dropped.
+      jobs.unhold(job);
+      if (work.loan != 0 || work.borrowers > 0) {
+        jobs.giveBackAfter(job, job.key());
       }
+      work.borrowers += job.ask() == Ask.Plain.BORROW ? 1 : 0;
+      job.queuedNanos = context.now();
+      work.queue.add(job);
     }
+  }
+
+  /** A key can be lent only once for each commit, so its queue can grow while all else is idle. */
+  private boolean isBackedUp(Work work) {
+    return work.borrowers > BACKED_UP_BORROWERS
+        && context.now() - work.queue.element().queuedNanos > BACKED_UP_NANOS;
   }
 
   /** Looks at every key that is due, and returns whether there was any. */
@@ -119,7 +144,9 @@ final class Dispatcher {
       agenda.wake(work);
     }
     if (!work.queue.isEmpty() || !work.heldReads.isEmpty()) {
-      work.queue.removeIf(job -> job.answered);
+      while (!work.queue.isEmpty() && work.queue.element().answered) {
+        dequeue(work);
+      }
       work.heldReads.removeIf(job -> job.answered);
       agenda.wake(work);
     }
@@ -150,17 +177,24 @@ final class Dispatcher {
       if (job == null || !(job.answered || isReady(job, work))) {
         return;
       }
-      work.queue.remove();
-      work.jobsBeforeHeir--;
+      dequeue(work);
       if (!job.answered) {
         start(job, work);
       }
     }
   }
 
+  private static void dequeue(Work work) {
+    work.borrowers -= work.queue.remove().ask() == Ask.Plain.BORROW ? 1 : 0;
+    work.jobsBeforeHeir--;
+  }
+
   private boolean isReady(Job job, Work work) {
     if (job.ask() instanceof Ask.Write) {
       return work.open == null || !work.open.full();
+    }
+    if (job.ask() == Ask.Plain.BORROW) {
+      return work.settled() && work.holds == 0;
     }
     return job.ask() == Ask.Plain.RESERVE
         || work.settled()
@@ -169,6 +203,10 @@ final class Dispatcher {
 
   private void start(Job job, Work work) {
     if (job.ask() instanceof Ask.Write write) {
+      // A transaction keeps its place while it is away for a loan or a look-up.
+      if (write instanceof Ask.Run run && run.keys().size() > 1) {
+        jobs.hold(job, work);
+      }
       if (job.missingLoan() == null) {
         writer.run(job, write, work);
       } else {
@@ -182,10 +220,7 @@ final class Dispatcher {
         work.reservedUntilNanos = context.now() + RESERVATION_NANOS;
         jobs.answer(job, new Result.Reserved(work.entry.lastWrite, work.draft().value));
       }
-      case BORROW, BORROW_IF_FREE -> {
-        jobs.answer(job, new Result.Lent(lender.lend(work, job.from)));
-        work.queue.forEach(this::yieldToLoan);
-      }
+      case BORROW -> jobs.answer(job, new Result.Lent(lender.lend(work, job.from)));
       case TAKE -> {
         if (context.isSelf(job.from)) {
           jobs.answer(job, Result.Plain.OK);
@@ -202,48 +237,27 @@ final class Dispatcher {
     }
   }
 
-  /**
-   * Keeps a job that waits for a lent key from holding keys that the borrower may be waiting for.
-   */
-  private void yieldToLoan(Job job) {
-    if (job.ask() == Ask.Plain.BORROW_IF_FREE) {
-      jobs.answer(job, Result.Plain.CONFLICT);
-    } else if (!job.mayWaitFor(job.key())) {
-      jobs.giveBackLoans(job);
-    }
-  }
-
   /** Borrows a transaction's next key. The key that it runs on goes on working meanwhile. */
   private void borrow(Job job) {
     Key key = Objects.requireNonNull(job.missingLoan());
+    jobs.giveBackAfter(job, key);
     borrower.borrow(
         key,
-        job.mayWaitFor(key),
         job.expiresNanos,
         new Borrower.Listener() {
           @Override
           public void lent(Address from, Loan loan) {
             jobs.addLoan(job, new Borrowed(from, loan));
-            resume();
-          }
-
-          @Override
-          public void taken() {
-            jobs.giveBackLoans(job);
-            resume();
-          }
-
-          @Override
-          public void failed() {
-            jobs.answer(job, Result.Plain.EXPIRED);
-          }
-
-          private void resume() {
             if (job.answered) {
               jobs.giveBackLoans(job);
             } else {
               submit(job);
             }
+          }
+
+          @Override
+          public void failed() {
+            jobs.answer(job, Result.Plain.OVERLOADED);
           }
         });
   }

@@ -37,7 +37,7 @@ public final class Host {
   public Host(Context context, Entries entries, Borrower borrower) {
     this.context = context;
     this.entries = entries;
-    jobs = new Jobs(context);
+    jobs = new Jobs(context, agenda);
     ownership = new Ownership(context, entries, agenda, jobs);
     lender = new Lender(context, entries, agenda, ownership);
     dispatcher = new Dispatcher(context, entries, agenda, jobs, ownership, lender, borrower);
@@ -107,9 +107,7 @@ public final class Host {
     if (!local) {
       context.count(Counters.Counter.SERVED);
     }
-    if (ask == Ask.Plain.BORROW
-        || ask == Ask.Plain.BORROW_IF_FREE
-        || (ask instanceof Ask.Swap swap && swap.after() != 0)) {
+    if (ask == Ask.Plain.BORROW || (ask instanceof Ask.Swap swap && swap.after() != 0)) {
       entry.addCredit(1);
     } else if (local) {
       entry.used();

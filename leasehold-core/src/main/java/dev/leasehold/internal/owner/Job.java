@@ -21,7 +21,13 @@ final class Job extends Roster.Item {
   /** The keys that a transaction has borrowed so far. */
   final List<Borrowed> loans = new ArrayList<>(0);
 
+  /** The owned key that a transaction keeps from being lent while it borrows later ones. */
+  @Nullable Work held;
+
+  /** Since when it has had a loan or a hold. */
   long borrowedSinceNanos;
+
+  long queuedNanos;
 
   /** Whether it has run and only waits for its commit, so that it can no longer expire. */
   boolean ran;
@@ -82,17 +88,5 @@ final class Job extends Roster.Item {
       }
     }
     return null;
-  }
-
-  /**
-   * A job waits for a lent key only if that key sorts after all that it holds, so no cycle forms.
-   */
-  boolean mayWaitFor(Key key) {
-    for (Borrowed borrowed : loans) {
-      if (borrowed.loan().key().compareTo(key) > 0) {
-        return false;
-      }
-    }
-    return true;
   }
 }

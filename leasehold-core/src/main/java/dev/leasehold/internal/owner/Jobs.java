@@ -6,6 +6,8 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.Key;
+import java.util.function.Predicate;
 
 /** The jobs that have no answer yet. Each is answered once, and gives back its loans by then. */
 final class Jobs {
@@ -15,10 +17,12 @@ final class Jobs {
   private static final int JOB_BYTES = 4096;
 
   private final Context context;
+  private final Agenda agenda;
   private final Roster<Job> waiting = new Roster<>();
   private long bytes;
 
-  Jobs(Context context) {
+  Jobs(Context context, Agenda agenda) {
+    this.agenda = agenda;
     this.context = context;
   }
 
@@ -50,18 +54,52 @@ final class Jobs {
   }
 
   void addLoan(Job job, Borrowed borrowed) {
-    if (job.loans.isEmpty()) {
+    notePossession(job);
+    job.loans.add(borrowed);
+  }
+
+  /** Keeps a transaction's own key from being lent. Other writes go on meanwhile. */
+  void hold(Job job, Work work) {
+    if (job.held == null) {
+      notePossession(job);
+      job.held = work;
+      work.holds++;
+    }
+  }
+
+  private void notePossession(Job job) {
+    if (job.loans.isEmpty() && job.held == null) {
       job.borrowedSinceNanos = context.now();
     }
-    job.loans.add(borrowed);
+  }
+
+  void unhold(Job job) {
+    if (job.held != null) {
+      job.held.holds--;
+      agenda.wake(job.held);
+      job.held = null;
+    }
   }
 
   /** Returns a job's loans unused. It borrows again when its turn comes. */
   void giveBackLoans(Job job) {
-    for (Borrowed borrowed : job.loans) {
-      borrowed.end(context, false, null);
+    giveBack(job, unused -> true);
+  }
+
+  /** A job waits for a key only while all that it has sorts before that key, so no cycle forms. */
+  void giveBackAfter(Job job, Key awaited) {
+    giveBack(job, key -> key.compareTo(awaited) > 0);
+  }
+
+  private void giveBack(Job job, Predicate<Key> which) {
+    if (job.held != null && which.test(job.key())) {
+      unhold(job);
     }
-    job.loans.clear();
+    for (int i = job.loans.size() - 1; i >= 0; i--) {
+      if (which.test(job.loans.get(i).loan().key())) {
+        job.loans.remove(i).end(context, false, null);
+      }
+    }
   }
 
   void tick(long nowNanos) {

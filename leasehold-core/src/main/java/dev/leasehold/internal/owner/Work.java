@@ -42,6 +42,12 @@ final class Work extends Roster.Item {
   @Nullable Address borrower;
   long lentNanos;
 
+  /** The requests for a loan that are in the queue. */
+  int borrowers;
+
+  /** The transactions that keep the key from being lent, while they borrow their others. */
+  int holds;
+
   /** The member that is computing the next value, and until when others wait for it. */
   long reservedBy;
 
@@ -116,7 +122,8 @@ final class Work extends Roster.Item {
         && heldReads.isEmpty()
         && reservedBy == 0
         && heir == null
-        && lookups == 0;
+        && lookups == 0
+        && holds == 0;
   }
 
   /** Folds what is worth keeping back into the entry. */

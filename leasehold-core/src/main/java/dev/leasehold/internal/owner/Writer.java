@@ -154,6 +154,7 @@ final class Writer {
       batch.loans.add(borrowed);
     }
     job.loans.clear();
+    jobs.unhold(job);
     batch.await(job, result);
     if (work == null) {
       committer.sendBorrowed(batch);

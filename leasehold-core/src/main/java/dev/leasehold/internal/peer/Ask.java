@@ -37,10 +37,8 @@ public sealed interface Ask {
     READ,
     /** The newest value, committed or not, with other writers held back until a {@link Swap}. */
     RESERVE,
-    /** A loan, after any that is ahead of it. */
+    /** A loan. */
     BORROW,
-    /** A loan, unless the key is lent: the borrower holds keys that sort after it. */
-    BORROW_IF_FREE,
     /** The key itself. */
     TAKE,
     /** That the owner give the key up. */

@@ -40,7 +40,7 @@ public sealed interface Result {
     EXPIRED,
     /** The owner lacks the procedure, or one of its tables. */
     NO_PROCEDURE,
-    /** Another write came before the swap, or the key is lent. */
+    /** Another write came before the swap. */
     CONFLICT,
     /** The owner's lease has lapsed, so it cannot vouch for its value. */
     NO_LEASE,

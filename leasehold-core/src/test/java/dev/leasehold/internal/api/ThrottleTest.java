@@ -1,4 +1,4 @@
-package dev.leasehold.internal.caller;
+package dev.leasehold.internal.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,7 @@
-package dev.leasehold.internal.caller;
+package dev.leasehold.internal.api;
 
 import dev.leasehold.internal.protocol.Timing;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Turns calls away while those ahead of them stand in a queue, wherever that queue is. Without it,
@@ -17,8 +18,8 @@ final class Throttle {
   /** So many calls are always let in, since they make no long queue. */
   private static final int MIN_LIMIT = 1024;
 
-  private long limit = Integer.MAX_VALUE;
-  private int waiting;
+  private final AtomicInteger waiting = new AtomicInteger();
+  private volatile long limit = Integer.MAX_VALUE;
   private int ended;
   private long quickestNanos = Long.MAX_VALUE;
   private long intervalNanos;
@@ -26,15 +27,15 @@ final class Throttle {
 
   /** Returns whether a call may start. If so, {@link #ended} must follow. */
   boolean admit() {
-    if (waiting >= limit) {
+    if (waiting.get() >= limit) {
       return false;
     }
-    waiting++;
+    waiting.incrementAndGet();
     return true;
   }
 
-  void ended(long tookNanos, long nowNanos) {
-    waiting--;
+  synchronized void ended(long tookNanos, long nowNanos) {
+    waiting.decrementAndGet();
     ended++;
     quickestNanos = Math.min(quickestNanos, tookNanos);
     long elapsedNanos = nowNanos - intervalNanos;
