@@ -8,7 +8,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-  private static final int SEEDS = 1000;
+  /** These include the seeds that show each bug found so far: 620, 1281 and 1375. */
+  private static final int SEEDS = 2000;
 
   @Test
   void everyPromiseHoldsInTheFirstSeeds() {
