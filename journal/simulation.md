@@ -1,0 +1,129 @@
+# The seeded simulation
+
+## The problem
+
+The promises break only when several rare things meet: a reply is lost, a thread stops at one instruction, a lease
+ends just then. Real processes meet few such moments in an hour, and never the same one twice. So the production member,
+coordinator and shard classes also run on one thread, on virtual time, with every choice drawn from a seed.
+
+    ./leasehold sim --first 1 --seeds 100000 --threads 10
+    ./leasehold sim --trace 1375 --key k0
+
+A run has 2 to 5 members, 2 to 6 keys, up to 3 shards and 2 directory partitions. Each seed switches on its own subset of
+12 kinds of call and 17 kinds of fault, and draws its own loss, delay and clock rates. A storm is followed by a calm, in
+which every key must serve from every member within 10 s, old requests are retried, all keys are released, and every
+process is restarted at once.
+
+## What is checked
+
+| Check | How |
+|---|---|
+| P1 | Whatever an answer shows or wrote is in the store's audit at that moment, and reads back after the restart |
+| P2, P7 | One serial order of all requests, over all keys, explains every answer and agrees with the order of commits |
+| P3 | Each commit in the store's audit has the epoch of the key's last claim; epochs and versions only rise |
+| P4 | No call outlives its deadline, leaving out the time for which its process or engine was stopped |
+| P5 | At each grant and expiry in the coordinator's audit, the old owner's lease has ended by its own clocks |
+| P6 | No request lands twice, and every retry gets the first answer. "Not applied" never lands |
+| Recovery | Every key serves again, retries settle within the retention time, and a run with no fault has no error |
+| Leaks | An idle cluster holds no key or call, waits for no timer, and sends only what keeps leases |
+
+## Decisions
+
+**A value is the list of the requests that wrote it.** Writes fold into one commit, so the audit alone does not show
+their order. A list does, and makes every read name the write that it saw. A put or a delete still hides what came before
+it in the same commit, so a search is needed for the rest.
+
+**The search is bounded by the audit.** Over the callers' records alone it gave up on 1 seed in 15,000, at 2 million
+positions. Holding it to each key's order of commits fixed that seed, but the search was still over 40% of the samples in
+a profile. A write now also counts as starting when it landed. It gives up on 2 seeds in 100,000, at 300,000 positions;
+those runs are counted, and all other checks still apply to them. Placing an unanswered write only where it explains an
+answer raised one false alarm, for a delete of two keys, so an objection is now confirmed by a wider search.
+
+**A thread can stop in mid-call without there being threads.** A reading of the clock may run the rest of the world before
+it returns. That stops a reader between loading a value and checking its lease, or an engine in mid-turn. Only one thread
+is stopped like this at a time, and only in members.
+
+**The log is a model, not Raft.** It has one true log and one true leader, of which replicas learn late. That is cheap
+and can be as nasty as `ReplicatedLog` allows, but it says nothing of the real replication layer.
+
+**Reads follow answers.** Random traffic seldom reads at the owner in the 50 ms after someone else's answer, which is the
+only time that a stale value shows. Before such reads were added, 25,000 seeds had passed with the second bug below
+in the code. Now seed 1375 shows it. They also brought the wait of a direct read from seed 421 to seed 47, and the runner's
+held reads from not caught in 4,000 to seed 1373, though other changes to the mix came in between.
+
+## Bugs that it found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A receipt dated by a wall clock that was ahead was later forgotten, which put the key's "forgotten up to" mark in the future. Every write to the key then ended as unknown until that time came | Recovery, seed 1281, then about 1 seed in 1,500 | c9b5cd0: old receipts go to the archive, and only the store's horizon forgets. The cost is one archived receipt for each reload of a key that is written again 10 minutes later |
+| **A stale read.** A retry's look-up found the receipt of a commit whose owner had not yet heard that it landed. The caller got "applied", and then read the old value at that owner | P2, seed 2941, by luck: in a run meant to test another rule | 2d1bc50: an archived receipt is answered only after a commit of the answering owner's own |
+
+A seed names a run of one commit only: any change to a message moves all that follows. So each bug also has a named test in
+`FaultScenarioTest`, which fails with its fix taken out. At c1a4d5f, seeds 620 and 1375 show the two.
+
+Found and left as they are:
+
+- An asynchronous call's deadline is kept by the engine. While the engine hangs, or if the member closes while the calling
+  thread is stopped in mid-call, its future does not complete. A blocking call has its own timer.
+- Under `ALWAYS_MOVE`, a write whose id needs a look-up can chase the key until its deadline, with no fault at all.
+- A new shard believes its first leader's wall clock. If that is ahead by more than the retention time, writes to new
+  keys end as unknown until the true time catches up. Later jumps are limited. The storm starts after the first election.
+
+## Taking out each rule
+
+Each rule was taken out alone, just before c1a4d5f, and seeds were run from 1. The last column is the lowest seed that
+failed. All lie among the 2,000 that `mvn verify` runs.
+
+| Rule taken out | Caught by | Seed |
+|---|---|---|
+| An entry checks the lease that loaded it (instead: the member's present one) | P2 | 970 |
+| A repeated grant to the same member has a fresh epoch | P5 | 1 |
+| A claim fences older commits | P3 | 205 |
+| A claim fails below the stored epoch | P3 | 32 |
+| A reply counts only for a waiting request: a dropped acquire or claim is cancelled | Leaks | 1 |
+| The same: call and loan numbers start at random | P1 | 8 |
+| Before it releases an unknown epoch, the holder stops acquiring and serving | P5 | 643 |
+| A commit with an unknown outcome is not assumed to have failed | "Not applied" landed | 7 |
+| The store recognises a resend of a commit that landed | **not caught in 8,000** | |
+| An owner shows the old value for at most 50 ms | P2 | 18 |
+| A direct read waits that time out | P2 | 47 |
+| A direct read is a linearizable store read | P2 | 61 |
+| A direct read waits for a prepared commit | P2 | 219 |
+| Loans have ids | Versions | 420 |
+| A lender that hears nothing fences the key | P2/P7 | 16 |
+| A transaction's refusal is validated | P1 | 21 |
+| A read-only transaction is validated | P7 | 1760 |
+| An abort is final for that attempt | Versions | 4 |
+| The runner holds back reads of its own keys | P7 | 1373 |
+
+Recognising a resend is not needed for safety as the member is built. It takes "false" to mean only that this copy did not
+land, claims the key anew, and finds the receipts. The rule saves that grant and claim.
+
+Not tried: direct reads never share a store read, so there is nothing to take out; and the three rules for a restarted
+replica are below the simulated log.
+
+Rules of less note, taken out in the same way:
+
+| Rule taken out | Caught by | Seed |
+|---|---|---|
+| A read checks the lease | P2 | 24 |
+| A lease counts from the request, not the reply | P5 | 25 |
+| The 2% margin for clock rates | P5 | 25 |
+| The wall clock ends a lease too | P2 | 67 |
+| A quorum confirms the leader before a renewal | P5 | 32 |
+| A repeated forward is dropped | P2 | 87 |
+| A receipt stays while a copy of its request may be on its way | P6 | 4 |
+
+## The concurrent read path
+
+`ReadPathTest` has Lincheck run a reader of `Entry` against the engine's four kinds of change, in up to 500 orders each.
+With the reads of the window and the value swapped, two of the four fail. Lincheck's model is sequentially consistent; the
+fields are volatile, and the test would not notice if they stopped being so.
+
+## The long run
+
+Seeds 1 to 100,000 passed just before c1a4d5f, in 167 s on 10 threads of a busy 32-core machine: 44.8 million calls,
+12.6 million commits, 593,000 faults, 74,000 expired leases and 14 days of simulated time.
+
+Not simulated: Raft, RocksDB, PostgreSQL, sockets, the blocking API, a rebuilt coordinator, backups, and load high enough to
+fill the servers' queues.
