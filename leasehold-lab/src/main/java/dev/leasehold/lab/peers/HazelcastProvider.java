@@ -32,7 +32,14 @@ final class HazelcastProvider implements Backend.Provider {
     Config config = onLoopback(words.subList(1, words.size()), member);
     config.setProperty("hazelcast.logging.type", "slf4j");
     config.setProperty("hazelcast.initial.min.cluster.size", Integer.toString(members));
-    config.setProperty("hazelcast.partition.count", System.getProperty("t.parts", "271"));
+    // A partition waits for one store at a time, reads included, so there are many.
+    config.setProperty("hazelcast.partition.count", "4001");
+    // The defaults are for a member that has the machine to itself.
+    int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / members);
+    config.setProperty("hazelcast.operation.thread.count", Integer.toString(threads));
+    config.setProperty("hazelcast.operation.generic.thread.count", "2");
+    config.setProperty("hazelcast.operation.response.thread.count", "0");
+    config.setProperty("hazelcast.io.thread.count", "1");
     config.getMetricsConfig().setEnabled(false);
     config
         .getSerializationConfig()
@@ -42,16 +49,10 @@ final class HazelcastProvider implements Backend.Provider {
                 .setImplementation(new EntryUpdate.Serializer()));
     config
         .getMapConfig(HazelcastPeer.MAP)
-        .setBackupCount(Integer.getInteger("t.backups", 1))
+        .setBackupCount(0) // PostgreSQL has every write.
         .setStatisticsEnabled(false)
-        .setMapStoreConfig(
-            new MapStoreConfig()
-                .setEnabled(true)
-                .setOffload(!Boolean.getBoolean("t.inline"))
-                .setImplementation(store));
-    config
-        .getExecutorConfig("hz:map-store-offloadable")
-        .setPoolSize(Integer.getInteger("t.pool", 32));
+        .setMapStoreConfig(new MapStoreConfig().setEnabled(true).setImplementation(store));
+    config.getExecutorConfig("hz:map-store-offloadable").setPoolSize(32);
     return new HazelcastPeer(Hazelcast.newHazelcastInstance(config), store);
   }
 

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Lanes<Q, A> implements AutoCloseable {
   private static final int MAX_WAITING = 100_000;
-  int maxBatch = 256;
+  private static final int MAX_BATCH = 256;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** What one connection does with a batch. */
@@ -60,7 +60,7 @@ final class Lanes<Q, A> implements AutoCloseable {
       while (true) {
         List<Waiting<Q, A>> batch = new ArrayList<>();
         batch.add(queue.take());
-        queue.drainTo(batch, maxBatch - 1);
+        queue.drainTo(batch, MAX_BATCH - 1);
         long nowNanos = System.nanoTime();
         batch.removeIf(
             waiting ->

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A client of PostgreSQL alone. Waiting reads share a query, and waiting writes a transaction. */
 final class PostgresPeer extends Peer {
-  static final int READ_CONNECTIONS = Integer.getInteger("t.r", 2);
-  static final int WRITE_CONNECTIONS = Integer.getInteger("t.w", 8);
+  static final int READ_CONNECTIONS = 2;
+  static final int WRITE_CONNECTIONS = 8;
 
   private record Item(int key, Value value) {}
 
@@ -36,17 +36,11 @@ final class PostgresPeer extends Peer {
     reads =
         database.lanes(
             READ_CONNECTIONS, "SELECT * FROM item WHERE key = ANY (?)", PostgresPeer::readAll);
-    int queues = Integer.getInteger("t.queues", 1);
-    String sql = "SELECT * FROM write_all(?, ?, ?, ?, ?)";
-    if (Boolean.getBoolean("t.early")) {
-      sql =
-          "BEGIN; SET LOCAL synchronous_commit = off; "
-              + sql
-              + "; COMMIT; SELECT pg_logical_emit_message(false, '', '', true)";
-    }
-    for (int i = 0; i < queues; i++) {
-      writes.add(database.lanes(WRITE_CONNECTIONS / queues, sql, PostgresPeer::writeAll));
-      writes.get(i).maxBatch = Integer.getInteger("t.batch", 256);
+    // Each key has one connection. With a shared queue every batch would hold some hot row, and
+    // all of them would commit one after another.
+    for (int i = 0; i < WRITE_CONNECTIONS; i++) {
+      writes.add(
+          database.lanes(1, "SELECT * FROM write_all(?, ?, ?, ?, ?)", PostgresPeer::writeAll));
     }
   }
 
@@ -93,10 +87,7 @@ final class PostgresPeer extends Peer {
     call.setObject(4, sorted.stream().mapToLong(Update::change).toArray());
     call.setObject(5, sorted.stream().map(Update::withReceipt).toArray(Boolean[]::new));
     byte[][] answers = new byte[updates.size()][];
-    for (boolean found = call.execute(); !found; ) {
-      found = call.getMoreResults();
-    }
-    try (var rows = call.getResultSet()) {
+    try (var rows = call.executeQuery()) {
       for (int i = 0; rows.next(); i++) {
         answers[order.get(i)] = rows.getBytes(1);
       }

@@ -37,7 +37,6 @@ final class PostgresProvider implements Backend.Provider {
             "enable_seqscan = off",
             "enable_bitmapscan = off",
             "jit = off"));
-    settings.addAll(List.of(System.getProperty("t.pg", "").split(",", -1)));
     String url =
         LocalPostgres.start(
                 processes.data().resolve("postgres"),

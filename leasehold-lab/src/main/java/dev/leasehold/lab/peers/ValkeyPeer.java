@@ -19,7 +19,7 @@ import redis.clients.jedis.Protocol.Command;
  * of their own, since waiting for replicas blocks a connection.
  */
 final class ValkeyPeer extends Peer {
-  private static final int WRITE_CONNECTIONS = Integer.getInteger("t.w", 2);
+  private static final int WRITE_CONNECTIONS = 2;
   private static final int TIMEOUT_MILLIS = 10_000;
 
   private record Request(Command command, byte[]... arguments) {}
@@ -66,17 +66,13 @@ final class ValkeyPeer extends Peer {
   private static List<byte[]> writeAll(Connection connection, List<Request> requests)
       throws IOException {
     requests.forEach(request -> connection.sendCommand(request.command, request.arguments));
-    String[] wait = System.getProperty("t.wait", "1,1,1").split(",", -1);
-    if (!wait[0].equals("0")) {
-      connection.sendCommand(Command.WAIT, wait[0], "0");
-    } else {
-      connection.sendCommand(Command.WAITAOF, wait[1], wait[2], "0");
-    }
+    String replicas = ValkeyProvider.PRIMARY_SYNCS ? "1" : "2";
+    // WAITAOF alone is slow to hear of the replicas' syncs, and pipelined behind WAIT it can hang.
+    connection.sendCommand(Command.WAIT, replicas, "0");
     List<Object> replies = connection.getMany(requests.size() + 1);
-    if (!wait[0].equals("0")) {
-      connection.sendCommand(Command.WAITAOF, wait[1], wait[2], "0");
-      connection.getOne();
-    }
+    connection.sendCommand(
+        Command.WAITAOF, ValkeyProvider.PRIMARY_SYNCS ? "1" : "0", replicas, "0");
+    connection.getOne();
     for (Object reply : replies) {
       if (reply instanceof Exception e) {
         throw new IOException(e);

@@ -18,6 +18,13 @@ import redis.clients.jedis.exceptions.JedisConnectionException;
 final class ValkeyProvider implements Backend.Provider {
   static final String HOST = "127.0.0.1";
 
+  /**
+   * A write is synced on the primary and a replica or, so that no read waits for a sync, on both
+   * replicas.
+   */
+  static final boolean PRIMARY_SYNCS =
+      !Boolean.parseBoolean(System.getenv("LEASEHOLD_VALKEY_SYNC_REPLICAS_ONLY"));
+
   private static final int SHARDS = 4;
   private static final int REPLICAS = 3;
   private static final int START_MILLIS = 30_000;
@@ -44,7 +51,7 @@ final class ValkeyProvider implements Backend.Provider {
           new ArrayList<>(List.of(program, "--dir", folder.toString(), "--save", ""));
       String role =
           i < SHARDS
-              ? System.getProperty("t.primary", "--appendfsync always")
+              ? "--appendfsync " + (PRIMARY_SYNCS ? "always" : "no")
               : "--appendfsync always --replicaof " + HOST + " " + (firstPort + i % SHARDS);
       command.addAll(
           List.of((SETTINGS + " --port " + (firstPort + i) + " " + role).split(" ", -1)));

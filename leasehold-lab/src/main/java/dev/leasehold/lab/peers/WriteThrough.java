@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a Hazelcast map through to PostgreSQL. Stores that wait together share a transaction. */
 final class WriteThrough implements MapStore<Integer, byte[]>, AutoCloseable {
-  static final int CONNECTIONS = Integer.getInteger("t.w", 4);
+  static final int CONNECTIONS = 2;
 
   private record Entry(int key, byte[] value) {}
 
