@@ -20,8 +20,8 @@ public final class ClusterOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Shards of the bundled store. Default: one for every 8 cores.")
-  int shards = Math.max(1, CORES / 8);
+      description = "Shards of the bundled store. Default: one for every 16 cores.")
+  int shards = Math.max(1, CORES / 16);
 
   @Option(
       names = "--directories",

@@ -44,7 +44,9 @@ public final class JvmOptions {
       List.of(
           jvmHas("ShenandoahGCHeuristics") ? "-XX:+UseShenandoahGC" : "-XX:+UseZGC",
           "-XX:ConcGCThreads=1",
-          "-XX:ParallelGCThreads=2");
+          "-XX:ParallelGCThreads=2",
+          // With tiers, a few dozen JVMs spend their first minute in slow profiling code.
+          "-XX:-TieredCompilation");
 
   private JvmOptions() {}
 
