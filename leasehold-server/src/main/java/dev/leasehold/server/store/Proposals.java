@@ -15,13 +15,9 @@ final class Proposals {
   private static final int MOST_STEPS = 50_000;
   private static final long MOST_BYTES = 64 << 20;
 
-  /** Past this, steps wait for the next entry. An entry costs far more than a step. */
-  private static final int ENTRIES_IN_FLIGHT = 2;
-
   private final ReplicatedLog<ShardRole.Batch> log;
   private final ByteBuf entry = Unpooled.buffer();
   private List<Proposal> gathered = new ArrayList<>();
-  private int entriesInFlight;
   private int steps;
   private long bytesInFlight;
 
@@ -48,7 +44,7 @@ final class Proposals {
   }
 
   void endTurn() {
-    if (!gathered.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT) {
+    if (!gathered.isEmpty()) {
       append();
     }
   }
@@ -56,7 +52,6 @@ final class Proposals {
   private void append() {
     ShardRole.Batch batch = new ShardRole.Batch(gathered, entry.readableBytes());
     gathered = new ArrayList<>();
-    entriesInFlight++;
     bytesInFlight += batch.bytes;
     while (entry.isReadable()) {
       byte[] piece = Pieces.cut(entry);
@@ -66,7 +61,6 @@ final class Proposals {
   }
 
   void applied(ShardRole.Batch batch) {
-    entriesInFlight--;
     steps -= batch.proposals.size();
     bytesInFlight -= batch.bytes;
   }
