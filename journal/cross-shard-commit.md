@@ -41,7 +41,17 @@ applied that, it drops the record.
 
 ## Cost
 
-@COST@
+Two shards of three replicas, 2 million rows, 20,000 commits a second, single runs of 12 s. The 32-core machine had a
+load average of 30 to 35 from other work, so trust the medians only.
+
+| Commit | p50 | p99 | Cores, all six replicas | Of which the roles' threads |
+|---|---|---|---|---|
+| One key | 2.4 ms | 5.7 ms | 3.6 | 0.84 |
+| Two keys on two shards | 5.3 ms | 22 ms | 4.8 | 1.5 |
+
+50,000 of the second kind a second had a p50 of 8.4 ms at a load average of 60. The first ones after a long run of
+single-key commits stalled for 300 to 900 ms, in both runs, while the JIT compiler was busy. A commit of 32 MiB took 0.27 s
+on one shard and 0.45 s across two.
 
 ## Do the tests notice a missing rule?
 
