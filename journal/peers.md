@@ -76,6 +76,9 @@ run again.
 
 None held the rate, and the machine was at its busiest, so this peer is the least well tuned.
 
+With the small JVMs of a laptop run it loaded only 540 keys a second. A thread dump showed it starting a thread for each
+callback, which it does when the common pool has one thread, so the lab now gives that pool four.
+
 ## Not tried
 
 Valkey's I/O threads and more write connections; Unix sockets; `commit_delay`; one queue for PostgreSQL's shared keys

@@ -82,6 +82,8 @@ final class HazelcastProvider implements Backend.Provider {
   @Override
   public List<String> memberJvmOptions() {
     return List.of(
+        // With a common pool of one thread, as on two cores, it starts a thread for each callback.
+        "-Djava.util.concurrent.ForkJoinPool.common.parallelism=4",
         "--add-exports=java.base/jdk.internal.ref=ALL-UNNAMED",
         "--add-opens=java.base/java.lang=ALL-UNNAMED",
         "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.awt.BasicStroke;
 import java.awt.Color;
+import java.awt.geom.Ellipse2D;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +123,7 @@ public final class PlotCommand implements Callable<Integer> {
       renderer.setSeriesPaint(
           lines.getSeriesCount(), new Color(COLOURS[BACKENDS.indexOf(backend)]));
       renderer.setSeriesStroke(lines.getSeriesCount(), new BasicStroke(2));
+      renderer.setSeriesShape(lines.getSeriesCount(), new Ellipse2D.Double(-3, -3, 6, 6));
       lines.addSeries(line);
     }
     var axis = new LogAxis(kind + " p99 (ms)");
