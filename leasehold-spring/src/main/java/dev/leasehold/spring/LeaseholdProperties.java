@@ -43,11 +43,12 @@ public record LeaseholdProperties(
   /**
    * The paths of three PEM files.
    *
-   * @param cert This process's certificate.
+   * @param certificate This process's certificate.
    * @param key Its private key.
-   * @param ca The authority to trust.
+   * @param authority The authority to trust.
    */
-  public record Tls(@Nullable String cert, @Nullable String key, @Nullable String ca) {}
+  public record Tls(
+      @Nullable String certificate, @Nullable String key, @Nullable String authority) {}
 
   /**
    * A PostgreSQL database.

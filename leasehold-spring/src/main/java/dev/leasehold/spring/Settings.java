@@ -47,9 +47,9 @@ final class Settings {
         tls ->
             to.security(
                 Security.pem(
-                    Path.of(required("tls.cert", tls.cert())),
+                    Path.of(required("tls.certificate", tls.certificate())),
                     Path.of(required("tls.key", tls.key())),
-                    Path.of(required("tls.ca", tls.ca())))));
+                    Path.of(required("tls.authority", tls.authority())))));
     set("postgres", from.postgres(), postgres -> to.store(store(postgres)));
   }
 

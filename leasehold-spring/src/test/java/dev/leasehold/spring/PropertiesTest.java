@@ -122,20 +122,20 @@ class PropertiesTest {
       delimiter = '|',
       textBlock =
           """
-      coordinators=                        | leasehold.coordinators is missing
-      coordinators=nowhere                 | leasehold.coordinators:
-      listen=7600                          | leasehold.listen:
-      timeout=3                            | leasehold.timeout: timeout must be from 100 ms
-      start-timeout=0s                     | leasehold.start-timeout:
-      max-memory=0                         | leasehold.max-memory:
-      max-in-flight=0                      | leasehold.max-in-flight:
-      callback-executor=absent             | leasehold.callback-executor:
-      tls.cert=a.crt                       | leasehold.tls.key is missing
-      tls.cert=a.crt tls.key=b tls.ca=c    | a.crt
-      tls.cert=a.crt plaintext=true        | not both
-      postgres.username=game               | leasehold.postgres.url is missing
-      postgres.url=postgres://game:pw@db/g | leasehold.postgres: The store needs a JDBC URL
-      postgres.url=jdbc:postgresql:game    | This cluster has a bundled store
+      coordinators=                                   | leasehold.coordinators is missing
+      coordinators=nowhere                            | leasehold.coordinators:
+      listen=7600                                     | leasehold.listen:
+      timeout=3                                       | leasehold.timeout: timeout must be from 100 ms
+      start-timeout=0s                                | leasehold.start-timeout:
+      max-memory=0                                    | leasehold.max-memory:
+      max-in-flight=0                                 | leasehold.max-in-flight:
+      callback-executor=absent                        | leasehold.callback-executor:
+      tls.certificate=a.crt                           | leasehold.tls.key is missing
+      tls.certificate=a.crt tls.key=b tls.authority=c | a.crt
+      tls.certificate=a.crt plaintext=true            | not both
+      postgres.username=game                          | leasehold.postgres.url is missing
+      postgres.url=postgres://game:pw@db/g            | leasehold.postgres: The store needs a JDBC URL
+      postgres.url=jdbc:postgresql:game               | This cluster has a bundled store
       """)
   void aBadSettingIsReportedInAFewLines(String settings, String expected) {
     runner

@@ -1,0 +1,39 @@
+package game;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.RefusedException;
+import dev.leasehold.UpdateFailedException;
+import org.springframework.http.HttpStatus;
+import org.springframework.http.ProblemDetail;
+import org.springframework.web.bind.annotation.ExceptionHandler;
+import org.springframework.web.bind.annotation.RestControllerAdvice;
+
+/** After a 4xx, nothing has changed. After a 5xx, the client repeats the request with its id. */
+@RestControllerAdvice
+class Outcomes {
+  @ExceptionHandler
+  ProblemDetail badInput(IllegalArgumentException e) {
+    return ProblemDetail.forStatusAndDetail(HttpStatus.BAD_REQUEST, e.getMessage());
+  }
+
+  @ExceptionHandler
+  ProblemDetail refused(RefusedException e) {
+    return ProblemDetail.forStatusAndDetail(HttpStatus.CONFLICT, e.getMessage());
+  }
+
+  @ExceptionHandler
+  ProblemDetail failed(UpdateFailedException e) {
+    return ProblemDetail.forStatusAndDetail(HttpStatus.UNPROCESSABLE_CONTENT, e.getMessage());
+  }
+
+  @ExceptionHandler
+  ProblemDetail notApplied(NotAppliedException e) {
+    return ProblemDetail.forStatusAndDetail(HttpStatus.SERVICE_UNAVAILABLE, e.getMessage());
+  }
+
+  @ExceptionHandler
+  ProblemDetail unknown(OutcomeUnknownException e) {
+    return ProblemDetail.forStatusAndDetail(HttpStatus.GATEWAY_TIMEOUT, e.getMessage());
+  }
+}

@@ -1,0 +1,133 @@
+package game;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.MovePolicy;
+import dev.leasehold.Table;
+import dev.leasehold.testkit.EmbeddedCluster;
+import dev.leasehold.testkit.Fault;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.boot.test.context.SpringBootTest;
+import org.springframework.boot.test.context.TestConfiguration;
+import org.springframework.boot.webmvc.test.autoconfigure.AutoConfigureMockMvc;
+import org.springframework.context.annotation.Bean;
+import org.springframework.http.MediaType;
+import org.springframework.test.web.servlet.assertj.MockMvcTester;
+import org.springframework.test.web.servlet.assertj.MvcTestResult;
+
+@SpringBootTest
+@AutoConfigureMockMvc
+class GameServiceTest {
+  @TestConfiguration
+  static class Embedded {
+    @Bean
+    EmbeddedCluster cluster() {
+      return EmbeddedCluster.start();
+    }
+
+    /** Takes the place of the starter's member, so that faults can name it. */
+    @Bean
+    Leasehold member(EmbeddedCluster cluster) {
+      return cluster.member();
+    }
+  }
+
+  private final Instant now = Instant.now();
+
+  @Autowired MockMvcTester http;
+  @Autowired EmbeddedCluster cluster;
+  @Autowired Leasehold member;
+  @Autowired Rules rules;
+
+  @Test
+  void anItemIsBoughtOnceAndSoldOnce() {
+    signUp("ada");
+    signUp("bo");
+    assertThat(post("/players/ada/purchases", "buy", "{'kind':'sword'}")).hasStatus(200);
+    assertThat(post("/players/ada/purchases", "buy", "{'kind':'sword'}")).hasStatus(200);
+    String sword = players(member).get("ada").items().get(0);
+    String trade = "{'seller':'ada','buyer':'bo','item':'" + sword + "','price':50}";
+
+    assertThat(post("/trades", "sell", trade)).hasStatus(200);
+    assertThat(post("/trades", "sell-again", trade)).hasStatus(409);
+
+    assertShows("/players/ada", "{'gold':1020,'items':[]}");
+    assertShows("/players/bo", "{'gold':950,'items':['" + sword + "']}");
+  }
+
+  @Test
+  void aPurchaseWhoseReplyIsLostIsChargedOnce() {
+    Leasehold owner =
+        cluster.member(b -> b.register(rules.buy()).movePolicy(MovePolicy.NEVER_MOVE));
+    players(owner).put("cy", Player.NEW);
+    assertShows("/players/cy", "{'gold':1000}"); // the service learns who owns the key
+
+    try (Fault loss = cluster.loseRepliesTo(member)) {
+      assertThat(post("/players/cy/purchases", "buy", "{'kind':'shield'}")).hasStatus(504);
+    }
+
+    assertThat(post("/players/cy/purchases", "buy", "{'kind':'shield'}")).hasStatus(200);
+    assertShows("/players/cy", "{'gold':980}");
+  }
+
+  @Test
+  void aBadDepositMovesNoGold() {
+    signUp("di");
+    String path = "/players/di/deposits";
+    assertThat(post(path, "first", "{'guild':'north','gold':600}")).hasStatus(200);
+
+    assertThat(post(path, "too-much", "{'guild':'north','gold':600}")).hasStatus(409);
+    assertThat(post(path, "first", "{'guild':'north','gold':1}")).hasStatus(422);
+    assertThat(post(path, "negative", "{'guild':'north','gold':-5}")).hasStatus(400);
+    assertThat(post(path, "", "{'guild':'north','gold':1}")).hasStatus(400);
+
+    assertShows("/players/di", "{'gold':400}");
+    assertShows("/guilds/north", "{'gold':600}");
+  }
+
+  @Test
+  void aLateCheckpointIsRefused() {
+    assertThat(checkpoint("{'tick':9,'state':'ahead'}")).hasStatus(200);
+    assertThat(checkpoint("{'tick':9,'state':'ahead'}")).hasStatus(200);
+    assertThat(checkpoint("{'tick':8,'state':'behind'}")).hasStatus(409);
+
+    assertShows("/matches/final", "{'tick':9,'state':'ahead'}");
+  }
+
+  private static Table<Player> players(Leasehold member) {
+    return member.table("player", Codecs.json(Player.class));
+  }
+
+  private void signUp(String name) {
+    assertThat(http.put().uri("/players/" + name)).hasStatus(200);
+  }
+
+  private MvcTestResult post(String path, String order, String body) {
+    return http.post()
+        .uri(path)
+        .header(EconomyController.ID, order + "@" + now)
+        .contentType(MediaType.APPLICATION_JSON)
+        .content(json(body))
+        .exchange();
+  }
+
+  private MvcTestResult checkpoint(String body) {
+    return http.put()
+        .uri("/matches/final")
+        .contentType(MediaType.APPLICATION_JSON)
+        .content(json(body))
+        .exchange();
+  }
+
+  private void assertShows(String path, String fields) {
+    assertThat(http.get().uri(path)).bodyJson().isLenientlyEqualTo(json(fields));
+  }
+
+  private static String json(String text) {
+    return text.replace('\'', '"');
+  }
+}
