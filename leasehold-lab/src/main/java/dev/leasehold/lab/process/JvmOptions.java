@@ -45,8 +45,14 @@ public final class JvmOptions {
           jvmHas("ShenandoahGCHeuristics") ? "-XX:+UseShenandoahGC" : "-XX:+UseZGC",
           "-XX:ConcGCThreads=1",
           "-XX:ParallelGCThreads=2",
-          // With tiers, a few dozen JVMs spend their first minute in slow profiling code.
-          "-XX:-TieredCompilation");
+          // Dozens of JVMs share the cores, and by default each compiles for most of a minute,
+          // and again when a fault first takes a rare branch. These keep compilations small and
+          // final.
+          "-XX:InlineSmallCode=500",
+          "-XX:FreqInlineSize=50",
+          "-XX:MaxInlineLevel=6",
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0");
 
   private JvmOptions() {}
 
