@@ -17,6 +17,7 @@
     <module>leasehold-postgres</module>
     <module>leasehold-spring</module>
     <module>leasehold-sim</module>
+    <module>leasehold-audit</module>
     <module>leasehold-lab</module>
   </modules>
 

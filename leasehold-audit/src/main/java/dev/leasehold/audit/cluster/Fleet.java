@@ -1,0 +1,129 @@
+package dev.leasehold.audit.cluster;
+
+import dev.leasehold.audit.member.Member;
+import dev.leasehold.audit.record.Records;
+import dev.leasehold.audit.record.Request;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+
+/** The members. Each has a seat, which a new process takes when the last one has ended. */
+final class Fleet implements AutoCloseable {
+  private static final int RETRY_TICK_MILLIS = 10;
+
+  private final Run run;
+  private final List<String> cluster;
+  private final SplittableRandom random;
+  private final Retries retries = new Retries();
+  private final Map<Integer, Seated> seats = new ConcurrentHashMap<>();
+  private final List<Future<?>> adoptions = new ArrayList<>();
+  private final LongAdder answered = new LongAdder();
+  private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(3);
+  private int processes;
+
+  private record Seated(Child child, int process) {}
+
+  /** The URL is empty for the bundled store. */
+  @SuppressWarnings("FutureReturnValueIgnored") // if it fails, requests stay open and are reported
+  Fleet(Run run, String coordinators, String url, int retriesPerSecond, SplittableRandom random) {
+    this.run = run;
+    this.random = random;
+    cluster = List.of(run.records().toString(), coordinators, url);
+    int batch = Math.max(1, retriesPerSecond * RETRY_TICK_MILLIS / 1000);
+    SplittableRandom own = random.split();
+    threads.scheduleWithFixedDelay(
+        () -> sendRetries(batch, own), 0, RETRY_TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  Retries retries() {
+    return retries;
+  }
+
+  long answered() {
+    return answered.sum();
+  }
+
+  List<Child> all() {
+    return seats.values().stream().map(Seated::child).toList();
+  }
+
+  /** Starts a process in each empty seat, and has others finish what the last one left open. */
+  synchronized void fill(int members, double rateEach) {
+    for (int seat = 0; seat < members; seat++) {
+      Seated last = seats.get(seat);
+      if (last == null || !last.child().isAlive()) {
+        if (last != null) {
+          Records records = new Records(run.records());
+          adoptions.add(threads.submit(() -> retries.adopt(records, last.process())));
+        }
+        seats.put(seat, start(seat, ++processes, rateEach));
+      }
+    }
+  }
+
+  /** Waits until no request is open, and returns false if some still are after the limit. */
+  synchronized boolean awaitSettled(Duration limit)
+      throws InterruptedException, ExecutionException {
+    for (Future<?> adoption : adoptions) {
+      adoption.get();
+    }
+    long deadline = System.nanoTime() + limit.toNanos();
+    while (retries.size() > 0 && System.nanoTime() < deadline) {
+      Thread.sleep(100);
+    }
+    return retries.size() == 0;
+  }
+
+  private Seated start(int seat, int process, double rate) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    // One seat gets the optimizing compiler, whose reorderings can show a data race.
+    command.add("-XX:TieredStopAtLevel=" + (seat == 0 ? 4 : 1));
+    command.addAll(List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx512m"));
+    command.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
+    command.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Member.class.getName()));
+    command.addAll(cluster);
+    command.addAll(List.of("" + seat, "" + process, "" + random.nextLong(), "" + rate));
+    return new Seated(
+        new Child("member-" + process, new ProcessBuilder(command), run, this::hear), process);
+  }
+
+  private void hear(String line) {
+    String rest = line.substring(line.indexOf(' ') + 1);
+    if (line.startsWith(Member.RETRY)) {
+      retries.add(Request.parse(rest));
+    } else if (line.startsWith(Member.SETTLED)) {
+      retries.settle(Long.parseLong(rest));
+    } else if (line.startsWith(Member.ANSWERED)) {
+      answered.add(Long.parseLong(rest));
+    }
+  }
+
+  private void sendRetries(int most, RandomGenerator own) {
+    List<Child> serving = all().stream().filter(Child::isServing).toList();
+    for (int i = 0; i < most && !serving.isEmpty(); i++) {
+      retries
+          .next()
+          .ifPresent(request -> serving.get(own.nextInt(serving.size())).tell("" + request));
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    all().forEach(Child::kill);
+    all().forEach(Child::awaitEnd);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.leasehold.audit.cluster;
+
+import java.util.List;
+
+/** One server's address and folder, and the process that has them now. */
+final class Replica {
+  private final String name;
+  private final Run run;
+  private final String data;
+  private final ProcessBuilder command;
+  private volatile Child child;
+
+  Replica(String name, String address, Run run) {
+    this.name = name;
+    this.run = run;
+    data = run.folder().resolve(name).toString();
+    command =
+        new ProcessBuilder(Servers.command("server", run, "--listen", address, "--data", data));
+    // Servers restart every few seconds, and the optimizing compiler would take the whole machine.
+    command.environment().put("LEASEHOLD_JAVA_OPTS", "-Xmx2g -XX:TieredStopAtLevel=1");
+    child = new Child(name, command, run, line -> {});
+  }
+
+  Child child() {
+    return child;
+  }
+
+  void startIfEnded() {
+    if (!child.isAlive()) {
+      child = new Child(name, command, run, line -> {});
+    }
+  }
+
+  void wipe() {
+    Run.execute(List.of("rm", "-r", data));
+  }
+
+  /** Copies the folder as a snapshot of the disk would. */
+  void copyDisk() {
+    child.pause();
+    // A thread that is inside a system call stops only after it, so a file may still vanish.
+    Run.execute(List.of("sh", "-c", "sleep 0.3 && cp -a \"$0\" \"$0.old\"", data));
+    child.resume();
+  }
+
+  /** Puts the copy in the folder's place. */
+  void rollBack() {
+    wipe();
+    Run.execute(List.of("mv", data + ".old", data));
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.leasehold.audit.member;
+
+import dev.leasehold.Leasehold;
+import dev.leasehold.LeaseholdBuilder;
+import dev.leasehold.MovePolicy;
+import dev.leasehold.audit.record.Call;
+import dev.leasehold.audit.record.Records;
+import dev.leasehold.audit.record.Request;
+import dev.leasehold.postgres.PostgresStore;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.random.RandomGenerator;
+
+/**
+ * A game service's process. It makes calls of its own at a steady rate, and those that it reads
+ * from standard input. When that ends, it closes with its calls still in flight.
+ */
+public final class Member {
+  /** Lines on standard output start with one of these. */
+  public static final String READY = "ready";
+
+  public static final String RETRY = "retry ";
+  public static final String SETTLED = "settled ";
+  public static final String ANSWERED = "answered ";
+
+  /** The line on standard input that ends the member's own calls. */
+  public static final String QUIET = "quiet";
+
+  private static final int MOST_IN_FLIGHT = 2000;
+  private static final int BLOCKING_THREADS = 2;
+  private static final long TICK_MILLIS = 2;
+
+  private final Client client;
+  private final Traffic traffic;
+
+  /** Held for writing from just before the close, so that no call is made on a closed member. */
+  private final ReentrantReadWriteLock open = new ReentrantReadWriteLock();
+
+  private volatile boolean quiet;
+
+  private Member(Client client, Traffic traffic) {
+    this.client = client;
+    this.traffic = traffic;
+  }
+
+  /** Takes: records, coordinators, JDBC URL or nothing, seat, process, seed, calls a second. */
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, error) -> {
+          error.printStackTrace(System.err);
+          Runtime.getRuntime().halt(1);
+        });
+    int process = Integer.parseInt(args[4]);
+    SplittableRandom random = new SplittableRandom(Long.parseLong(args[5]));
+    Freezes freezes = new Freezes();
+    repeat(Freezes.TICK_MILLIS, freezes::totalMicros);
+    Client client;
+    try (Leasehold leasehold = settings(args[1], args[2], random).start()) {
+      client = new Client(new Api(leasehold), new Records(Path.of(args[0])), freezes, process);
+      Member member = new Member(client, new Traffic(Integer.parseInt(args[3]), process));
+      System.out.println(READY);
+      member.play(Double.parseDouble(args[6]), random);
+      member.obey();
+    }
+    for (int waits = 0; client.inFlight() > 0; waits++) {
+      if (waits == 200) {
+        throw new AssertionError(client.inFlight() + " calls never ended");
+      }
+      Thread.sleep(50);
+    }
+  }
+
+  /** Members differ, as in a fleet of several services and builds. */
+  private static LeaseholdBuilder settings(
+      String coordinators, String url, RandomGenerator random) {
+    LeaseholdBuilder builder =
+        Leasehold.builder().coordinators(coordinators).startTimeout(Duration.ofMinutes(5));
+    if (!url.isEmpty()) {
+      builder.store(PostgresStore.at(url));
+    }
+    if (random.nextInt(6) > 0) {
+      builder.register(Game.TOUCH, Game.PAY, Game.THROW, Game.MARKET, Game.SNAPSHOT);
+    }
+    if (random.nextInt(5) == 0) {
+      builder.maxMemoryBytes(1 << 20);
+    }
+    if (random.nextInt(8) == 0) {
+      builder.movePolicy(random.nextBoolean() ? MovePolicy.ALWAYS_MOVE : MovePolicy.NEVER_MOVE);
+    }
+    return builder;
+  }
+
+  private void play(double rate, SplittableRandom random) {
+    if (rate == 0) {
+      return;
+    }
+    long tickMillis = Math.max(TICK_MILLIS, (long) (1000 / rate));
+    for (int i = 0; i < BLOCKING_THREADS; i++) {
+      SplittableRandom own = random.split();
+      repeat(tickMillis * 5, () -> playOne(own, true));
+    }
+    long began = Call.nowMicros();
+    long[] made = {0};
+    repeat(
+        tickMillis,
+        () -> {
+          long due = (long) ((Call.nowMicros() - began) * rate / 1e6);
+          // After a pause it calls at once, but makes up for 50 ms at most.
+          for (long i = Math.max(made[0], due - 1 - (long) (rate / 20)); i < due; i++) {
+            playOne(random, false);
+          }
+          made[0] = due;
+        });
+    repeat(1000, () -> System.out.println(ANSWERED + client.takeAnswered()));
+  }
+
+  private void playOne(RandomGenerator random, boolean blocking) {
+    open.readLock().lock();
+    try {
+      if (!quiet && client.inFlight() < MOST_IN_FLIGHT) {
+        client.call(Client.sometimesRepeated(traffic.next(random)), blocking, traffic::learn);
+      }
+    } finally {
+      open.readLock().unlock();
+    }
+  }
+
+  @SuppressWarnings("LockNotBeforeTry") // it is never unlocked
+  private void obey() throws IOException {
+    var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      if (line.equals(QUIET)) {
+        quiet = true;
+      } else {
+        client.call(Request.parse(line), false, Member::reportIfSettled);
+      }
+    }
+    open.writeLock().lock();
+  }
+
+  private static void reportIfSettled(Call call) {
+    if (call.outcome().isAnswer()) {
+      System.out.println(SETTLED + call.request().number());
+    }
+  }
+
+  private static void repeat(long pauseMillis, Runnable task) {
+    Thread thread =
+        new Thread(
+            () -> {
+              while (!Thread.interrupted()) {
+                task.run();
+                LockSupport.parkNanos(pauseMillis * 1_000_000);
+              }
+            });
+    thread.setDaemon(true);
+    thread.start();
+  }
+}
