@@ -2,6 +2,7 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
@@ -170,7 +171,7 @@ final class Dispatcher {
       Job job = work.queue.peek();
       if (work.heir != null && (job == null || work.jobsBeforeHeir <= 0)) {
         if (work.settled()) {
-          ownership.handOver(work, work.heir);
+          ownership.handOver(work, work.heir, work.heirReason);
         }
         return;
       }
@@ -225,12 +226,12 @@ final class Dispatcher {
         if (context.isSelf(job.from)) {
           jobs.answer(job, Result.Plain.OK);
         } else {
-          ownership.handOver(work, job.caller());
+          ownership.handOver(work, job.caller(), Reason.PREFERRED);
           jobs.answer(job, new Result.Redirect(job.caller(), false, false));
         }
       }
       case RELEASE -> {
-        ownership.release(work.key, work.entry);
+        ownership.release(work.key, work.entry, Reason.RELEASED);
         jobs.answer(job, Result.Plain.OK);
       }
       case READ -> throw new IllegalStateException("A read is never queued");

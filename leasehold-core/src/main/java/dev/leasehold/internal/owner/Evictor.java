@@ -1,5 +1,6 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.store.Key;
@@ -65,7 +66,7 @@ final class Evictor {
       entry.traffic.local(uses);
     }
     if (!entry.spendCredit()) {
-      ownership.release(key, entry);
+      ownership.release(key, entry, overCap() ? Reason.MEMORY : Reason.IDLE);
       context.count(Counters.Counter.EVICTIONS);
     }
   }

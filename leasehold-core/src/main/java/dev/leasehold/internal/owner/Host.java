@@ -1,6 +1,7 @@
 package dev.leasehold.internal.owner;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.peer.Ask;
@@ -23,6 +24,8 @@ public final class Host {
   /** A larger value is not lent ahead, since it is sent again with each redirect. */
   private static final int MAX_LENT_AHEAD_BYTES = 64 << 10;
 
+  public final Inspector inspector;
+
   private final Context context;
   private final Entries entries;
   private final Agenda agenda = new Agenda();
@@ -43,6 +46,7 @@ public final class Host {
     dispatcher = new Dispatcher(context, entries, agenda, jobs, ownership, lender, borrower);
     mover = new Mover(context, ownership);
     evictor = new Evictor(context, entries, ownership);
+    inspector = new Inspector(context, entries, agenda, ownership);
   }
 
   public void receive(Address from, PeerMessage.Forward forward) {
@@ -104,6 +108,7 @@ public final class Host {
    */
   private void account(Address from, PeerMessage.Forward forward, Entry entry, boolean local) {
     Ask ask = forward.ask();
+    inspector.called(forward.key(), local);
     if (!local) {
       context.count(Counters.Counter.SERVED);
     }
@@ -111,8 +116,11 @@ public final class Host {
       entry.addCredit(1);
     } else if (local) {
       entry.used();
-    } else if (mover.shouldMove(entry, forward)) {
-      agenda.open(forward.key(), entry).bequeath(new Member(forward.fromMember(), from));
+    } else {
+      Reason reason = mover.reasonToMove(entry, forward);
+      if (reason != null) {
+        agenda.open(forward.key(), entry).bequeath(new Member(forward.fromMember(), from), reason);
+      }
     }
   }
 
@@ -196,7 +204,7 @@ public final class Host {
   }
 
   public void recalled(Key key, long epoch) {
-    ownership.recalled(key, epoch);
+    ownership.recalled(key, epoch, Reason.RECALLED);
   }
 
   /** Hears that a member which was thought silent answers again. */

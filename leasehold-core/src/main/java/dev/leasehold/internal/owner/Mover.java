@@ -1,9 +1,11 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Timing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a key is better off with another member: for its traffic, for load, or for health.
@@ -45,8 +47,8 @@ final class Mover {
     return unhealthyUntilNanos == 0;
   }
 
-  /** Counts another member's call, and returns whether to hand it the key afterwards. */
-  boolean shouldMove(Entry entry, PeerMessage.Forward forward) {
+  /** Counts another member's call, and returns why to hand it the key afterwards, if at all. */
+  @Nullable Reason reasonToMove(Entry entry, PeerMessage.Forward forward) {
     long nowNanos = context.now();
     Traffic traffic = entry.traffic;
     if (traffic == null) {
@@ -57,12 +59,15 @@ final class Mover {
     traffic.local(entry.takeUses());
     boolean earned = traffic.remote(forward.fromMember(), nowNanos);
     int rate = traffic.closeWindow(nowNanos);
-    return forward.wantsKey()
-        && switch (context.settings.movePolicy()) {
-          case ALWAYS_MOVE -> true;
-          case NEVER_MOVE -> false;
-          case ADAPTIVE -> earned || (rate > 0 && sheds(rate, forward.load()));
-        };
+    if (!forward.wantsKey()) {
+      return null;
+    }
+    return switch (context.settings.movePolicy()) {
+      case ALWAYS_MOVE -> Reason.ALWAYS_MOVE;
+      case NEVER_MOVE -> null;
+      case ADAPTIVE ->
+          earned ? Reason.TRAFFIC : rate > 0 && sheds(rate, forward.load()) ? Reason.LOAD : null;
+    };
   }
 
   /** A key is shed only if the caller would still be the less busy, so it does not come back. */
@@ -111,7 +116,7 @@ final class Mover {
       work.jobs()
           .filter(job -> job.forward.wantsKey() && !context.isSelf(job.from))
           .findFirst()
-          .ifPresent(job -> ownership.handOver(work, job.caller()));
+          .ifPresent(job -> ownership.handOver(work, job.caller(), Reason.STUCK_STORE));
     }
   }
 }

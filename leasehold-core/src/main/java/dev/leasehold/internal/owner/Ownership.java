@@ -1,5 +1,6 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
@@ -20,6 +21,8 @@ final class Ownership {
   /** How long a key that nobody is waiting for is still pursued. It outlasts a recall. */
   private static final long ABANDON_NANOS = 10_000 * Timing.MILLISECOND_NANOS;
 
+  final Departures departures;
+
   private final Context context;
   private final Entries entries;
   private final Agenda agenda;
@@ -30,6 +33,7 @@ final class Ownership {
     this.entries = entries;
     this.agenda = agenda;
     this.jobs = jobs;
+    departures = new Departures(context);
   }
 
   /** Starts to take a key that has no entry. With a silent owner, it waits at the directory. */
@@ -105,13 +109,15 @@ final class Ownership {
 
   /** Reloads a key under a fresh epoch, which shuts out any commit that is still on its way. */
   void fence(Work work) {
+    departures.note(work.key, work.entry.epoch, Reason.FENCED, 0);
     drop(work.key, work.entry, context.self(), false);
     take(work.key, 0, null).entry.traffic = work.entry.traffic;
   }
 
   /** Stops serving a key, and lets another member acquire it in place of this epoch. */
-  void handOver(Work work, Member heir) {
+  void handOver(Work work, Member heir, Reason reason) {
     Entry entry = work.entry;
+    departures.note(work.key, entry.epoch, reason, heir.id());
     entries.remove(work.key, entry);
     // The offer goes first, so that the heir is taking the key by the time its calls come back.
     context.send(
@@ -123,7 +129,8 @@ final class Ownership {
   }
 
   /** Stops serving a key, and frees it. */
-  void release(Key key, Entry entry) {
+  void release(Key key, Entry entry, Reason reason) {
+    departures.note(key, entry.epoch, reason, 0);
     drop(key, entry, null, false);
     if (entry.epoch != 0) {
       context.incarnation().directory().release(key, entry.epoch);
@@ -131,7 +138,7 @@ final class Ownership {
   }
 
   /** The epoch may be one whose grant never arrived, so an older one and any acquire go first. */
-  void recalled(Key key, long epoch) {
+  void recalled(Key key, long epoch, Reason reason) {
     Entry entry = entries.get(key);
     if (entry != null && entry.epoch > epoch) {
       return;
@@ -139,6 +146,7 @@ final class Ownership {
     if (entry != null) {
       drop(key, entry, null, false);
     }
+    departures.note(key, epoch, reason, 0);
     context.incarnation().directory().release(key, epoch);
   }
 
@@ -167,7 +175,7 @@ final class Ownership {
         && nowNanos - work.takingSinceNanos > ABANDON_NANOS
         && work.queue.isEmpty()
         && work.heldReads.isEmpty()) {
-      release(work.key, work.entry);
+      release(work.key, work.entry, Reason.ABANDONED);
     }
   }
 

@@ -101,6 +101,13 @@ final class Traffic {
     return rate;
   }
 
+  /** How the running vote stands. */
+  record Vote(long candidate, int lead, int bar) {}
+
+  Vote vote() {
+    return new Vote(candidate, lead, bar);
+  }
+
   int recentCalls() {
     return recentCalls;
   }

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.owner;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.member.Roster;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Call;
@@ -56,6 +57,8 @@ final class Work extends Roster.Item {
   /** The member to hand the key to, once its commits have settled. */
   @Nullable Member heir;
 
+  Reason heirReason = Reason.TRAFFIC;
+
   /** How many more jobs may start before the key is handed over. */
   int jobsBeforeHeir;
 
@@ -85,9 +88,10 @@ final class Work extends Roster.Item {
   }
 
   /** Arranges to hand the key over after the jobs that are queued, and the one that is arriving. */
-  void bequeath(Member next) {
+  void bequeath(Member next, Reason reason) {
     if (heir == null) {
       heir = next;
+      heirReason = reason;
       jobsBeforeHeir = queue.size() + 1;
     }
   }

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.caller.Router;
+import dev.leasehold.internal.inspect.InspectMessages;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.lease.DirectoryClient;
 import dev.leasehold.internal.lease.Lease;
@@ -15,6 +16,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.shard.ShardedStore;
@@ -33,7 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Engine implements Actor {
   /** Reads every message that an engine or its lease keeper can get. */
   public static final Message.Reader READER =
-      PeerMessage.READER.or(Envelopes.reader(ShardMessages.READER.or(CoordinatorMessages.READER)));
+      PeerMessage.READER.or(
+          Envelopes.reader(
+              ShardMessages.READER.or(CoordinatorMessages.READER).or(InspectMessages.READER)));
 
   private static final long IDLE_TURN_NANOS = 1000 * Timing.MILLISECOND_NANOS;
   private static final long HUNG_NANOS = 4000 * Timing.MILLISECOND_NANOS;
@@ -77,6 +81,8 @@ public final class Engine implements Actor {
     if (message instanceof PeerMessage peerMessage) {
       context.peers.heard(from, context.now());
       handle(from, peerMessage);
+    } else if (message instanceof Request request) {
+      host.inspector.receive(from, request);
     } else {
       // Each Rpc ignores the answers that are not its own, so both must see them all.
       storeRpc.receive(from, message);
@@ -139,6 +145,7 @@ public final class Engine implements Actor {
             : router.waiting() > 0 || host.busy() || drain != null
                 ? tickNanos
                 : nowNanos + IDLE_TURN_NANOS;
+    nextNanos = Math.min(nextNanos, host.inspector.endTurn(nowNanos));
     return Math.min(
         Math.min(nextNanos, storeRpc.endTurn()),
         directory == null ? Long.MAX_VALUE : directory.rpc.endTurn());

@@ -1,0 +1,39 @@
+package dev.leasehold.internal.inspect;
+
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/**
+ * How a member's ownership of a key ended.
+ *
+ * @param heir the member that it was handed to; 0 if it was freed
+ */
+public record Departure(long epoch, Reason reason, long heir, long wallMillis) {
+  private static final List<Reason> REASONS = List.of(Reason.values());
+
+  /** Why an owner gives a key up. The ordinals are sent. */
+  public enum Reason {
+    TRAFFIC,
+    LOAD,
+    ALWAYS_MOVE,
+    PREFERRED,
+    STUCK_STORE,
+    RELEASED,
+    MEMORY,
+    IDLE,
+    RECALLED,
+    EVICTED,
+    FENCED,
+    ABANDONED
+  }
+
+  static void put(ByteBuf out, Departure departure) {
+    out.writeLong(departure.epoch).writeByte(departure.reason.ordinal());
+    out.writeLong(departure.heir).writeLong(departure.wallMillis);
+  }
+
+  static Departure get(ByteBuf in) {
+    return new Departure(in.readLong(), Wire.getEnum(in, REASONS), in.readLong(), in.readLong());
+  }
+}

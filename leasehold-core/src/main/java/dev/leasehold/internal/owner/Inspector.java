@@ -1,0 +1,183 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.inspect.Departure;
+import dev.leasehold.internal.inspect.Holding;
+import dev.leasehold.internal.inspect.InspectMessages.Describe;
+import dev.leasehold.internal.inspect.InspectMessages.Description;
+import dev.leasehold.internal.inspect.InspectMessages.Evict;
+import dev.leasehold.internal.inspect.InspectMessages.Explain;
+import dev.leasehold.internal.inspect.InspectMessages.Explanation;
+import dev.leasehold.internal.inspect.InspectMessages.HotKeys;
+import dev.leasehold.internal.inspect.InspectMessages.Watch;
+import dev.leasehold.internal.inspect.KeyRate;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters.Counter;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
+import dev.leasehold.internal.shard.ShardMessages.KeyRead;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
+import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers an operator's commands. No question takes a key, or counts as a use of one. */
+public final class Inspector {
+  /** Of each kind. One more pushes out the oldest, whose command has most likely given up. */
+  private static final int MAX_WAITING = 32;
+
+  private final Context context;
+  private final Entries entries;
+  private final Agenda agenda;
+  private final Ownership ownership;
+  private final Queue<Consumer<Message>> watchers = new ArrayDeque<>();
+  private final Map<Long, Call> storeCalls = new LinkedHashMap<>();
+  private @Nullable Census census;
+
+  Inspector(Context context, Entries entries, Agenda agenda, Ownership ownership) {
+    this.context = context;
+    this.entries = entries;
+    this.agenda = agenda;
+    this.ownership = ownership;
+  }
+
+  public void receive(Address from, Request request) {
+    Message body = request.body();
+    Consumer<Message> reply = answer -> context.env.send(from, new Reply(request.call(), answer));
+    if (body instanceof Describe) {
+      reply.accept(describe());
+    } else if (body instanceof Explain explain) {
+      reply.accept(explain(explain.key()));
+    } else if (body instanceof Evict evict) {
+      if (member() != 0 && member() == evict.member()) {
+        ownership.recalled(evict.key(), evict.epoch(), Departure.Reason.EVICTED);
+      }
+      reply.accept(explain(evict.key()));
+    } else if (body instanceof Watch) {
+      watch(reply);
+    } else if (body instanceof ReadKey read) {
+      relay(
+          reply,
+          done -> context.store().read(read.key(), reading -> done.accept(new KeyRead(reading))));
+    } else if (body instanceof FindReceipt find) {
+      relay(
+          reply,
+          done ->
+              context
+                  .store()
+                  .findReceipt(
+                      find.key(), find.id(), found -> done.accept(new ReceiptFound(found))));
+    }
+  }
+
+  void called(Key key, boolean local) {
+    if (census != null) {
+      census.called(key, local);
+    }
+  }
+
+  /** Carries on with a count of hot keys, and returns when it next needs a turn. */
+  public long endTurn(long nowNanos) {
+    if (census == null) {
+      return Long.MAX_VALUE;
+    }
+    List<KeyRate> rates = nowNanos < census.nextStepNanos() ? null : census.step(nowNanos);
+    if (rates == null) {
+      return census.nextStepNanos();
+    }
+    watchers.forEach(reply -> reply.accept(new HotKeys(rates)));
+    watchers.clear();
+    census = null;
+    return Long.MAX_VALUE;
+  }
+
+  private void watch(Consumer<Message> reply) {
+    if (watchers.size() == MAX_WAITING) {
+      watchers.remove();
+    }
+    watchers.add(reply);
+    if (census == null) {
+      census = new Census(entries, context.now());
+    }
+  }
+
+  private void relay(Consumer<Message> reply, Function<Consumer<Message>, Call> ask) {
+    if (!context.hasStore()) {
+      return;
+    }
+    if (storeCalls.size() == MAX_WAITING) {
+      Iterator<Call> oldest = storeCalls.values().iterator();
+      oldest.next().cancel();
+      oldest.remove();
+    }
+    long number = context.nextNumber();
+    storeCalls.put(number, ask.apply(reply.andThen(answer -> storeCalls.remove(number))));
+  }
+
+  private long member() {
+    return context.joined() ? context.self().id() : 0;
+  }
+
+  private Description describe() {
+    return new Description(
+        member(),
+        entries.size(),
+        entries.bytes(),
+        context.settings.maxMemoryBytes(),
+        agenda.size(),
+        context.counters.get(Counter.MOVES),
+        context.counters.get(Counter.EVICTIONS),
+        context.counters.get(Counter.EXPIRIES));
+  }
+
+  private Explanation explain(Key key) {
+    Entry entry = entries.get(key);
+    return new Explanation(entry == null ? null : holding(entry), ownership.departures.of(key));
+  }
+
+  private Holding holding(Entry entry) {
+    Work work = entry.work;
+    int queued = work == null ? 0 : work.queue.size() + work.heldReads.size();
+    Traffic traffic = entry.traffic;
+    Traffic.Vote vote = traffic == null ? new Traffic.Vote(0, 0, 0) : traffic.vote();
+    return new Holding(
+        state(entry),
+        entry.epoch,
+        entry.version,
+        queued,
+        work == null ? 0 : (int) work.jobs().count() - queued,
+        context.settings.movePolicy(),
+        vote.candidate() != 0,
+        vote.lead() > 0 ? vote.candidate() : 0,
+        vote.lead(),
+        vote.bar());
+  }
+
+  private Holding.State state(Entry entry) {
+    Work work = entry.work;
+    if (!entry.loaded()) {
+      return entry.epoch == 0 ? Holding.State.ACQUIRING : Holding.State.CLAIMING;
+    }
+    if (!entry.lease().holds(context.now(), context.env.clock().wallMillis())) {
+      return Holding.State.LEASE_LAPSED;
+    }
+    if (work != null && work.loan != 0) {
+      return Holding.State.LENT;
+    }
+    if (work != null && work.reservedBy != 0) {
+      return Holding.State.RESERVED;
+    }
+    return work != null && work.heir != null ? Holding.State.MOVING : Holding.State.SERVING;
+  }
+}
