@@ -22,10 +22,10 @@ public interface Codec<V> {
   }
 
   /**
-   * Whether what {@link #decode} returns is deeply immutable. Such a value is decoded once and
-   * shared by all readers. Any other is decoded for each read.
+   * Whether a value that {@link #decode} returned is deeply immutable. Such a value is decoded once
+   * and shared by all readers. Any other is decoded for each read.
    */
-  default boolean decodesImmutable() {
+  default boolean isImmutable(V decoded) {
     return false;
   }
 }

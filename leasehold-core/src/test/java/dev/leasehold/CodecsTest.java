@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import dev.leasehold.internal.value.Value;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Duration;
@@ -51,7 +52,11 @@ class CodecsTest {
 
   record Annotated(@JsonDeserialize(as = ArrayList.class) List<String> names) {}
 
-  record BoxedList(Box<List<String>> box) {}
+  record Capped(List<List<Integer>> rows) {
+    Capped {
+      rows = rows.size() > 2 ? List.of(new ArrayList<>(rows.get(0))) : rows;
+    }
+  }
 
   record Blob(List<byte[]> parts) {}
 
@@ -86,7 +91,7 @@ class CodecsTest {
     byte[] bytes = {1, 2};
     assertThat(Codecs.bytes().encode(bytes)).isEqualTo(bytes).isNotSameAs(bytes);
     assertThat(Codecs.bytes().decode(bytes)).isEqualTo(bytes).isNotSameAs(bytes);
-    assertThat(Codecs.bytes().decodesImmutable()).isFalse();
+    assertThat(Codecs.bytes().isImmutable(bytes)).isFalse();
   }
 
   @Test
@@ -138,29 +143,46 @@ class CodecsTest {
     assertThat(Codecs.string()).isEqualTo(Codecs.string()).isNotEqualTo(Codecs.int64());
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      classes = {Item.class, Inventory.class, Tree.class, Boxed.class, Copied.class, Exact.class})
-  void aDeeplyImmutableRecordIsShared(Class<?> type) {
-    assertThat(Codecs.json(type).decodesImmutable()).isTrue();
+  @Test
+  void aDeeplyImmutableRecordIsShared() {
+    assertThat(shared(Inventory.class, "{'items':[{'name':'a'}],'events':{'raid':['MONDAY']}}"))
+        .isTrue();
+    assertThat(shared(Tree.class, "{'planted':'2027-01-05T12:00:00Z','branches':[{}]}")).isTrue();
+    assertThat(shared(Boxed.class, "{'box':{'content':{'name':'a'}}}")).isTrue();
+    assertThat(shared(Copied.class, "{'names':['a']}")).isTrue();
+    assertThat(shared(Exact.class, "{'at':'2027-01-05T12:00:00Z','time':'PT1S','price':1.1}"))
+        .isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      classes = {
-        Thawed.class,
-        Defaulted.class,
-        Annotated.class,
-        BoxedList.class,
-        Box.class,
-        Blob.class,
-        Bean.class,
-        HoldsBean.class,
-        List.class,
-        int[].class
-      })
-  void whateverMightChangeIsNotShared(Class<?> type) {
-    assertThat(Codecs.json(type).decodesImmutable()).isFalse();
+  @Test
+  void whateverMightChangeIsNotShared() {
+    assertThat(shared(Thawed.class, "{'names':[]}")).isFalse();
+    assertThat(shared(Defaulted.class, "{}")).isFalse();
+    assertThat(shared(Annotated.class, "{'names':[]}")).isFalse();
+    assertThat(shared(Box.class, "{'content':[1]}")).isFalse();
+    assertThat(shared(Blob.class, "{'parts':['AA==']}")).isFalse();
+    assertThat(shared(Bean.class, "{}")).isFalse();
+    assertThat(shared(HoldsBean.class, "{'bean':{}}")).isFalse();
+    assertThat(shared(List.class, "[]")).isFalse();
+    assertThat(shared(int[].class, "[]")).isFalse();
+    assertThat(shared(Instant[].class, "[]")).isFalse();
+  }
+
+  @Test
+  void aRecordThatHoldsAModifiableListOnlyForSomeContentsIsCopiedForThose() {
+    Codec<Capped> codec = Codecs.json(Capped.class);
+    Value few = Value.of("{\"rows\":[[1]]}".getBytes(UTF_8));
+    Value many = Value.of("{\"rows\":[[1],[2],[3]]}".getBytes(UTF_8));
+
+    many.decode(codec).rows().get(0).clear();
+
+    assertThat(many.decode(codec).rows()).containsExactly(List.of(1));
+    assertThat(few.decode(codec)).isSameAs(few.decode(codec));
+  }
+
+  private static <V> boolean shared(Class<V> type, String json) {
+    Codec<V> codec = Codecs.json(type);
+    return codec.isImmutable(codec.decode(json.replace('\'', '"').getBytes(UTF_8)));
   }
 
   @Test

@@ -28,7 +28,7 @@ final class FrozenRecords extends SimpleModule {
   }
 
   /** Whether a record's component of this declared class is decoded as unmodifiable. */
-  static boolean freezes(Class<?> type) {
+  private static boolean freezes(Class<?> type) {
     return type == List.class || type == Set.class || type == Map.class;
   }
 

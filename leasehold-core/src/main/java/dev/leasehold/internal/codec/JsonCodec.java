@@ -20,7 +20,6 @@ public final class JsonCodec<V> implements Codec<V> {
 
   private final Class<V> type;
   private final Shape shape;
-  private final boolean immutable;
   private final ObjectReader reader;
   private final ObjectWriter writer;
 
@@ -28,7 +27,6 @@ public final class JsonCodec<V> implements Codec<V> {
     JavaType resolved = Json.MAPPER.constructType(type);
     this.type = type;
     this.shape = Shape.of(resolved);
-    this.immutable = Immutability.holdsFor(resolved);
     this.reader = Json.MAPPER.readerFor(resolved);
     this.writer = Json.MAPPER.writerFor(resolved);
   }
@@ -84,7 +82,7 @@ public final class JsonCodec<V> implements Codec<V> {
   }
 
   @Override
-  public boolean decodesImmutable() {
-    return immutable;
+  public boolean isImmutable(V decoded) {
+    return Immutability.holdsFor(decoded);
   }
 }

@@ -62,8 +62,13 @@ public final class PlainCodecs {
   }
 
   private record Plain<V>(
-      Function<V, byte[]> encoder, Function<byte[], V> decoder, boolean decodesImmutable)
+      Function<V, byte[]> encoder, Function<byte[], V> decoder, boolean immutable)
       implements Codec<V> {
+    @Override
+    public boolean isImmutable(V decoded) {
+      return immutable;
+    }
+
     @Override
     public byte[] encode(V value) {
       return encoder.apply(value);

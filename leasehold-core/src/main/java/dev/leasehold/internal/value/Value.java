@@ -76,7 +76,7 @@ public final class Value {
     } catch (RuntimeException e) {
       throw new CodecException("A value of " + bytes.length + " bytes cannot be decoded: " + e, e);
     }
-    if (codec.decodesImmutable()) {
+    if (value != null && codec.isImmutable(value)) {
       decoded = value;
     }
     return value;

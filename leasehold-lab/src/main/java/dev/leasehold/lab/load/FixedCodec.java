@@ -24,7 +24,7 @@ record FixedCodec<V>(
   }
 
   @Override
-  public boolean decodesImmutable() {
+  public boolean isImmutable(V decoded) {
     return true;
   }
 }

@@ -100,7 +100,7 @@ public record Request(
 
   /** Returns a copy of a value, and ruins the original if its codec says that callers may. */
   private int @Nullable [] spoil(int @Nullable [] trail) {
-    if (trail == null || codec(keys.get(0)).decodesImmutable()) {
+    if (trail == null || codec(keys.get(0)).isImmutable(trail)) {
       return trail;
     }
     int[] copy = trail.clone();

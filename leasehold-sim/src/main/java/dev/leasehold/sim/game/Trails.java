@@ -61,8 +61,12 @@ public final class Trails {
     return trail;
   }
 
-  private record TrailCodec(boolean decodesImmutable, boolean keepsUnknownFields)
-      implements Codec<int[]> {
+  private record TrailCodec(boolean shared, boolean keepsUnknownFields) implements Codec<int[]> {
+    @Override
+    public boolean isImmutable(int[] decoded) {
+      return shared;
+    }
+
     @Override
     public byte[] encode(int[] trail) {
       int padding =
