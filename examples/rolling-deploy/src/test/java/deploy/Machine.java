@@ -21,7 +21,7 @@ final class Machine implements Launcher, AutoCloseable {
   private final List<Process> processes = new ArrayList<>();
 
   /** Below the range from which the system picks ports for outgoing connections. */
-  private int nextPort = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+  private int nextPort = ThreadLocalRandom.current().nextInt(10_000, 15_000);
 
   Machine(Path folder, Path logs) throws IOException {
     this.folder = folder;

@@ -6,36 +6,48 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 
-/** Loopback addresses for servers, each with its ten ports free. */
+/**
+ * Loopback addresses for servers, each with its ten ports free. They lie below the ports of
+ * outgoing connections, PostgreSQL's tests and the lab. The port after the ten stays open, so that
+ * no other test takes them while their server is down.
+ */
 public final class TestPorts {
-  private static final Set<Integer> GIVEN = ConcurrentHashMap.newKeySet();
+  private static final int FIRST_PORT = 1100;
+  private static final int LAST_PORT = 5500;
+  private static final int BLOCK = 11;
+  private static final int TRIES = 10_000;
+  private static final List<ServerSocket> RESERVATIONS = new CopyOnWriteArrayList<>();
 
   private TestPorts() {}
 
   public static List<Address> servers(int count) {
-    List<Address> servers = new ArrayList<>();
-    while (servers.size() < count) {
-      // Below the range from which the system picks ports for outgoing connections.
-      int port = 10 * ThreadLocalRandom.current().nextInt(1000, 3200);
-      if (GIVEN.add(port) && isFree(port)) {
-        servers.add(new Address("127.0.0.1", port));
-      }
-    }
-    return servers;
+    return ThreadLocalRandom.current()
+        .ints(TRIES, 0, (LAST_PORT - FIRST_PORT) / BLOCK)
+        .map(block -> FIRST_PORT + block * BLOCK)
+        .filter(TestPorts::reserve)
+        .limit(count)
+        .mapToObj(port -> new Address("127.0.0.1", port))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  private static boolean isFree(int first) {
+  private static boolean reserve(int first) {
     try {
-      for (int port = first; port < first + 10; port++) {
-        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      // The reservation comes first, so that no port is probed while its server is starting.
+      RESERVATIONS.add(listen(first + BLOCK - 1));
+      for (int port = first; port < first + BLOCK - 1; port++) {
+        listen(port).close();
       }
       return true;
     } catch (IOException inUse) {
       return false;
     }
+  }
+
+  private static ServerSocket listen(int port) throws IOException {
+    return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
   }
 }

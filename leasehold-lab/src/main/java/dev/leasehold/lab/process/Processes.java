@@ -16,9 +16,9 @@ import java.util.stream.Stream;
 
 /** The processes of one run. None of them outlives it, even if the lab is killed. */
 public final class Processes implements AutoCloseable {
-  // Below the range from which Linux and macOS give ports to outgoing connections.
+  // Below the ports of outgoing connections, which start as low as 16,000 on some systems.
   private static final int FIRST_PORT = 10_000;
-  private static final int LAST_PORT = 32_000;
+  private static final int LAST_PORT = 16_000;
   private static final int PORT_TRIES = 1000;
 
   private final Path folder;
@@ -91,10 +91,11 @@ public final class Processes implements AutoCloseable {
     for (int tries = 0; tries < PORT_TRIES; tries++) {
       int first = FIRST_PORT + block * random.nextInt((LAST_PORT - FIRST_PORT) / block);
       try {
+        // The reservation comes first, so that no port is probed while its server is starting.
+        reservations.add(listen(first + block - 1));
         for (int port = first; port < first + count; port++) {
           listen(port).close();
         }
-        reservations.add(listen(first + block - 1));
         return first;
       } catch (BindException taken) {
         // Another block is tried.
