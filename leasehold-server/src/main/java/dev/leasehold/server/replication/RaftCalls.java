@@ -28,6 +28,7 @@ final class RaftCalls {
 
   private final Env env;
   private final RestartRule rule;
+  private final RoleWatch role;
   private final Supplier<List<Address>> voters;
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private @Nullable Round round;
@@ -54,9 +55,10 @@ final class RaftCalls {
       long term, boolean preVote, Set<Address> asked, Election<Runnable> election) {}
 
   /** Takes the peers whose votes an election asks for, from {@code voters}. */
-  RaftCalls(Env env, RestartRule rule, Supplier<List<Address>> voters) {
+  RaftCalls(Env env, RestartRule rule, RoleWatch role, Supplier<List<Address>> voters) {
     this.env = env;
     this.rule = rule;
+    this.role = role;
     this.voters = voters;
     this.lastId = env.random().nextLong();
   }
@@ -86,7 +88,10 @@ final class RaftCalls {
   private void send(Waiting call) {
     waiting.put(call.sent.id(), call);
     sweepNanos = Math.min(sweepNanos, call.deadlineNanos);
-    env.send(Peers.raftAddress(call.peer), call.sent);
+    // Without its heartbeats the others elect a leader, and without its requests it wins no vote.
+    if (!role.isStuck()) {
+      env.send(Peers.raftAddress(call.peer), call.sent);
+    }
   }
 
   private Election<Runnable> electionOf(RequestVoteRequest vote, Address peer, long now) {

@@ -47,6 +47,7 @@ final class RaftLink implements Actor {
   private final Applier<?> applier;
   private final Executor background;
   private final RestartRule rule;
+  private final RoleWatch role;
 
   /** The calls to install a snapshot that are not answered yet. The leader repeats them. */
   private final Set<Long> installs = new HashSet<>();
@@ -63,6 +64,7 @@ final class RaftLink implements Actor {
       NodeImpl raft,
       VoteFile votes,
       Applier<?> applier,
+      Executor roleThread,
       Executor background) {
     this.env = env;
     this.settings = settings;
@@ -74,7 +76,8 @@ final class RaftLink implements Actor {
     this.rule =
         new RestartRule(
             settings.self(), settings.replicas(), votes.getTerm(), env.random().nextLong(), now);
-    this.calls = new RaftCalls(env, rule, this::voters);
+    this.role = new RoleWatch(settings.name(), roleThread);
+    this.calls = new RaftCalls(env, rule, role, this::voters);
     this.explainNanos = now + EXPLAIN_NANOS;
   }
 
@@ -213,6 +216,7 @@ final class RaftLink implements Actor {
 
   @Override
   public long endTurn() {
+    role.turn(env.clock().nanos());
     long callsNanos = calls.endTurn();
     return announced || !started ? callsNanos : Math.min(callsNanos, catchUp());
   }

@@ -117,7 +117,7 @@ public final class Replica<T> implements AutoCloseable {
         new RoleHost<>(roleNode.env(), settings, raft, log, votes, this::trustDisk, this::fail);
     Applier<T> applier =
         new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), pool, this::fail);
-    this.link = new RaftLink(raftNode.env(), settings, raft, votes, applier, pool);
+    this.link = new RaftLink(raftNode.env(), settings, raft, votes, applier, host.env, pool);
     this.options = new RaftSetup(settings, log, votes, this::onRaftThread, link.calls);
     options.setFsm(applier);
   }

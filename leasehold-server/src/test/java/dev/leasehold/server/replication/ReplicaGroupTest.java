@@ -246,6 +246,23 @@ class ReplicaGroupTest {
   }
 
   @Test
+  void aLeaderWhoseRoleIsStuckIsReplacedAndCatchesUpLater() throws Exception {
+    group = new TestGroup(root, 3);
+    add(1, SMALL);
+    List<Address> followers = group.followers();
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    group.role(group.leader()).env.execute(gate::join);
+    try {
+      Address successor = group.client.awaitLeader(followers, PATIENCE);
+      assertThat(group.role(successor).add(++added, SMALL).join()).isTrue();
+    } finally {
+      gate.complete(null);
+    }
+    add(1, SMALL);
+    assertNothingLost();
+  }
+
+  @Test
   void aBurstOfEntriesAndAHugeOneAreAppliedInOrder() throws Exception {
     group = new TestGroup(root, 3);
     NumbersRole leader = group.role(group.leader());
