@@ -153,9 +153,8 @@ public final class Backups {
     }
     long ageMillis = Math.max(0, clock.wallMillis() - origin.takenMillis) + CLOCK_MARGIN_MILLIS;
     long jump = ageMillis * VERSIONS_PER_MILLISECOND;
-    for (Load.Stage stage : List.of(Load.Stage.CHECK, Load.Stage.ADD)) {
-      load(shard -> new Load(origin.id, List.of(), stage, 0, 0));
-    }
+    load(shard -> new Load(origin.id, List.of(), Load.Stage.CHECK, 0, clock.wallMillis()));
+    load(shard -> new Load(origin.id, List.of(), Load.Stage.ADD, 0, 0));
     Contents contents =
         read(
             source,
@@ -211,8 +210,8 @@ public final class Backups {
   private void load(IntFunction<Message> request) throws IOException {
     if (!allAccept(request)) {
       throw new IOException(
-          "The store has been used, or holds another backup. Make a new cluster with init, and"
-              + " restore into it before any member starts");
+          "The store has been used, or holds another backup, or its clock is far ahead of this one."
+              + " Make a new cluster with init, and restore into it before any member starts");
     }
   }
 

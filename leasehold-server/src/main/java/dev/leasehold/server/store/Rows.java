@@ -82,6 +82,7 @@ final class Rows {
   /** Writes a commit, given what {@link #fit} returned for it. */
   void write(long index, Commit commit, Head[] fitting) {
     long now = clock.nanos();
+    summary.use = Summary.Use.WRITTEN;
     for (int i = 0; i < fitting.length; i++) {
       Commit.Write write = commit.writes().get(i);
       byte[] claimKey = fitting[i].claimKey();

@@ -133,7 +133,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     }
     state = new ShardState(storage, env, audit, TABLE_BYTES);
     // An unused store may yet load a backup, whose records do not pass through the heads.
-    if (state.summary.used) {
+    if (state.summary.used()) {
       state.heads.startWarming();
     }
   }

@@ -65,6 +65,7 @@ final class ShardState {
     } else if (step instanceof Forget forget) {
       summary.decided.remove(forget.attempt());
     } else if (step instanceof Tick tick) {
+      forgetWrongStart(tick);
       advance(tick.timeMillis(), tick.horizonMillis());
     } else if (step instanceof Purge purge) {
       if (lockOn(purge.key()) == null && !summary.loading) {
@@ -88,7 +89,9 @@ final class ShardState {
     if (blocker != null) {
       return new Outcome(false, blocker);
     }
-    summary.used = true;
+    if (!summary.used()) {
+      summary.use = Summary.Use.ONLY_CLAIMED;
+    }
     rows.claim(index, key, head, epoch);
     return Outcome.ACCEPTED;
   }
@@ -158,6 +161,19 @@ final class ShardState {
     part.writes().forEach(write -> locks.put(write.key(), attempt));
   }
 
+  /**
+   * The first leader's clock has nothing to be checked against. If it put the horizon in the
+   * future, members could write nothing, so no receipt has been dropped and the time may start
+   * again.
+   */
+  private void forgetWrongStart(Tick tick) {
+    boolean empty = summary.use != Summary.Use.WRITTEN && summary.backup == 0;
+    if (empty && !tick.equals(Tick.BARRIER) && tick.timeMillis() <= summary.horizonMillis) {
+      summary.timeMillis = 0;
+      summary.horizonMillis = 0;
+    }
+  }
+
   private void advance(long timeMillis, long horizonMillis) {
     summary.timeMillis = Math.max(summary.timeMillis, timeMillis);
     if (horizonMillis > summary.horizonMillis) {
@@ -169,13 +185,14 @@ final class ShardState {
   private Outcome load(Load load) {
     boolean last = load.stage() == Load.Stage.LAST;
     if (summary.backup == load.backup() && !summary.loading) {
-      return last || !summary.used ? Outcome.ACCEPTED : Outcome.REFUSED;
+      return last || !summary.used() ? Outcome.ACCEPTED : Outcome.REFUSED;
     }
-    if (summary.used || (summary.backup != 0 && summary.backup != load.backup())) {
+    if (summary.used() || (summary.backup != 0 && summary.backup != load.backup())) {
       return Outcome.REFUSED;
     }
     if (load.stage() == Load.Stage.CHECK) {
-      return Outcome.ACCEPTED;
+      // The check carries the time. A horizon past that would drop every receipt that is loaded.
+      return summary.horizonMillis < load.horizonMillis() ? Outcome.ACCEPTED : Outcome.REFUSED;
     }
     summary.backup = load.backup();
     summary.loading = !last;

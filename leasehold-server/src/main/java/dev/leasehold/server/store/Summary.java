@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /** The replicated state that belongs to no one key. It is stored only when a snapshot is taken. */
 final class Summary {
-  /** The wall time that leaders have put in the log. It never goes back. */
+  /** The wall time that leaders have put in the log. It never goes back once a key is written. */
   long timeMillis;
 
   long horizonMillis;
@@ -26,8 +26,7 @@ final class Summary {
   /** The highest version of any purged key. A key with no record has this version. */
   long versionFloor;
 
-  /** Whether any key has ever been claimed. */
-  boolean used;
+  Use use = Use.NONE;
 
   /** The backup that has been loaded, or is being loaded; 0 if none. */
   long backup;
@@ -44,13 +43,25 @@ final class Summary {
   /** The start of a batch of steps whose last piece has not been applied. */
   final List<byte[]> pieces = new ArrayList<>();
 
+  /** The most that members have done here. The ordinals are stored. */
+  enum Use {
+    NONE,
+    WRITTEN,
+    ONLY_CLAIMED
+  }
+
+  /** Whether any key has ever been claimed. */
+  boolean used() {
+    return use != Use.NONE;
+  }
+
   byte[] toBytes() {
     return Wire.toBytes(
         out -> {
           out.writeByte(Blocks.VERSION);
           out.writeLong(timeMillis).writeLong(horizonMillis);
           out.writeLong(epochFloor).writeLong(versionFloor);
-          out.writeBoolean(used).writeLong(backup).writeBoolean(loading);
+          out.writeByte(use.ordinal()).writeLong(backup).writeBoolean(loading);
           putMap(out, prepared, ShardMessages::putCommit);
           putMap(out, decided, Steps::putShards);
           Wire.putList(out, pieces, Wire::putBytes);
@@ -65,7 +76,7 @@ final class Summary {
     summary.horizonMillis = in.readLong();
     summary.epochFloor = in.readLong();
     summary.versionFloor = in.readLong();
-    summary.used = in.readBoolean();
+    summary.use = Use.values()[in.readUnsignedByte()];
     summary.backup = in.readLong();
     summary.loading = in.readBoolean();
     getMap(in, summary.prepared, ShardMessages::getCommit);

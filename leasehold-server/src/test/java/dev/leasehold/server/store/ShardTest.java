@@ -198,6 +198,7 @@ class ShardTest {
 
   @Test
   void aWallClockThatJumpsNeitherRushesTheHorizonNorTurnsItBack() {
+    cluster.commit(1, key);
     cluster.wallSkewMillis = Duration.ofDays(365).toMillis();
     cluster.pass(12_500);
     long horizon = shard.summary().horizonMillis;
@@ -206,5 +207,25 @@ class ShardTest {
     shard.changeLeader(false);
     cluster.pass(12_500);
     assertThat(shard.summary().horizonMillis).isEqualTo(horizon);
+  }
+
+  @Test
+  void aFirstLeaderWhoseClockIsFarAheadDoesNoLastingHarm() {
+    try (TestShards fresh = new TestShards(1, Duration.ofDays(365).toMillis())) {
+      Key early = fresh.key(0, "early");
+      assertThat(fresh.claim(early, 1).join().horizonMillis())
+          .isGreaterThan(TestShards.START_MILLIS);
+
+      fresh.wallSkewMillis = 0;
+      fresh.pass(12_500);
+      RequestId id = RequestId.of(1, Instant.ofEpochMilli(TestShards.START_MILLIS));
+      assertThat(fresh.findReceipt(early, id).join().horizonMillis())
+          .isLessThan(id.issuedAtMillis());
+      Receipt receipt = new Receipt(id, 0, Receipt.Outcome.APPLIED, null);
+      fresh.commit(
+          fresh.commitOf(new Row(1, 0, new byte[0], new byte[1]), List.of(receipt), early));
+      fresh.pass(12_500);
+      assertThat(fresh.findReceipt(early, id).join().receipt()).isNotNull();
+    }
   }
 }

@@ -68,6 +68,11 @@ final class TestShards implements AutoCloseable {
   private long sequence;
 
   TestShards(int count) {
+    this(count, 0);
+  }
+
+  TestShards(int count, long wallSkewMillis) {
+    this.wallSkewMillis = wallSkewMillis;
     for (int i = 0; i < count; i++) {
       addresses.add(List.of(new Address("shard" + i, 1), new Address("shard" + i, 2)));
     }
