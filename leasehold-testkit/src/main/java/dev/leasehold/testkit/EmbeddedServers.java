@@ -8,6 +8,7 @@ import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.DirectoryRole;
+import dev.leasehold.server.coordinator.Generation;
 import dev.leasehold.server.coordinator.LeaseRole;
 import dev.leasehold.server.store.MemoryStorage;
 import dev.leasehold.server.store.ShardRole;
@@ -20,7 +21,7 @@ import java.util.function.UnaryOperator;
 
 /** The production roles on loopback ports. Two shards, so that commits span shards in tests too. */
 final class EmbeddedServers implements AutoCloseable {
-  private static final int GENERATION = 1;
+  private static final int GENERATION = Generation.ONLY;
   private static final int SHARDS = 2;
   private static final Duration RECEIPT_RETENTION = Duration.ofDays(1);
 

@@ -20,7 +20,7 @@ import java.util.List;
 /**
  * One entry of a partition's log: all that its leader decided in a turn.
  *
- * @param lowestEpoch where the leader's generation begins
+ * @param lowestEpoch no grant from here on has a lower one
  * @param changes each an {@link Acquire}, a {@link Release} or a {@link Roster}
  */
 record DirectoryEntry(long wallMillis, long lowestEpoch, List<Message> changes) {

@@ -111,7 +111,12 @@ final class DirectoryLeader {
 
   private void acquire(Caller caller, Acquire acquire) {
     long member = acquire.member().id();
-    if (member < generation.firstMember()
+    // Only the first roster tells this coordinator's members from an earlier one's.
+    if (generation.mayHavePredecessor() && proposedRosterVersion == 0) {
+      caller.busy(env);
+      return;
+    }
+    if (member < generation.lowestMember()
         || table.expired(member)
         || acquire.terms().above() >= Generation.EPOCH_LIMIT
         || queuedBehindChange(acquire.key(), caller, acquire)) {
@@ -196,9 +201,9 @@ final class DirectoryLeader {
   }
 
   private void append(List<Message> changes, Runnable then) {
-    log.append(
-        new DirectoryEntry(env.clock().wallMillis(), generation.firstEpoch(), changes).toBytes(),
-        then);
+    long wallMillis = env.clock().wallMillis();
+    long lowestEpoch = table.rosterVersion() == 0 ? generation.firstEpoch(wallMillis) : 1;
+    log.append(new DirectoryEntry(wallMillis, lowestEpoch, changes).toBytes(), then);
   }
 
   /** One of this leader's entries has been applied, and its changes were granted these epochs. */

@@ -111,8 +111,9 @@ final class LeaseLeader {
       caller.busy(env);
       return;
     }
+    long lowestId = table.isNew() ? generation.firstMember(env.clock().wallMillis()) : 1;
     propose(
-        new Admit(generation.firstMember(), join.nonce(), join.address()),
+        new Admit(lowestId, join.nonce(), join.address()),
         () -> {
           Holder holder = table.joinedWith(join.nonce());
           if (holder != null) {
@@ -123,12 +124,12 @@ final class LeaseLeader {
   }
 
   /**
-   * A rebuilt coordinator knows nothing of the leases that the last one gave. Until they have run
+   * An empty coordinator knows nothing of the leases that an earlier one gave. Until they have run
    * out it admits nobody, and so no key can be granted.
    */
   private boolean earlierLeasesMayHold() {
-    return generation.number() > 1
-        && table.nextMember() <= generation.firstMember()
+    return generation.mayHavePredecessor()
+        && table.isNew()
         && env.clock().nanos() - startedNanos < Timing.surelyAfter(Timing.LEASE_NANOS);
   }
 

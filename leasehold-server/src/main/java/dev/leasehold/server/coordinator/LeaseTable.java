@@ -103,8 +103,9 @@ final class LeaseTable {
     return holders.values();
   }
 
-  long nextMember() {
-    return nextMember;
+  /** Whether nobody has ever been admitted. */
+  boolean isNew() {
+    return nextMember == 1;
   }
 
   long rosterVersion() {

@@ -23,7 +23,7 @@ class DirectoryRoleTest {
   private static final Member B = new Member(2, new Address("b", 1));
 
   private final Script script =
-      new Script(s -> new DirectoryRole(s, s, Script.LAYOUT, 1, Audit.NONE));
+      new Script(s -> new DirectoryRole(s, s, Script.LAYOUT, Generation.ONLY, Audit.NONE));
 
   @Test
   void aGrantWaitsForTheLogAndItsResendAddsNothing() {

@@ -18,7 +18,8 @@ class LeaseRoleTest {
   private static final Standing RENEWED = new Standing(true);
 
   private final List<Audit.Event> events = new ArrayList<>();
-  private final Script script = new Script(s -> new LeaseRole(s, s, Script.LAYOUT, 1, events::add));
+  private final Script script =
+      new Script(s -> new LeaseRole(s, s, Script.LAYOUT, Generation.ONLY, events::add));
   private final Renew renew = join(1);
 
   @Test

@@ -10,6 +10,7 @@ import dev.leasehold.internal.lease.LeaseMessages.ListMembers;
 import dev.leasehold.internal.lease.LeaseMessages.Members;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.server.coordinator.Audit;
+import dev.leasehold.server.coordinator.Generation;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network.Weather;
 import dev.leasehold.store.Key;
@@ -20,6 +21,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The races of joining, renewing and expiring. All times are simulated. */
 class LeaseScenariosTest {
@@ -203,13 +206,15 @@ class LeaseScenariosTest {
     fleet.within(3100, done::get);
   }
 
-  @Test
-  void aRebuiltCoordinatorWaitsOutOldLeasesAndReusesNoIdOrEpoch() {
+  /** Under generation 1, every disk was wiped and nobody ran the rebuild command. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anEmptyCoordinatorWaitsOutOldLeasesAndReusesNoIdOrEpoch(int generation) {
     long epoch = a.acquire(KEY).epoch();
     Lease cutOff = a.lease();
     Lease told = b.lease();
     fleet.network.separate(List.of(a.machine), fleet.leaseMachines, 60 * SECOND);
-    fleet.build(fleet.layout, 2);
+    fleet.build(fleet.layout, generation);
     Service.Reply fromOldGeneration = a.ask(new Key("bank", "south"), Directory.Terms.PLAIN);
 
     fleet.within(1000, told::ended);
@@ -221,9 +226,14 @@ class LeaseScenariosTest {
   }
 
   @Test
-  void anotherClusterOnTheSameAddressesNeitherRenewsNorAdmitsAMember() {
+  void anotherClusterOnTheSameAddressesNeitherRenewsNorAdmitsAMember(@TempDir Path folder) {
+    // Both clusters count their members from 1.
+    fleet = new Fleet(folder);
+    fleet.build(fleet.layout, Generation.ONLY);
+    a = fleet.join();
     Layout old = fleet.layout;
-    fleet.build(new Layout("two", old.coordinators(), old.directories(), old.shards()), 1);
+    fleet.build(
+        new Layout("two", old.coordinators(), old.directories(), old.shards()), Generation.ONLY);
     fleet.run(3000);
     Service stranger = fleet.join();
     assertThat(stranger.id()).isEqualTo(a.id());
