@@ -111,6 +111,7 @@ public final class Router {
     boolean local = context.isSelf(to.address());
     if (!local) {
       context.count(Counters.Counter.FORWARDS);
+      context.peers.sendRiders(to.address());
     }
     op.call = context.nextNumber();
     op.callee = to;

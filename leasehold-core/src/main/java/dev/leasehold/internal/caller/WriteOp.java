@@ -192,7 +192,7 @@ public final class WriteOp extends Op {
         };
     // The receipt must stay if another copy may still arrive, or if the caller may ask again.
     if (heard && !inDoubt && !stamp.supplied() && callee != null) {
-      router.context.send(callee.address(), new PeerMessage.Settled(key, stamp.id()));
+      router.context.sendUnhurried(callee.address(), new PeerMessage.Settled(key, stamp.id()));
     }
   }
 

@@ -59,6 +59,15 @@ public final class Context {
     }
   }
 
+  /** Sends a message that may wait for other traffic to the same member. */
+  public void sendUnhurried(Address to, PeerMessage message) {
+    if (isSelf(to)) {
+      toSelf.add(message);
+    } else {
+      peers.sendWithNextCall(to, message);
+    }
+  }
+
   public boolean isSelf(Address address) {
     return address.equals(env.self());
   }

@@ -5,7 +5,9 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -13,11 +15,15 @@ import java.util.concurrent.TimeUnit;
 public final class Peers {
   private static final long PING_GAP_NANOS = 40 * Timing.MILLISECOND_NANOS;
   private static final long SILENT_PING_GAP_NANOS = 250 * Timing.MILLISECOND_NANOS;
+  private static final long RIDER_NANOS = 500 * Timing.MILLISECOND_NANOS;
   private static final long FORGET_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final Env env;
   private final Map<Address, Peer> peers = new HashMap<>();
+  private final List<Address> withRiders = new ArrayList<>();
   private long sequences;
+  private long ridersNanos;
+  private long forgetNanos;
 
   private static final class Peer {
     long heardNanos;
@@ -26,6 +32,8 @@ public final class Peers {
     long caller;
     Seen seen = new Seen();
     long sequence;
+    final List<PeerMessage> riders = new ArrayList<>(0);
+    boolean listed;
   }
 
   Peers(Env env) {
@@ -73,6 +81,45 @@ public final class Peers {
     return wasSilent;
   }
 
+  /**
+   * Keeps a message that is in no hurry until the next call to that peer, or for a short while.
+   * Sent alone, it would cost a system call here and a wake-up there.
+   */
+  public void sendWithNextCall(Address address, PeerMessage message) {
+    Peer peer = peer(address);
+    peer.riders.add(message);
+    if (!peer.listed) {
+      peer.listed = true;
+      withRiders.add(address);
+    }
+  }
+
+  /** Sends what has been waiting for a call to this peer. */
+  public void sendRiders(Address address) {
+    List<PeerMessage> riders = peer(address).riders;
+    riders.forEach(message -> env.send(address, message));
+    riders.clear();
+  }
+
+  public void tick(long nowNanos) {
+    if (nowNanos >= ridersNanos) {
+      ridersNanos = nowNanos + RIDER_NANOS;
+      for (Address address : withRiders) {
+        sendRiders(address);
+        peer(address).listed = false;
+      }
+      withRiders.clear();
+    }
+    if (nowNanos >= forgetNanos) {
+      forgetNanos = nowNanos + FORGET_NANOS;
+      // These have been quiet for far longer than any connection stays open.
+      peers
+          .values()
+          .removeIf(
+              peer -> nowNanos - Math.max(peer.heardNanos, peer.nextPingNanos) > FORGET_NANOS);
+    }
+  }
+
   /** Numbers a call to an address. A peer that was forgotten goes on above its old numbers. */
   public long nextSequence(Address address) {
     Peer peer = peer(address);
@@ -92,13 +139,6 @@ public final class Peers {
       peer.seen = new Seen();
     }
     return member == peer.caller && peer.seen.add(sequence);
-  }
-
-  /** Forgets peers that have been quiet for far longer than any connection stays open. */
-  public void forgetIdle(long nowNanos) {
-    peers
-        .values()
-        .removeIf(peer -> nowNanos - Math.max(peer.heardNanos, peer.nextPingNanos) > FORGET_NANOS);
   }
 
   private Peer peer(Address address) {

@@ -22,7 +22,6 @@ import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Store;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +40,6 @@ public final class Engine implements Actor {
 
   private static final long IDLE_TURN_NANOS = 1000 * Timing.MILLISECOND_NANOS;
   private static final long HUNG_NANOS = 4000 * Timing.MILLISECOND_NANOS;
-  private static final long FORGET_PEERS_NANOS = TimeUnit.MINUTES.toNanos(10);
-
   private static final long TICK_GAP_PER_CALL_NANOS = 2_000;
   private static final long MAX_TICK_GAP_NANOS = 4 * Router.TICK_NANOS;
 
@@ -58,7 +55,7 @@ public final class Engine implements Actor {
   private @Nullable DirectoryLink directory;
   private @Nullable Drain drain;
   private long tickNanos;
-  private long forgetPeersNanos;
+
   private volatile long turnNanos;
 
   /** One incarnation's calls to the directory, which end with it. */
@@ -175,10 +172,7 @@ public final class Engine implements Actor {
     tickNanos = nowNanos + gapNanos;
     host.tick(nowNanos);
     router.tick(nowNanos, gapNanos);
-    if (nowNanos >= forgetPeersNanos) {
-      forgetPeersNanos = nowNanos + FORGET_PEERS_NANOS;
-      context.peers.forgetIdle(nowNanos);
-    }
+    context.peers.tick(nowNanos);
   }
 
   /** Whether the engine has had a turn of late. Any thread may ask. */
