@@ -31,6 +31,10 @@
           <artifactId>*</artifactId>
         </exclusion>
         <exclusion>
+          <groupId>io.prometheus</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
           <groupId>info.picocli</groupId>
           <artifactId>*</artifactId>
         </exclusion>

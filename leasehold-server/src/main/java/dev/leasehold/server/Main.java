@@ -1,6 +1,14 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.inspect.EvictCommand;
+import dev.leasehold.server.inspect.ExplainCommand;
+import dev.leasehold.server.inspect.GetCommand;
+import dev.leasehold.server.inspect.HotKeysCommand;
+import dev.leasehold.server.inspect.MembersCommand;
+import dev.leasehold.server.inspect.RequestCommand;
+import dev.leasehold.server.inspect.StatusCommand;
+import dev.leasehold.server.inspect.Terminal;
 import dev.leasehold.server.replication.disk.DamagedDiskException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +23,13 @@ import picocli.CommandLine;
     subcommands = {
       InitCommand.class,
       ServerCommand.class,
+      StatusCommand.class,
+      MembersCommand.class,
+      ExplainCommand.class,
+      GetCommand.class,
+      RequestCommand.class,
+      HotKeysCommand.class,
+      EvictCommand.class,
       ReplaceCommand.class,
       TrustDiskCommand.class,
       RebuildCoordinatorCommand.class,
@@ -45,6 +60,8 @@ public final class Main {
   /** Returns the commands, set to report a bad setting or a failed call in one line. */
   public static CommandLine commandLine() {
     return new CommandLine(new Main())
+        // One of the library's request ids starts with @, and so may a table's name.
+        .setExpandAtFiles(false)
         .registerConverter(Address.class, Address::parse)
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> {
@@ -53,7 +70,7 @@ public final class Main {
                   || failure instanceof UncheckedIOException)) {
                 throw failure;
               }
-              command.getErr().println("error: " + describe(failure));
+              command.getErr().println("error: " + Terminal.safe(describe(failure)));
               return 1;
             });
   }

@@ -3,13 +3,17 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.replication.Network;
 import dev.leasehold.server.replication.Replica;
+import dev.leasehold.server.replication.Vitals;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +82,16 @@ public final class Server implements AutoCloseable {
   public CompletableFuture<Void> ready() {
     return CompletableFuture.allOf(
         replicas.stream().map(Replica::ready).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Asks each replica how it is doing, by group. One that is silent for a second has no answer. */
+  public Map<String, Optional<Vitals>> vitals() {
+    var asked = replicas.stream().map(Replica::vitals).toList();
+    Map<String, Optional<Vitals>> answers = new LinkedHashMap<>();
+    for (int i = 0; i < asked.size(); i++) {
+      answers.put(replicas.get(i).group(), asked.get(i).join());
+    }
+    return answers;
   }
 
   /** Completes with the cause if a replica here stops because its disk or its role failed. */

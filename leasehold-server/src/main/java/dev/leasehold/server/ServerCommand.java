@@ -1,6 +1,7 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.monitor.Monitor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -39,10 +40,25 @@ final class ServerCommand implements Callable<Integer> {
       description = "Adds every grant, claim and commit to this file, for the lab's checker.")
   @Nullable Path audit;
 
+  @Option(
+      names = "--http",
+      paramLabel = "[HOST:]PORT",
+      description = "Serves /metrics, /live and /ready there; on loopback if no host is given.")
+  @Nullable String http;
+
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = config.read();
+    Monitor monitor =
+        http == null
+            ? null
+            : new Monitor(
+                Address.parse(http.strip().matches("\\d+") ? "127.0.0.1:" + http.strip() : http),
+                data);
     Server server = Server.start(cluster, listen, data, bindHost, audit);
+    if (monitor != null) {
+      monitor.watch(server);
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "stop"));
     CompletableFuture<Throwable> failure = server.failure();
     CompletableFuture.anyOf(

@@ -18,6 +18,7 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.Waiters.Wait;
 import dev.leasehold.server.coordinator.Waiters.Waiter;
+import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
@@ -107,6 +108,15 @@ final class DirectoryLeader {
     } else if (body instanceof CountKeys) {
       caller.reply(env, new KeyCounts(table.ownedKeys(), waiters.size(), grants, lookups, recalls));
     }
+  }
+
+  List<Figure> figures() {
+    return List.of(
+        new Figure("directory_keys", "Keys that have a live owner", table.ownedKeys()),
+        new Figure("directory_waiters", "Requests that wait for a silent owner", waiters.size()),
+        new Figure("directory_grants_total", "Keys granted", grants),
+        new Figure("directory_lookups_total", "Questions answered from memory", lookups),
+        new Figure("directory_recalls_total", "Recalls sent to owners", recalls));
   }
 
   private void acquire(Caller caller, Acquire acquire) {

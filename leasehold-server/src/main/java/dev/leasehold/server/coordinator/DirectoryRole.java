@@ -9,10 +9,12 @@ import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,11 @@ public final class DirectoryRole implements Role<Runnable> {
     if (attachment != null && leader != null) {
       leader.applied(epochs, attachment);
     }
+  }
+
+  @Override
+  public List<Figure> figures() {
+    return leader == null ? List.of() : leader.figures();
   }
 
   @Override

@@ -14,10 +14,12 @@ import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +65,7 @@ public final class LeaseRole implements Role<Runnable> {
     } else if (message instanceof Revoke revoke
         && leader != null
         && leader.revoke(revoke.member())) {
-      LOG.warn("Member {} ignores recalls of its keys, and is renewed no more", revoke.member());
+      LOG.warn("Member {} ignores recalls or was evicted, and is renewed no more", revoke.member());
     }
   }
 
@@ -111,6 +113,17 @@ public final class LeaseRole implements Role<Runnable> {
     if (attachment != null) {
       attachment.run();
     }
+  }
+
+  @Override
+  public List<Figure> figures() {
+    return List.of(
+        new Figure("members", "Members that hold a lease", table.holders().size()),
+        new Figure("lease_renewals_total", "Renewals that this replica granted", renewals),
+        new Figure(
+            "lease_expiries_total",
+            "Leases that ended other than by a clean leave",
+            table.expiries()));
   }
 
   @Override

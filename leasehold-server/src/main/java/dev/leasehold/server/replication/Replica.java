@@ -14,6 +14,7 @@ import dev.leasehold.server.replication.disk.FileLog;
 import dev.leasehold.server.replication.disk.VoteFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -171,6 +172,16 @@ public final class Replica<T> implements AutoCloseable {
   /** Completes once the replica has caught up with its group. */
   public CompletableFuture<Void> ready() {
     return host.ready.copy();
+  }
+
+  public String group() {
+    return settings.group();
+  }
+
+  /** Completes within a second: with nothing, if the role's thread is too busy to say. */
+  public CompletableFuture<Optional<Vitals>> vitals() {
+    return CompletableFuture.supplyAsync(() -> Optional.of(host.vitals()), host.env)
+        .completeOnTimeout(Optional.empty(), 1, TimeUnit.SECONDS);
   }
 
   /** Hands leadership over, if this replica has it, and stops. */

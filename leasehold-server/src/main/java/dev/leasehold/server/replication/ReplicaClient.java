@@ -97,6 +97,11 @@ public final class ReplicaClient implements AutoCloseable {
     return ask(replica, ReplicaOrder.Kind.TRUST_DISK, List.of()).join();
   }
 
+  /** Returns why the latest connection that failed did so. */
+  public Optional<String> lastProblem() {
+    return node.lastProblem();
+  }
+
   /** The replica that is being replaced may be alive, and lead. */
   private Optional<Address> leaderOfEither(List<Address> wanted) {
     return leader(wanted)

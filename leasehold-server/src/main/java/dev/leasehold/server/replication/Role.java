@@ -3,6 +3,7 @@ package dev.leasehold.server.replication;
 import dev.leasehold.internal.actor.Actor;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,11 @@ public interface Role<T> extends Actor, AutoCloseable {
    * @param attachment what this replica attached, if it proposed the entry and has led since
    */
   void apply(long index, byte[] entry, @Nullable T attachment);
+
+  /** Returns the numbers to show to monitoring. It must be quick. */
+  default List<Figure> figures() {
+    return List.of();
+  }
 
   /** This replica leads, and has applied every entry of earlier terms. */
   void startedLeading();

@@ -205,6 +205,11 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
     }
   }
 
+  Vitals vitals() {
+    boolean working = caughtUp && !failed && !stopping;
+    return new Vitals(status(), working && leader != null, working ? role().figures() : List.of());
+  }
+
   private ReplicaStatus status() {
     ReplicaStatus.State state =
         !caughtUp

@@ -12,6 +12,7 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.store.BackupMessages.Load;
 import dev.leasehold.server.store.SpanMessages.Finish;
@@ -55,6 +56,9 @@ final class Leader {
   private long appliedIndex;
   private long choresNanos;
   private boolean leading = true;
+  private long commits;
+  private long claims;
+  private long turnedAway;
 
   Leader(
       Env env,
@@ -80,9 +84,22 @@ final class Leader {
     proposals.propose(upkeep.tick(now), outcome -> attempts.beginReign(appliedIndex));
   }
 
+  List<Figure> figures() {
+    return List.of(
+        new Figure("store_commits_total", "Commits received, resends included", commits),
+        new Figure("store_claims_total", "Claims received, resends included", claims),
+        new Figure(
+            "store_busy_total",
+            "Requests turned away because the log or the database was backed up",
+            turnedAway));
+  }
+
   void handle(Caller caller, Message request) {
     if (request instanceof Resolve resolve) {
       attempts.resolve(caller, resolve.attempt());
+    } else if (state.summary.loading && !(request instanceof Load)) {
+      // Reads too: half a backup would show keys and receipts as absent.
+      caller.busy();
     } else if (request instanceof ReadKey read) {
       query(caller, read.key(), () -> new KeyRead(state.rows.read(read.key())));
     } else if (request instanceof FindReceipt find) {
@@ -91,14 +108,15 @@ final class Leader {
           find.key(),
           () -> new ReceiptFound(state.rows.findReceipt(find.key(), find.id())));
     } else if (proposals.isFull() || state.storage.congested()) {
+      turnedAway++;
       caller.busy();
     } else if (request instanceof Load) {
       proposals.propose(request, outcome -> caller.verdict(outcome.accepted()));
-    } else if (state.summary.loading) {
-      caller.busy();
     } else if (request instanceof CommitWrites commit) {
+      commits++;
       commit(caller, commit);
     } else if (request instanceof ClaimKey claim) {
+      claims++;
       claim(caller, claim);
     } else if (request instanceof Prepare prepare) {
       if (prepare.attempt().home() >= 0 && prepare.attempt().home() < shardCount) {

@@ -8,6 +8,7 @@ import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import io.netty.buffer.ByteBuf;
@@ -103,6 +104,11 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     while (in.isReadable()) {
       state.apply(index, Messages.get(in, Steps.READER));
     }
+  }
+
+  @Override
+  public List<Figure> figures() {
+    return leader == null ? List.of() : leader.figures();
   }
 
   @Override

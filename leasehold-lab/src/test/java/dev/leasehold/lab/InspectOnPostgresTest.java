@@ -1,0 +1,80 @@
+package dev.leasehold.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.lab.process.Processes;
+import dev.leasehold.localpostgres.Launcher;
+import dev.leasehold.localpostgres.LocalPostgres;
+import dev.leasehold.postgres.PostgresStore;
+import dev.leasehold.server.ClusterFile;
+import dev.leasehold.server.Server;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The operator's commands on PostgreSQL. Only this module has both them and that store. */
+@Timeout(120)
+class InspectOnPostgresTest {
+  @TempDir Path folder;
+
+  private String run(String... arguments) {
+    List<String> words = new ArrayList<>(List.of(arguments));
+    words.add("--config=" + folder.resolve("cluster.properties"));
+    StringWriter text = new StringWriter();
+    PrintWriter out = new PrintWriter(text, true);
+    dev.leasehold.server.Main.commandLine()
+        .setOut(out)
+        .setErr(out)
+        .execute(words.toArray(String[]::new));
+    return text.toString();
+  }
+
+  @Test
+  void theStoreIsReadThroughAMember() throws Exception {
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+    try (Processes processes = new Processes(folder, List.of());
+        LocalPostgres postgres =
+            LocalPostgres.start(
+                folder, List.of(processes.freePorts(1)), List.of(), Launcher.loggingTo(folder))) {
+      Address coordinator = new Address("127.0.0.1", processes.freePorts(10));
+      ClusterFile cluster = ClusterFile.create(List.of(coordinator), 1, List.of());
+      cluster.write(folder.resolve("cluster.properties"));
+      try (Server server = Server.start(cluster, coordinator, folder.resolve("coordinator"))) {
+        server.ready().join();
+        assertThat(run("get", "t/a")).contains("through a member, and none is running");
+        askAboutAPurchase(coordinator, postgres);
+      }
+    }
+  }
+
+  private void askAboutAPurchase(Address coordinator, LocalPostgres postgres) {
+    try (Leasehold member =
+        Leasehold.builder()
+            .coordinators(coordinator.toString())
+            .store(PostgresStore.at(postgres.url()))
+            .start()) {
+      RequestId id = RequestId.of("order-17", Instant.now());
+      member.table("t", Codecs.string()).put("a", "sword", id);
+
+      assertThat(run("status")).contains("is healthy", "store is external");
+      assertThat(run("evict", "t/a")).contains("gave up t/a");
+      assertThat(run("get", "t/a")).contains("sword");
+      assertThat(run("request", "t/a", id.toString())).contains("It happened");
+      assertThat(run("request", "t/b", id.toString())).contains("not-so-far", "no trace");
+      assertThat(run("explain", "t/a")).contains("Nobody owns it", "an operator evicted it");
+      assertThat(member.stats().claims()).isOne();
+    }
+  }
+}

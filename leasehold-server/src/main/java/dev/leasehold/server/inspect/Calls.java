@@ -1,0 +1,144 @@
+package dev.leasehold.server.inspect;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.inspect.InspectMessages;
+import dev.leasehold.internal.lease.CoordinatorMessages;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.ClusterFile;
+import dev.leasehold.server.Group;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * One command's calls to servers and members. Each ends soon, with an answer or with the reason.
+ */
+final class Calls implements AutoCloseable {
+  /** Longer than an election takes. */
+  static final Duration PATIENCE = Duration.ofSeconds(4);
+
+  private final Node node;
+  private final Rpc rpc;
+  private final Map<List<Address>, Rpc.Group> groups = new HashMap<>();
+  private final Map<Long, Waiting> waiting = new ConcurrentHashMap<>();
+  private final AtomicLong lastId = new AtomicLong();
+
+  /** A call, and those who may yet answer it. */
+  private record Waiting(Set<Address> reachable, CompletableFuture<Message> answer) {}
+
+  Calls(ClusterFile cluster) {
+    Message.Reader reader =
+        Envelopes.reader(
+            CoordinatorMessages.READER.or(ShardMessages.READER).or(InspectMessages.READER));
+    node =
+        Node.bind(
+            new NodeSettings("inspect", reader)
+                .clusterId(cluster.clusterId())
+                .security(cluster.protection().load()));
+    rpc = new Rpc(node.env());
+    node.start(new Answers());
+  }
+
+  /** Calls a group's leader. */
+  Message leader(Group group, Message body) throws IOException {
+    CompletableFuture<Message> answer =
+        start(
+            group.replicas(),
+            PATIENCE,
+            (id, reply) -> groups.computeIfAbsent(group.replicas(), rpc::group).call(body, reply));
+    return await("The leader of group " + group.name() + " " + group.replicas(), answer);
+  }
+
+  /** Sends members one copy each of a question, and completes with the first answer. */
+  CompletableFuture<Message> members(List<Address> members, Message body, Duration patience) {
+    return start(
+        members,
+        patience,
+        (id, reply) -> members.forEach(member -> node.env().send(member, new Request(id, body))));
+  }
+
+  /** Sends a message that has no answer. */
+  void tell(List<Address> servers, Message message) {
+    node.env().execute(() -> servers.forEach(server -> node.env().send(server, message)));
+  }
+
+  static Message await(String who, CompletableFuture<Message> answer) throws IOException {
+    try {
+      return answer.join();
+    } catch (CompletionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      throw new IOException(
+          who
+              + (cause instanceof TimeoutException
+                  ? " did not answer in time"
+                  : " cannot be reached. " + cause.getMessage()),
+          e);
+    }
+  }
+
+  private CompletableFuture<Message> start(
+      List<Address> callees, Duration patience, BiConsumer<Long, Consumer<Message>> send) {
+    long id = lastId.incrementAndGet();
+    CompletableFuture<Message> answer = new CompletableFuture<>();
+    waiting.put(id, new Waiting(new HashSet<>(callees), answer));
+    node.env().execute(() -> send.accept(id, answer::complete));
+    return answer
+        .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+        .whenComplete((message, failure) -> waiting.remove(id));
+  }
+
+  @Override
+  public void close() {
+    node.abort();
+  }
+
+  private final class Answers implements Actor {
+    @Override
+    public void receive(Address from, Message message) {
+      rpc.receive(from, message);
+      if (message instanceof Reply reply) {
+        Waiting call = waiting.get(reply.call());
+        if (call != null) {
+          call.answer.complete(reply.body());
+        }
+      }
+    }
+
+    @Override
+    public void disconnected(Address peer) {
+      rpc.disconnected(peer);
+      for (Waiting call : waiting.values()) {
+        if (call.reachable.remove(peer) && call.reachable.isEmpty()) {
+          call.answer.completeExceptionally(
+              new IOException(node.lastProblem().orElse("The connection closed")));
+        }
+      }
+    }
+
+    @Override
+    public long endTurn() {
+      return rpc.endTurn();
+    }
+  }
+}

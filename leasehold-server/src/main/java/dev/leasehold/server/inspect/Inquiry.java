@@ -1,0 +1,138 @@
+package dev.leasehold.server.inspect;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.lease.Directory.Placement;
+import dev.leasehold.internal.lease.DirectoryMessages.CountKeys;
+import dev.leasehold.internal.lease.DirectoryMessages.KeyCounts;
+import dev.leasehold.internal.lease.DirectoryMessages.Locate;
+import dev.leasehold.internal.lease.DirectoryMessages.Placed;
+import dev.leasehold.internal.lease.LeaseMessages.ListMembers;
+import dev.leasehold.internal.lease.LeaseMessages.MemberAge;
+import dev.leasehold.internal.lease.LeaseMessages.Members;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
+import dev.leasehold.internal.shard.ShardMessages.KeyRead;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
+import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.ClusterFile;
+import dev.leasehold.server.Group;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** The questions that the commands put to a cluster. It never joins, so it can own no key. */
+final class Inquiry {
+  /** What one more connection, with its TLS handshake, may add to the wait for all members. */
+  private static final Duration PER_MEMBER = Duration.ofMillis(20);
+
+  /** How many members are asked at once to read another store, in case one is dead. */
+  private static final int RELAYS = 3;
+
+  final ClusterFile cluster;
+  final Calls calls;
+
+  /** The members' answers by id, and for each of the others a sentence on why there is none. */
+  record Answers<T>(Map<Long, T> byMember, List<String> problems) {}
+
+  Inquiry(ClusterFile cluster, Calls calls) {
+    this.cluster = cluster;
+    this.calls = calls;
+  }
+
+  Members leases() throws IOException {
+    return (Members) calls.leader(groups(Group.Kind.LEASES).get(0), new ListMembers());
+  }
+
+  List<Member> members() throws IOException {
+    return leases().members().stream().map(MemberAge::member).toList();
+  }
+
+  long ownedKeys() throws IOException {
+    long keys = 0;
+    for (Group partition : groups(Group.Kind.DIRECTORY)) {
+      keys += ((KeyCounts) calls.leader(partition, new CountKeys())).keys();
+    }
+    return keys;
+  }
+
+  @Nullable Placement locate(Key key) throws IOException {
+    return ((Placed) calls.leader(groupOf(key, Group.Kind.DIRECTORY), new Locate(key))).placement();
+  }
+
+  /** Asks members all at once. {@code work} is how long each may need for its answer. */
+  <T> Answers<T> ask(List<Member> members, Message question, Class<T> type, Duration work) {
+    Duration patience = Calls.PATIENCE.plus(work).plus(PER_MEMBER.multipliedBy(members.size()));
+    Map<Member, CompletableFuture<Message>> asked = new LinkedHashMap<>();
+    members.forEach(
+        member -> asked.put(member, calls.members(List.of(member.address()), question, patience)));
+    Answers<T> answers = new Answers<>(new LinkedHashMap<>(), new ArrayList<>());
+    asked.forEach(
+        (member, answer) -> {
+          try {
+            answers.byMember.put(
+                member.id(),
+                type.cast(
+                    Calls.await("Member " + member.id() + " at " + member.address(), answer)));
+          } catch (IOException e) {
+            answers.problems.add(String.valueOf(e.getMessage()));
+          }
+        });
+    return answers;
+  }
+
+  /** Returns a key's row, once no owner can be showing an older one. */
+  Row read(Key key) throws IOException {
+    Store.Reading reading = ((KeyRead) askStore(key, new ReadKey(key))).reading();
+    long untilNanos = Clock.SYSTEM.nanos() + Timing.surelyAfter(reading.waitNanos());
+    while (Clock.SYSTEM.nanos() < untilNanos) {
+      LockSupport.parkNanos(untilNanos - Clock.SYSTEM.nanos());
+    }
+    return reading.row();
+  }
+
+  Store.Lookup findReceipt(Key key, RequestId id) throws IOException {
+    return ((ReceiptFound) askStore(key, new FindReceipt(key, id))).lookup();
+  }
+
+  private Message askStore(Key key, Message question) throws IOException {
+    if (!cluster.shards().isEmpty()) {
+      return calls.leader(groupOf(key, Group.Kind.SHARD), question);
+    }
+    List<Address> relays =
+        leases().members().stream()
+            .sorted(Comparator.comparingLong(MemberAge::leaseAgeMillis))
+            .limit(RELAYS)
+            .map(age -> age.member().address())
+            .toList();
+    if (relays.isEmpty()) {
+      throw new IOException(
+          "This cluster has no bundled store, so its store is read through a member, and none is running");
+    }
+    return Calls.await(
+        "The store, read through the members at " + relays + ",",
+        calls.members(relays, question, Calls.PATIENCE));
+  }
+
+  private Group groupOf(Key key, Group.Kind kind) {
+    List<Group> groups = groups(kind);
+    return groups.get(key.slot(groups.size()));
+  }
+
+  private List<Group> groups(Group.Kind kind) {
+    return cluster.groups().stream().filter(group -> group.kind() == kind).toList();
+  }
+}

@@ -1,0 +1,42 @@
+package dev.leasehold.server.inspect;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value or a result. The commands have no codecs, so they show what is stored.
+ *
+ * @param text null unless the bytes are UTF-8 with no NUL
+ */
+record Payload(int bytes, @Nullable String text, String base64) {
+  private static final int SHOWN_CHARS = 2000;
+
+  static @Nullable Payload of(byte @Nullable [] bytes) {
+    return bytes == null
+        ? null
+        : new Payload(bytes.length, asText(bytes), Base64.getEncoder().encodeToString(bytes));
+  }
+
+  private static @Nullable String asText(byte[] bytes) {
+    try {
+      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      return text.indexOf(0) < 0 ? text : null;
+    } catch (CharacterCodingException binary) {
+      return null;
+    }
+  }
+
+  String shown() {
+    String whole =
+        text != null
+            ? Terminal.quote(text)
+            : "0x" + HexFormat.of().formatHex(Base64.getDecoder().decode(base64));
+    return whole.length() <= SHOWN_CHARS
+        ? whole
+        : whole.substring(0, SHOWN_CHARS) + "... (--json has all of it)";
+  }
+}

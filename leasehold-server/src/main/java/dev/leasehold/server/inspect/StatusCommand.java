@@ -1,0 +1,147 @@
+package dev.leasehold.server.inspect;
+
+import static dev.leasehold.server.inspect.Terminal.row;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.LeaseMessages.Members;
+import dev.leasehold.server.ClusterFile;
+import dev.leasehold.server.Group;
+import dev.leasehold.server.replication.ReplicaClient;
+import dev.leasehold.server.replication.ReplicaStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+
+/** {@code status}. */
+@CommandLine.Command(
+    name = "status",
+    description =
+        "Shows every replica. Exits with 3 if one is missing, and 1 if a group has no leader.")
+public final class StatusCommand extends InspectCommand {
+  private static final String SILENT = "no-answer";
+
+  private enum Health {
+    HEALTHY,
+    DEGRADED,
+    DOWN
+  }
+
+  record ReplicaLine(
+      String group,
+      String address,
+      String state,
+      @Nullable Long term,
+      @Nullable Long appliedIndex) {}
+
+  record Fleet(int members, long ownedKeys, long expiries) {}
+
+  record Status(
+      String cluster,
+      String health,
+      String store,
+      @Nullable Fleet fleet,
+      List<ReplicaLine> replicas,
+      List<String> problems)
+      implements Report {
+    @Override
+    public void print(Terminal terminal) {
+      terminal.line("Cluster " + cluster + " is " + health + ".");
+      if (fleet != null) {
+        terminal.line(
+            "Members: %d. Owned keys: %d. Leases that have expired: %d."
+                .formatted(fleet.members, fleet.ownedKeys, fleet.expiries));
+      }
+      if (store.equals("external")) {
+        terminal.line("Its store is external, and is not checked here.");
+      }
+      terminal.line("");
+      terminal.table(
+          "GROUP,ADDRESS,STATE,TERM,APPLIED",
+          replicas,
+          r -> row(r.group, r.address, r.state, r.term, r.appliedIndex));
+      problems.forEach(terminal::line);
+    }
+
+    @Override
+    public int exitStatus() {
+      return switch (Health.valueOf(health.toUpperCase(Locale.ROOT))) {
+        case HEALTHY -> 0;
+        case DEGRADED -> 3;
+        case DOWN -> 1;
+      };
+    }
+  }
+
+  @Override
+  Report ask(Inquiry inquiry) {
+    ClusterFile cluster = inquiry.cluster;
+    List<String> problems = new ArrayList<>();
+    Map<Address, ReplicaStatus> statuses = statuses(cluster, problems);
+    List<ReplicaLine> lines = new ArrayList<>();
+    boolean whole = true;
+    List<Group> leaderless = new ArrayList<>();
+    for (Group group : cluster.groups()) {
+      boolean led = false;
+      for (Address replica : group.replicas()) {
+        ReplicaStatus status = statuses.get(replica);
+        led |= status != null && status.state() == ReplicaStatus.State.LEADER;
+        whole &= status != null && status.state() != ReplicaStatus.State.CATCHING_UP;
+        lines.add(
+            status == null
+                ? new ReplicaLine(group.name(), replica.toString(), SILENT, null, null)
+                : new ReplicaLine(
+                    group.name(),
+                    replica.toString(),
+                    Terminal.word(status.state()),
+                    status.term(),
+                    status.appliedIndex()));
+      }
+      if (!led) {
+        leaderless.add(group);
+      }
+    }
+    if (!leaderless.isEmpty()) {
+      problems.add("No leader in " + leaderless.stream().map(Group::name).toList() + ".");
+    }
+    Health health = !leaderless.isEmpty() ? Health.DOWN : whole ? Health.HEALTHY : Health.DEGRADED;
+    Fleet fleet = null;
+    if (leaderless.stream().allMatch(group -> group.kind() == Group.Kind.SHARD)) {
+      try {
+        Members leases = inquiry.leases();
+        fleet = new Fleet(leases.members().size(), inquiry.ownedKeys(), leases.expiries());
+      } catch (IOException e) {
+        problems.add(String.valueOf(e.getMessage()));
+        health = Health.DOWN;
+      }
+    }
+    return new Status(
+        cluster.clusterId(),
+        Terminal.word(health),
+        cluster.shards().isEmpty() ? "external" : "bundled",
+        fleet,
+        lines,
+        problems);
+  }
+
+  private static Map<Address, ReplicaStatus> statuses(ClusterFile cluster, List<String> problems) {
+    List<Address> missing = new ArrayList<>();
+    cluster.groups().forEach(group -> missing.addAll(group.replicas()));
+    Map<Address, ReplicaStatus> statuses = new HashMap<>();
+    try (ReplicaClient client = cluster.client()) {
+      // A JVM that has just started may spend the first round's second on its TLS handshakes.
+      for (int round = 0; round < 3; round++) {
+        client.statuses(missing).forEach(status -> statuses.put(status.replica(), status));
+        missing.removeIf(statuses::containsKey);
+      }
+      if (!missing.isEmpty()) {
+        client.lastProblem().ifPresent(problems::add);
+      }
+    }
+    return statuses;
+  }
+}

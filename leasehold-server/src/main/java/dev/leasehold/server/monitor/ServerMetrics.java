@@ -1,0 +1,110 @@
+package dev.leasehold.server.monitor;
+
+import dev.leasehold.server.replication.Figure;
+import dev.leasehold.server.replication.ReplicaStatus;
+import dev.leasehold.server.replication.Vitals;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** Turns the replicas' figures into Prometheus metrics, labelled by group, at each scrape. */
+final class ServerMetrics implements MultiCollector {
+  private static final String PREFIX = "leasehold_";
+  private static final String COUNTER_SUFFIX = "_total";
+
+  private final Supplier<Map<String, Optional<Vitals>>> vitals;
+  private final Path data;
+
+  private record Sample(Labels labels, Figure figure) {}
+
+  ServerMetrics(Supplier<Map<String, Optional<Vitals>>> vitals, Path data) {
+    this.vitals = vitals;
+    this.data = data;
+  }
+
+  @Override
+  public MetricSnapshots collect() {
+    Map<String, List<Sample>> byName = new TreeMap<>();
+    BiConsumer<Labels, Figure> add =
+        (labels, figure) ->
+            byName
+                .computeIfAbsent(figure.name(), unused -> new ArrayList<>())
+                .add(new Sample(labels, figure));
+    add.accept(
+        Labels.EMPTY,
+        new Figure(
+            "disk_free_bytes",
+            "Room left on the data folder's disk",
+            data.toFile().getUsableSpace()));
+    vitals
+        .get()
+        .forEach(
+            (group, answer) ->
+                figures(answer).forEach(figure -> add.accept(Labels.of("group", group), figure)));
+    return new MetricSnapshots(byName.values().stream().map(ServerMetrics::metric).toList());
+  }
+
+  private static List<Figure> figures(Optional<Vitals> answer) {
+    List<Figure> figures = new ArrayList<>();
+    figures.add(
+        new Figure(
+            "replica_ready",
+            "1 if the replica has caught up and its group has a leader",
+            answer.filter(Vitals::ready).isPresent() ? 1 : 0));
+    if (answer.isPresent()) {
+      ReplicaStatus status = answer.get().status();
+      figures.add(
+          new Figure(
+              "replica_leader",
+              "1 if the replica leads its group",
+              status.state() == ReplicaStatus.State.LEADER ? 1 : 0));
+      figures.add(
+          new Figure("replica_term", "The Raft term, which each election raises", status.term()));
+      figures.add(
+          new Figure("replica_applied_index", "The last log entry applied", status.appliedIndex()));
+      figures.addAll(answer.get().figures());
+    }
+    return figures;
+  }
+
+  private static MetricSnapshot metric(List<Sample> samples) {
+    Figure first = samples.get(0).figure;
+    String name = PREFIX + first.name();
+    if (name.endsWith(COUNTER_SUFFIX)) {
+      var counter =
+          CounterSnapshot.builder()
+              .name(name.substring(0, name.length() - COUNTER_SUFFIX.length()))
+              .help(first.meaning());
+      samples.forEach(
+          s ->
+              counter.dataPoint(
+                  CounterDataPointSnapshot.builder()
+                      .labels(s.labels)
+                      .value((double) s.figure.value())
+                      .build()));
+      return counter.build();
+    }
+    var gauge = GaugeSnapshot.builder().name(name).help(first.meaning());
+    samples.forEach(
+        s ->
+            gauge.dataPoint(
+                GaugeDataPointSnapshot.builder()
+                    .labels(s.labels)
+                    .value((double) s.figure.value())
+                    .build()));
+    return gauge.build();
+  }
+}

@@ -1,0 +1,10 @@
+package dev.leasehold.server.replication;
+
+import java.util.List;
+
+/**
+ * How a replica is doing, as its role's thread sees it.
+ *
+ * @param ready it has caught up, knows its group's leader, and is not stopping
+ */
+public record Vitals(ReplicaStatus status, boolean ready, List<Figure> figures) {}

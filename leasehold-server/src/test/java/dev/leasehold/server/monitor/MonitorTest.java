@@ -1,0 +1,79 @@
+package dev.leasehold.server.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.Protection;
+import dev.leasehold.server.inspect.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class MonitorTest {
+  private static final Address ANY_PORT = new Address("127.0.0.1", 0);
+
+  private final HttpClient client = HttpClient.newHttpClient();
+  @TempDir Path folder;
+
+  private String get(Monitor monitor, String path) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + monitor.port() + path)).build();
+    HttpResponse<String> response =
+        client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+    return response.statusCode() + " " + response.body().strip();
+  }
+
+  @Test
+  void aStartingServerIsAliveButNotReady() throws IOException {
+    try (Monitor monitor = new Monitor(ANY_PORT, folder)) {
+      assertThat(get(monitor, "/live")).isEqualTo("200 ok");
+      assertThat(get(monitor, "/ready")).isEqualTo("503 starting");
+      assertThat(get(monitor, "/health")).startsWith("404");
+      assertThatThrownBy(() -> new Monitor(new Address("127.0.0.1", monitor.port()), folder))
+          .hasMessageContaining("Cannot serve HTTP");
+    }
+  }
+
+  @Test
+  void readinessFollowsTheQuorumAndLivenessDoesNot() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 3, Protection.LOOPBACK);
+        Monitor monitor = new Monitor(ANY_PORT, folder)) {
+      List<Address> shard = cluster.file.shards().get(0);
+      monitor.watch(cluster.servers.get(shard.get(0)));
+      TestCluster.until(() -> get(monitor, "/ready").equals("200 ok"));
+
+      shard.subList(1, 3).forEach(peer -> cluster.servers.get(peer).abort());
+
+      TestCluster.until(() -> get(monitor, "/ready").startsWith("503 shard-0 has no leader"));
+      assertThat(get(monitor, "/live")).isEqualTo("200 ok");
+      assertThat(get(monitor, "/metrics"))
+          .contains("leasehold_replica_ready{group=\"shard-0\"} 0.0");
+    }
+  }
+
+  @Test
+  void metricsCountMembersKeysAndCommits() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 1, Protection.LOOPBACK);
+        Monitor monitor = new Monitor(ANY_PORT, folder)) {
+      cluster.member(builder -> builder).table("t", Codecs.string()).put("a", "x");
+
+      monitor.watch(cluster.servers.get(cluster.file.coordinators().get(0)));
+      assertThat(get(monitor, "/metrics"))
+          .contains("leasehold_members{group=\"leases\"} 1.0", "jvm_memory_used_bytes")
+          .containsPattern("leasehold_directory_keys\\{group=\"directory-.\"} 1.0");
+      monitor.watch(cluster.servers.get(cluster.file.shards().get(0).get(0)));
+      assertThat(get(monitor, "/metrics"))
+          .containsPattern("leasehold_store_commits_total\\{group=\"shard-0\"} [1-9]");
+    }
+  }
+}
