@@ -42,7 +42,10 @@ public enum Fault {
 
   /** Whether it works when the members are on several hosts and the servers are not the lab's. */
   public boolean worksOnSeveralHosts() {
-    return this == KILL_OWNER || this == PAUSE_OWNER || this == KILL_HOST;
+    return this == KILL_OWNER
+        || this == PAUSE_OWNER
+        || this == ROLLING_RESTART
+        || this == KILL_HOST;
   }
 
   @Override

@@ -8,6 +8,8 @@ import picocli.CommandLine.Option;
 
 /** Which faults a run has. */
 public final class FaultOptions {
+  private static final int STEADY_SECONDS = 10;
+
   @Option(
       names = "--faults",
       split = ",",
@@ -17,9 +19,18 @@ public final class FaultOptions {
 
   @Option(
       names = "--victims",
+      split = ",",
       paramLabel = "N",
-      description = "How many members a fault hits at once. Default: 1.")
-  int victims = 1;
+      description =
+          "How many members a fault hits at once: one number, or one for each fault. Default: 1.")
+  List<Integer> victims = List.of(1);
+
+  @Option(
+      names = "--steady",
+      paramLabel = "N",
+      description =
+          "Measured seconds before the first fault. Default: a quarter of --seconds, up to 10.")
+  @Nullable Integer steadySeconds;
 
   @Option(
       names = "--group",
@@ -40,9 +51,27 @@ public final class FaultOptions {
     return !faults.isEmpty();
   }
 
+  int victims(int faultIndex) {
+    return victims.get(victims.size() == 1 ? 0 : faultIndex);
+  }
+
+  /** Returns how many of that many measured seconds come before the first fault. */
+  int steadySeconds(int seconds) {
+    return steadySeconds != null ? steadySeconds : Math.min(STEADY_SECONDS, seconds / 4);
+  }
+
   /** Refuses what cannot be done, before anything is started. */
   public void check(int members, Host host, boolean ownServers) {
-    if (any() && (victims < 1 || victims >= members)) {
+    if (victims.size() != 1 && victims.size() != faults.size()) {
+      throw new IllegalArgumentException("--victims takes one number, or one for each of --faults");
+    }
+    if (steadySeconds != null && steadySeconds < 0) {
+      throw new IllegalArgumentException("--steady must be at least 0");
+    }
+    if (faults.contains(Fault.KILL_HOST) && faults.indexOf(Fault.KILL_HOST) < faults.size() - 1) {
+      throw new IllegalArgumentException("kill-host is never undone, so it must be the last fault");
+    }
+    if (any() && victims.stream().anyMatch(count -> count < 1 || count >= members)) {
       throw new IllegalArgumentException(
           "--victims must be at least 1, and faults need more --members than that");
     }

@@ -29,14 +29,17 @@ import org.jspecify.annotations.Nullable;
 /** Inflicts a run's faults. When it returns, all of them have been undone. */
 public final class Faults {
   private static final int CALM_MILLIS = 1500;
+  private static final int HOMECOMING_SECONDS = 8;
 
   private final FaultOptions options;
   private final Fleet fleet;
   private final @Nullable Cluster cluster;
   private final Consumer<String> say;
+  private final Agenda agenda;
   private final MemberFaults members;
   private final @Nullable Group chosenGroup;
   private final Lock harmingMembers = new ReentrantLock(true);
+  private int victimCount;
 
   /**
    * Readies the faults.
@@ -54,26 +57,36 @@ public final class Faults {
     this.fleet = fleet;
     this.cluster = cluster;
     this.say = say;
-    members = new MemberFaults(fleet, owners, say);
+    agenda = new Agenda(fleet);
+    members = new MemberFaults(fleet, owners, agenda, say);
     chosenGroup = cluster == null || options.group == null ? null : cluster.group(options.group);
   }
 
-  /** Returns how the keys of failed owners recovered. */
-  public List<Span.Recovery> recoveries() {
-    return members.recoveries();
-  }
-
-  /** Inflicts the faults in order. {@code mixed} draws new ones up to a second of the traffic. */
-  public void inflict(int lastSecond) throws IOException, InterruptedException, ExecutionException {
+  /**
+   * Inflicts the faults in order, in a span of the traffic. {@code mixed} draws new ones until its
+   * end.
+   */
+  public List<Span.Episode> inflict(int fromSecond, int untilSecond)
+      throws IOException, InterruptedException, ExecutionException {
     Random random = new Random(State.tag(fleet.world().seed()));
-    for (Fault fault : options.faults) {
+    List<Span.Episode> episodes = new ArrayList<>();
+    agenda.begin(fromSecond + options.steadySeconds(untilSecond - fromSecond));
+    for (int i = 0; i < options.faults.size(); i++) {
+      Fault fault = options.faults.get(i);
+      victimCount = options.victims(i);
+      int began = fleet.second() - fromSecond;
       if (fault == Fault.MIXED) {
-        mix(lastSecond, random);
+        mix(untilSecond, random);
       } else {
         inflict(fault, false, random);
       }
       Thread.sleep(CALM_MILLIS);
+      agenda.next(HOMECOMING_SECONDS);
+      episodes.add(
+          new Span.Episode(
+              fault.toString(), began, fleet.second() - fromSecond, members.takeRecoveries()));
     }
+    return episodes;
   }
 
   /**
@@ -150,7 +163,7 @@ public final class Faults {
 
   private void harmMembers(Fault fault, boolean mixed, Random random)
       throws IOException, InterruptedException {
-    Set<Integer> victims = members.draw(options.victims);
+    Set<Integer> victims = members.draw(victimCount);
     switch (fault) {
       case KILL_OWNER -> members.kill(victims);
       case KILL_HOST -> members.killHost();

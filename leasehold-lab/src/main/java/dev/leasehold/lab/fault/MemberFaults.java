@@ -39,9 +39,16 @@ final class MemberFaults {
 
   private static final int ROLLING_STEPS = 16;
 
+  /** What the agenda allows for finding the victims' keys, for a failure, and for a restart. */
+  private static final int AIMING_SECONDS = 2;
+
+  private static final int FAILURE_SECONDS = 10;
+  private static final int RESTART_SECONDS = 7;
+
   private final Fleet fleet;
   private final World world;
   private final Owners owners;
+  private final Agenda agenda;
   private final List<Integer> deck;
   private final Consumer<String> say;
   private final List<Span.Recovery> recoveries = new CopyOnWriteArrayList<>();
@@ -51,7 +58,8 @@ final class MemberFaults {
     void inflict() throws IOException;
   }
 
-  MemberFaults(Fleet fleet, Owners owners, Consumer<String> say) {
+  MemberFaults(Fleet fleet, Owners owners, Agenda agenda, Consumer<String> say) {
+    this.agenda = agenda;
     this.fleet = fleet;
     this.world = fleet.world();
     this.owners = owners;
@@ -60,8 +68,10 @@ final class MemberFaults {
     Collections.shuffle(deck, new Random(State.tag(world.seed())));
   }
 
-  List<Span.Recovery> recoveries() {
-    return List.copyOf(recoveries);
+  List<Span.Recovery> takeRecoveries() {
+    List<Span.Recovery> taken = List.copyOf(recoveries);
+    recoveries.clear();
+    return taken;
   }
 
   Set<Integer> everyone() {
@@ -80,6 +90,7 @@ final class MemberFaults {
   void kill(Set<Integer> victims) throws IOException, InterruptedException {
     fail("killing", victims, () -> fleet.kill(victims), 0);
     fleet.restart(victims);
+    agenda.next(FAILURE_SECONDS + RESTART_SECONDS);
     welcomeBack(victims);
   }
 
@@ -94,6 +105,7 @@ final class MemberFaults {
     fail("pausing", victims, () -> fleet.pause(victims), FAILURE_MILLIS);
     fleet.resume();
     Thread.sleep(WAKING_MILLIS);
+    agenda.next(FAILURE_SECONDS);
     welcomeBack(victims);
   }
 
@@ -120,13 +132,14 @@ final class MemberFaults {
   }
 
   /** Restarts members cleanly: one at a time, or a sixteenth of a large fleet at a time. */
-  void restartInTurn(List<Integer> members) throws IOException {
+  void restartInTurn(List<Integer> members) throws IOException, InterruptedException {
     int step = Math.max(1, world.members() / ROLLING_STEPS);
     for (int i = 0; i < members.size(); i += step) {
       Set<Integer> some = Set.copyOf(members.subList(i, Math.min(members.size(), i + step)));
       say.accept("restarting " + names(some) + " cleanly");
       fleet.leave(some);
       fleet.restart(some);
+      agenda.next(RESTART_SECONDS);
       fleet.welcomeBack(some);
     }
   }
@@ -135,6 +148,7 @@ final class MemberFaults {
       throws IOException, InterruptedException {
     fleet.doom(victims);
     markOrphans(victims);
+    agenda.next(AIMING_SECONDS);
     long faultNanos = System.nanoTime();
     harm.inflict();
     // Again, for the keys that changed owner in the last moments.

@@ -2,6 +2,7 @@ package dev.leasehold.lab.measure;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,17 +10,29 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A span's figures, under the names that the JSON gives them. docs/lab.md defines each. */
 public final class Figures {
   private static final int WINDOW_SECONDS = 5;
+  private static final String PART_LINE =
+      """
+
+      {fault}, {seconds} s: {errors} errors; longest read {longest_read_ms}, write \
+      {longest_write_ms} ms; unaffected keys' p99 {other_read_p99_ms}, {other_write_p99_ms} ms; \
+      {orphaned_keys} orphans, {recovery_ms} ms, {claims_per_orphaned_key} claims each""";
 
   private final Map<String, Object> fields = new LinkedHashMap<>();
   private final Map<String, double[]> bySecond = new LinkedHashMap<>();
+  private final List<Figures> parts = new ArrayList<>();
   private final Span span;
 
   public Figures(Span span) {
+    this(span, span.recoveries());
+  }
+
+  private Figures(Span span, List<Span.Recovery> recoveries) {
     this.span = span;
     int seconds = span.seconds();
     Timeline timeline = new Timeline();
@@ -43,7 +56,6 @@ public final class Figures {
     }
     put("hottest_key_moves_per_s", ratio(counter(Span.HOTTEST_KEY_CLAIMS), seconds));
     fields.put("false_expiries", counter(Span.FALSE_EXPIRIES));
-    List<Span.Recovery> recoveries = span.recoveries();
     long orphans = recoveries.stream().mapToLong(Span.Recovery::orphans).sum();
     fields.put("orphaned_keys", orphans);
     put("recovery_ms", recoveries.stream().mapToDouble(Span.Recovery::millis).max().orElse(0));
@@ -56,6 +68,37 @@ public final class Figures {
     bySecond.put("read_p99_ms", each(s -> timeline.reads(s, s + 1).percentileMillis(99)));
     bySecond.put("write_p99_ms", each(s -> timeline.writes(s, s + 1).percentileMillis(99)));
     fields.put("by_second", bySecond);
+    if (!span.episodes().isEmpty()) {
+      addPart(new Span.Episode("steady", 0, span.episodes().get(0).from(), List.of()), timeline);
+      span.episodes().forEach(episode -> addPart(episode, timeline));
+      fields.put("by_fault", parts.stream().map(Figures::partFields).toList());
+    }
+  }
+
+  private void addPart(Span.Episode episode, Timeline timeline) {
+    int until = Math.min(episode.until(), span.seconds());
+    if (until > episode.from()) {
+      List<Timeline.Slice> slices = timeline.slices(episode.from(), until, 0);
+      Span seconds =
+          new Span(
+              span.offeredRate(),
+              until - episode.from(),
+              slices,
+              Map.of(),
+              Map.of(),
+              Map.of(),
+              List.of());
+      Figures part = new Figures(seconds, episode.recoveries());
+      part.fields.put("fault", episode.fault());
+      parts.add(part);
+    }
+  }
+
+  /** Counters and usage are known only for a whole span, so a part has just those of its line. */
+  private Map<String, Object> partFields() {
+    Map<String, Object> named = new LinkedHashMap<>(fields);
+    named.keySet().removeIf(name -> !PART_LINE.contains("{" + name + "}"));
+    return named;
   }
 
   private double[] each(IntToDoubleFunction ofSecond) {
@@ -81,9 +124,9 @@ public final class Figures {
 
   private void putUsage(String name, Map<String, Double> byKind, int divisor) {
     put(name, byKind.values().stream().mapToDouble(amount -> amount / divisor).sum());
-    Map<String, Double> parts = new TreeMap<>();
-    byKind.forEach((kind, amount) -> parts.put(kind, rounded(amount / divisor)));
-    fields.put(name + "_by_kind", parts);
+    Map<String, Double> shares = new TreeMap<>();
+    byKind.forEach((kind, amount) -> shares.put(kind, rounded(amount / divisor)));
+    fields.put(name + "_by_kind", shares);
   }
 
   private long counter(String name) {
@@ -144,7 +187,8 @@ public final class Figures {
         claims each; longest read {longest_affected_read_ms}, write {longest_affected_write_ms} ms
         others  read p99 {other_read_p99_ms}, longest {longest_other_read_ms} ms; write p99 \
         {other_write_p99_ms}, longest {longest_other_write_ms} ms""";
-    return fill(span.recoveries().isEmpty() ? text : text + afterFaults);
+    return fill(span.recoveries().isEmpty() ? text : text + afterFaults)
+        + parts.stream().map(part -> part.fill(PART_LINE)).collect(Collectors.joining());
   }
 
   /** Puts the figures into a text that names them in braces. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /**
  * What was measured while one rate was offered. Several hosts' spans add up to one.
@@ -21,7 +22,7 @@ public record Span(
     Map<String, Long> counters,
     Map<String, Double> cpuSeconds,
     Map<String, Double> memoryMib,
-    List<Recovery> recoveries) {
+    List<Episode> episodes) {
 
   /** The counter of times that the hottest key was claimed. */
   public static final String HOTTEST_KEY_CLAIMS = "hottestKeyClaims";
@@ -32,6 +33,13 @@ public record Span(
   /** How long the keys of failed owners took to become writable, and the claims made for them. */
   public record Recovery(double millis, long orphans, long claims) {}
 
+  /** One fault and the calm after it, in seconds from the start of the span. */
+  public record Episode(String fault, int from, int until, List<Recovery> recoveries) {
+    private Episode plus(Episode other) {
+      return new Episode(fault, from, until, join(recoveries, other.recoveries));
+    }
+  }
+
   /** Adds what another host measured over the same time. */
   public Span plus(Span other) {
     return new Span(
@@ -41,7 +49,13 @@ public record Span(
         add(counters, other.counters, Long::sum),
         add(cpuSeconds, other.cpuSeconds, Double::sum),
         add(memoryMib, other.memoryMib, Double::sum),
-        join(recoveries, other.recoveries));
+        IntStream.range(0, episodes.size())
+            .mapToObj(i -> episodes.get(i).plus(other.episodes.get(i)))
+            .toList());
+  }
+
+  List<Recovery> recoveries() {
+    return episodes.stream().flatMap(episode -> episode.recoveries.stream()).toList();
   }
 
   private static <T> List<T> join(List<T> first, List<T> second) {

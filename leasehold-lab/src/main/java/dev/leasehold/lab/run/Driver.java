@@ -11,6 +11,7 @@ import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.lab.process.Usage;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Offers load to a fleet that has its keys, and measures what comes of it. */
 final class Driver {
-  private static final int LATEST_FAULT_SECOND = 10;
 
   private final Fleet fleet;
   private final Processes processes;
@@ -77,16 +77,14 @@ final class Driver {
     Map<String, Double> cpuBefore = Usage.cpuSeconds(processes);
 
     int until = from + seconds;
-    Future<?> harm = options.any() ? start(faults, from, until) : null;
+    Future<List<Span.Episode>> harm = options.any() ? start(faults, from, until) : null;
     watch(from, until - 1, "");
     // The stop is announced a second ahead, so that every member's load ends on the same tick.
     while (harm != null && !harm.isDone()) {
       until++;
       watch(until - 2, until - 1, "");
     }
-    if (harm != null) {
-      harm.get();
-    }
+    List<Span.Episode> episodes = harm == null ? List.of() : harm.get();
     fleet.offer(until, 0);
     fleet.sleepUntil(until);
     Map<String, Double> cpu = Usage.cpuSeconds(processes);
@@ -106,17 +104,11 @@ final class Driver {
         counters,
         cpu,
         Usage.memoryMib(processes),
-        faults.recoveries());
+        episodes);
   }
 
-  private Future<?> start(Faults faults, int from, int until) {
-    FutureTask<Boolean> task =
-        new FutureTask<>(
-            () -> {
-              fleet.sleepUntil(from + Math.min(LATEST_FAULT_SECOND, (until - from) / 4.0));
-              faults.inflict(until);
-              return true;
-            });
+  private Future<List<Span.Episode>> start(Faults faults, int from, int until) {
+    FutureTask<List<Span.Episode>> task = new FutureTask<>(() -> faults.inflict(from, until));
     Thread thread = new Thread(task, "faults");
     thread.setDaemon(true);
     thread.start();
