@@ -56,8 +56,7 @@ public final class Traffic {
     seats = new Seats(world);
     guests = new Guests(new int[0], member, world.members());
     UniformRandomProvider source = random::nextLong;
-    // Skewed players would soon have paid all of their gold into the hot bank.
-    double skew = workload == Workload.HOTBANK ? 0 : PLAYER_SKEW;
+    double skew = workload.isEven() ? 0 : PLAYER_SKEW;
     ranks = RejectionInversionZipfSampler.of(source, world.rows(), skew);
     if (workload == Workload.UNSTICKY) {
       DiscreteSampler any = RejectionInversionZipfSampler.of(source, world.keys(), SHARED_SKEW);
@@ -124,7 +123,7 @@ public final class Traffic {
     int guest = now.from.length == 0 ? -1 : random.nextInt(-1, now.from.length);
     int player = playerOf(guest < 0 ? member : now.from[guest]);
     if (guest < 0 || world.refuge(player, now.hosts) == now.position) {
-      boolean visit = workload != Workload.HOTBANK && random.nextDouble() < VISITOR_SHARE;
+      boolean visit = !workload.isEven() && random.nextDouble() < VISITOR_SHARE;
       operate(visit ? playerOf(otherMember()) : player, false, sink);
     }
   }

@@ -10,7 +10,8 @@ public enum Workload {
   UNSTICKY(0.7, 1, 0),
   TRADES(0.85, 0.2, 0.5),
   HOTKEY(0, 1, 0),
-  HOTBANK(0, 0, 1);
+  HOTBANK(0, 0, 1),
+  SAVES(0, 0, 0);
 
   /** The share of operations that are reads. */
   public final double reads;
@@ -25,6 +26,14 @@ public enum Workload {
     this.reads = reads;
     this.shared = shared;
     this.transfers = transfers;
+  }
+
+  /**
+   * Whether each member uses only its own players, and all of them evenly. Skewed players would
+   * soon have paid all of their gold into the hot bank, and skewed saves would share commits.
+   */
+  boolean isEven() {
+    return this == HOTBANK || this == SAVES;
   }
 
   @Override
