@@ -187,6 +187,31 @@ class ServerCommandsTest {
     }
   }
 
+  @Test
+  void aCoordinatorThatIsWipedWithoutARebuildReusesNoMemberId() throws Exception {
+    addresses = TestPorts.servers(2);
+    Address coordinator = addresses.get(0);
+    ClusterFile.create(List.of(coordinator), 1, List.of(addresses.subList(1, 2))).write(config());
+    for (Address address : addresses) {
+      start(address, data(address)).ready().join();
+    }
+    try (Leasehold old = Leasehold.builder().coordinators(coordinator.toString()).start()) {
+      Table<String> before = old.table("t", Codecs.string());
+      putPatiently(before, "before");
+      long oldMember = before.owner("key").orElseThrow().member();
+
+      servers.remove(coordinator).abort();
+      start(coordinator, root.resolve("empty")).ready().join();
+      try (Leasehold fresh = Leasehold.builder().coordinators(coordinator.toString()).start()) {
+        Table<String> after = fresh.table("t", Codecs.string());
+        putPatiently(after, "after");
+
+        assertThat(before.get("key")).isEqualTo("after");
+        assertThat(after.owner("key").orElseThrow().member()).isGreaterThan(oldMember);
+      }
+    }
+  }
+
   private static void putPatiently(Table<String> table, String value) throws InterruptedException {
     while (true) {
       try {
@@ -196,5 +221,30 @@ class ServerCommandsTest {
         Thread.sleep(10);
       }
     }
+  }
+
+  @Test
+  void aFolderWithTheIdentityOfFormatOneIsOpenedAndALaterOneIsRefused() throws IOException {
+    Address address = TestPorts.servers(1).get(0);
+    ClusterFile cluster = ClusterFile.create(List.of(address), 1, List.of());
+    cluster.write(config());
+    String sample =
+        """
+      format=1
+      cluster-id=%s
+      group=leases
+      address=%s
+      replicas=1
+      shards=0
+      generation=1
+      directories=1
+      """
+            .formatted(cluster.clusterId(), address);
+    Path identity = Files.createDirectory(data(address)).resolve("identity");
+
+    Files.writeString(identity, sample.replace("format=1", "format=2"));
+    assertThatThrownBy(() -> start(address, data(address))).hasMessageContaining("format=2");
+    Files.writeString(identity, sample);
+    assertThat(start(address, data(address)).ready()).succeedsWithin(PATIENCE);
   }
 }

@@ -117,7 +117,11 @@ final class BackupMessages {
     }
   }
 
-  /** Adds records to an unused shard, which serves no member from the first load to the last. */
+  /**
+   * Adds records to an unused shard, which serves no member from the first load to the last.
+   *
+   * @param horizonMillis the backup's horizon; in the check, the caller's wall time
+   */
   record Load(long backup, List<Entry> entries, Stage stage, long versionFloor, long horizonMillis)
       implements Message {
     enum Stage {

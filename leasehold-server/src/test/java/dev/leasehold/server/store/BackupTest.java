@@ -14,6 +14,7 @@ import dev.leasehold.store.Row;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -156,5 +157,18 @@ class BackupTest {
         };
     String id = cluster.equals(source) ? "old" : "new";
     return new Backups(id, cluster.shards.size(), shards, cluster.env().clock());
+  }
+
+  @Test
+  void aRestoreRefusesAShardWhoseClockWouldDropTheReceipts() throws IOException {
+    backups(source, request -> {}).write(file);
+    try (TestShards ahead = new TestShards(1, Duration.ofDays(365).toMillis())) {
+      ahead.wallSkewMillis = 0;
+      assertThatThrownBy(() -> backups(ahead, request -> {}).restore(file))
+          .hasMessageContaining("clock is far ahead");
+      ahead.pass(12_500);
+      backups(ahead, request -> {}).restore(file);
+      assertThat(ahead.shards.get(0).summary().backup).isNotZero();
+    }
   }
 }

@@ -186,7 +186,7 @@ class DirectoryScenariosTest {
     List<Reply> replies =
         a.take("inventory", 10_000).stream().map(key -> b.waitFor(key, a)).toList();
     fleet.throughout(1900, a.recalled::isEmpty);
-    fleet.within(1000, () -> !a.recalled.isEmpty());
+    fleet.within(500, () -> !a.recalled.isEmpty());
     fleet.run(200);
     assertThat(a.recalled).as("one round").hasSizeBetween(1, 1000);
     fleet.within(4000, Service.allGranted(replies));
