@@ -1,6 +1,7 @@
 package dev.leasehold.store;
 
 import dev.leasehold.RequestId;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,8 +74,9 @@ public interface Store extends AutoCloseable {
      * Connects. It is called once, on the thread that starts the member, and may block.
      *
      * @param clusterId the store must refuse a cluster other than the one whose data it holds
+     * @param receiptRetention how long to keep archived receipts, from the cluster file
      * @param engine runs replies on the member's engine thread
      */
-    Store open(String clusterId, Executor engine);
+    Store open(String clusterId, Duration receiptRetention, Executor engine);
   }
 }

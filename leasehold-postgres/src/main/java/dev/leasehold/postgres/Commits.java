@@ -49,7 +49,6 @@ final class Commits implements Lane.Work<Commits.Pending> {
             String.class,
             "commit",
             lineage,
-            session.lane(),
             Columns.numbers(batch, pending -> pending.commit.member()),
             Columns.numbers(batch, pending -> pending.commit.sequence()),
             Columns.numbers(batch, pending -> pending.commit.showOldMillis()),

@@ -91,7 +91,6 @@ final class Loads implements Lane.Work<Loads.Ask> {
                 byte[].class,
                 "load",
                 lineage,
-                session.lane(),
                 Lane.BATCH_BYTES,
                 Columns.bytes(batch, ask -> Schema.keyBytes(ask.key)),
                 Columns.numbers(batch, ask -> ask.number),
@@ -110,7 +109,6 @@ final class Loads implements Lane.Work<Loads.Ask> {
             Boolean.class,
             "purge",
             lineage,
-            session.lane(),
             System.currentTimeMillis(),
             retention.toMillis(),
             PURGE_ROWS);

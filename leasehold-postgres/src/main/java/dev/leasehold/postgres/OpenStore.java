@@ -16,8 +16,11 @@ final class OpenStore implements Store {
   private final Lane<Loads.Ask> loads;
 
   OpenStore(Session.Connector connector, UUID lineage, Duration retention, Executor engine) {
-    commits = new Lane<>("commits", new Session(connector), new Commits(lineage), engine);
-    loads = new Lane<>("loads", new Session(connector), new Loads(lineage, retention), engine);
+    Progress progress = new Progress();
+    commits = new Lane<>("commits", new Session(connector, progress), new Commits(lineage), engine);
+    loads =
+        new Lane<>(
+            "loads", new Session(connector, progress), new Loads(lineage, retention), engine);
   }
 
   @Override

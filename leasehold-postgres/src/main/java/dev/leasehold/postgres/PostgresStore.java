@@ -13,14 +13,11 @@ import org.postgresql.Driver;
  * first member creates. Each member holds two connections, which may lead through PgBouncer.
  */
 public final class PostgresStore implements Store.Provider {
-  private static final Duration DEFAULT_RETENTION = Duration.ofHours(24);
 
   private final Session.Connector connector;
-  private final Duration retention;
 
-  private PostgresStore(Session.Connector connector, Duration retention) {
+  private PostgresStore(Session.Connector connector) {
     this.connector = connector;
-    this.retention = retention;
   }
 
   /**
@@ -42,34 +39,24 @@ public final class PostgresStore implements Store.Provider {
       throw new IllegalArgumentException(
           "The store needs a JDBC URL, like jdbc:postgresql://HOST:5432/DATABASE?user=NAME");
     }
-    return new PostgresStore(() -> new Driver().connect(trimmed, defaults), DEFAULT_RETENTION);
+    return new PostgresStore(() -> new Driver().connect(trimmed, defaults));
   }
 
   /** Takes two connections from a source, and keeps them until they fail or the member closes. */
   public static PostgresStore from(DataSource source) {
-    return new PostgresStore(source::getConnection, DEFAULT_RETENTION);
-  }
-
-  /**
-   * Returns a store that remembers request ids for this long, in place of 24 hours. If members
-   * differ, the shortest time counts.
-   */
-  public PostgresStore withReceiptRetention(Duration time) {
-    if (time.compareTo(Duration.ofSeconds(1)) < 0) {
-      throw new IllegalArgumentException("Receipts must be kept for at least 1 s, not " + time);
-    }
-    return new PostgresStore(connector, time);
+    return new PostgresStore(source::getConnection);
   }
 
   /**
    * {@inheritDoc}
    *
    * @throws IllegalStateException if the database cannot be reached, holds another cluster's data
-   *     or a newer format, or has a setting that can lose acknowledged writes
+   *     or a newer format, has a setting that can lose acknowledged writes, or is known to have
+   *     lost some
    */
   @Override
-  public Store open(String clusterId, Executor engine) {
-    try (Session session = new Session(connector)) {
+  public Store open(String clusterId, Duration retention, Executor engine) {
+    try (Session session = new Session(connector, new Progress())) {
       return new OpenStore(connector, Schema.open(session, clusterId), retention, engine);
     } catch (SQLException e) {
       throw new IllegalStateException("Cannot keep data in PostgreSQL: " + Session.reason(e), e);

@@ -27,7 +27,7 @@ final class Schema {
       throw new SQLException(
           "The data has format " + format + ", but this build knows only format " + FORMAT + ".");
     }
-    return session.call(UUID.class, "open", clusterId, session.lane());
+    return session.call(UUID.class, "open", null, clusterId);
   }
 
   private static String script() {

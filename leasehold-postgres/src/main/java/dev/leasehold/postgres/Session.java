@@ -6,8 +6,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
 import org.postgresql.util.PSQLException;
@@ -23,28 +25,52 @@ final class Session implements AutoCloseable {
   /** How long the server may be silent before it counts as gone. */
   static final int PATIENCE_SECONDS = 5;
 
+  private static final String WRITES_LOST = "LH001";
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   private final Connector connector;
-  private final long lane = ThreadLocalRandom.current().nextLong();
-  private volatile @Nullable Connection connection;
+  private final Progress progress;
 
-  Session(Connector connector) {
+  /** Names this session to the server, across its connections. */
+  private final long lane = ThreadLocalRandom.current().nextLong();
+
+  private volatile @Nullable Connection connection;
+  private long calls;
+
+  Session(Connector connector, Progress progress) {
+    this.progress = progress;
     this.connector = connector;
   }
 
-  /** Returns the number that names this session to the server, across its connections. */
-  long lane() {
-    return lane;
+  /**
+   * Calls a procedure of the schema, and returns its last parameter once that is durable.
+   *
+   * @param lineage the data that this member knows, or null before it has opened the store
+   */
+  <T> T call(Class<T> answer, String procedure, @Nullable UUID lineage, Object... arguments)
+      throws SQLException {
+    long number = ++calls;
+    @Nullable Object[] all =
+        Stream.concat(Stream.of(progress.ticket(lane, number), lineage), Stream.of(arguments))
+            .toArray();
+    try {
+      T result =
+          query(
+              answer,
+              "CALL leasehold." + procedure + "(" + "?, ".repeat(all.length) + "NULL)",
+              all);
+      progress.answered(lane, number);
+      return result;
+    } catch (SQLException e) {
+      if (WRITES_LOST.equals(e.getSQLState())) {
+        // Members that saw none of the lost writes cannot tell, and would build on what is left.
+        query(Boolean.class, "CALL leasehold.halt(?, NULL)", lineage);
+      }
+      throw e;
+    }
   }
 
-  /** Calls a procedure of the schema, and returns its last parameter once that is durable. */
-  <T> T call(Class<T> answer, String procedure, Object... arguments) throws SQLException {
-    String call = "CALL leasehold." + procedure + "(" + "?, ".repeat(arguments.length) + "NULL)";
-    return query(answer, call, arguments);
-  }
-
-  <T> T query(Class<T> answer, String sql, Object... arguments) throws SQLException {
+  <T> T query(Class<T> answer, String sql, @Nullable Object... arguments) throws SQLException {
     try (PreparedStatement statement = connection().prepareStatement(sql)) {
       // A named statement would be lost when a pooler changes the server connection.
       statement.unwrap(PGStatement.class).setPrepareThreshold(0);

@@ -23,6 +23,8 @@ CREATE TABLE leasehold.store (
   cluster_id     text,
   -- Changes with each restore, which shuts out the members that knew the data before it.
   lineage        uuid    NOT NULL DEFAULT gen_random_uuid(),
+  -- A member has found that acknowledged writes are gone. Nothing is served until after_restore.
+  halted         boolean NOT NULL DEFAULT false,
   horizon_millis bigint  NOT NULL DEFAULT 0,
   -- The highest of any purged row. They stand in for every row that is absent.
   purged_epoch   bigint  NOT NULL DEFAULT 0,
@@ -55,16 +57,41 @@ CREATE TABLE leasehold.receipts (
   PRIMARY KEY (issued_millis, key, request)
 ) WITH (autovacuum_vacuum_scale_factor = 0.02);
 
+-- The newest call on each of the members' connections.
+CREATE TABLE leasehold.lanes (
+  lane      bigint      PRIMARY KEY,
+  last_call bigint      NOT NULL,
+  called_at timestamptz NOT NULL DEFAULT now()
+) WITH (fillfactor = 10);
+
 CREATE FUNCTION leasehold.now_millis() RETURNS bigint LANGUAGE sql STABLE
 AS $$ SELECT (extract(epoch FROM now()) * 1000)::bigint $$;
 
 CREATE FUNCTION leasehold.sized(bytes bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
 AS $$ SELECT coalesce(int4send(octet_length(bytes)) || bytes, int4send(-1)) $$;
 
+-- A ticket is a call's lane and number, and then the same pair for the last answer that its member
+-- got on each lane. A promoted standby or a backup that lacks one of those is behind.
+CREATE FUNCTION leasehold.is_behind(ticket bigint[]) RETURNS boolean LANGUAGE plpgsql STABLE
+AS $$
+BEGIN
+  FOR i IN 3 .. cardinality(ticket) BY 2 LOOP
+    IF NOT EXISTS (SELECT FROM leasehold.lanes
+                   WHERE lane = ticket[i] AND last_call >= ticket[i + 1]) THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
+END $$;
+
 -- Starts every transaction. A setting can change at any time, so each one checks them.
-CREATE FUNCTION leasehold.enter(known_lineage uuid, lane bigint) RETURNS void LANGUAGE plpgsql
+CREATE FUNCTION leasehold.enter(ticket bigint[], known_lineage uuid) RETURNS void LANGUAGE plpgsql
 AS $$
 DECLARE
+  store leasehold.store;
+  lost constant text := 'The database has lost acknowledged writes, as when an asynchronous '
+    'standby is promoted. Bring back the copy that has them, or accept the loss: stop every '
+    'member, and CALL leasehold.after_restore().';
   unsafe text := CASE
     WHEN current_setting('fsync') = 'off' THEN 'fsync'
     WHEN current_setting('full_page_writes') = 'off' THEN 'full_page_writes'
@@ -88,30 +115,51 @@ BEGIN
     set_config('lock_timeout', '2s', true),
     -- A server process that waits for its standby does not notice that its member has hung up.
     -- Resends queue behind it here, so that they do not leave one more such process each.
-    pg_advisory_xact_lock(lane),
-    -- A commit that was cancelled, or cut short by a restart, is visible before the standby has it.
-    -- This makes even a transaction that only reads write to the log behind all that it saw, and
-    -- wait for the standby.
-    pg_logical_emit_message(true, 'leasehold', '');
-  IF known_lineage <> (SELECT lineage FROM leasehold.store WHERE only_row) THEN
+    pg_advisory_xact_lock(ticket[1]);
+  SELECT * INTO store FROM leasehold.store WHERE only_row;
+  IF known_lineage <> store.lineage THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE =
       'The database has been restored or replaced since this member started. Restart the member.';
+  ELSIF store.halted THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = lost;
+  ELSIF leasehold.is_behind(ticket) THEN
+    RAISE SQLSTATE 'LH001' USING MESSAGE = lost;
   END IF;
+  -- A commit that was cancelled, or cut short by a restart, is visible before the standby has it.
+  -- This also makes a transaction that only reads write to the log behind all that it saw, and
+  -- wait for the standby.
+  INSERT INTO leasehold.lanes AS l (lane, last_call) VALUES (ticket[1], ticket[2])
+  ON CONFLICT (lane) DO UPDATE SET last_call = greatest(l.last_call, ticket[2]), called_at = now();
 END $$;
 
-CREATE PROCEDURE leasehold.open(cluster text, lane bigint, INOUT answer uuid) LANGUAGE plpgsql
+CREATE PROCEDURE leasehold.halt(known_lineage uuid, INOUT answer boolean)
+LANGUAGE plpgsql
+AS $$
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  UPDATE leasehold.store SET halted = true WHERE only_row AND lineage = known_lineage;
+  answer := FOUND;
+  COMMIT;
+END $$;
+
+CREATE PROCEDURE leasehold.open(
+  ticket bigint[], known_lineage uuid, cluster text, INOUT answer uuid) LANGUAGE plpgsql
 AS $$
 DECLARE
   holder text;
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter(NULL, lane);
+  PERFORM leasehold.enter(ticket, known_lineage);
   IF EXISTS (SELECT FROM pg_class
              WHERE relnamespace = 'leasehold'::regnamespace AND relpersistence = 'u') THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE =
       'A table in the schema leasehold is unlogged, so a crash would empty it. Make it logged.';
   END IF;
+  DELETE FROM leasehold.lanes WHERE lane = ANY (ARRAY(
+    SELECT lane FROM leasehold.lanes WHERE called_at < now() - interval '7 days'
+    FOR UPDATE SKIP LOCKED));
   UPDATE leasehold.store SET cluster_id = cluster WHERE only_row AND cluster_id IS NULL;
   SELECT cluster_id, lineage INTO holder, answer FROM leasehold.store WHERE only_row;
   IF holder <> cluster THEN
@@ -127,7 +175,7 @@ END $$;
 -- does that to all of them before it writes any. Every batch takes its locks in the order of its
 -- keys, so no two can deadlock.
 CREATE PROCEDURE leasehold.commit(
-  known_lineage uuid, lane bigint,
+  ticket bigint[], known_lineage uuid,
   members bigint[], sequences bigint[], show_olds bigint[],
   step_commits bigint[], keys bytea[], epochs bigint[], versions bigint[],
   newest_requests bigint[], ledgers bytea[], new_values bytea[],
@@ -142,7 +190,7 @@ DECLARE
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter(known_lineage, lane);
+  PERFORM leasehold.enter(ticket, known_lineage);
   FOR step IN
     SELECT * FROM unnest(step_commits, keys, epochs, versions, newest_requests, ledgers, new_values)
       AS s(n, key, epoch, version, newest_request, ledger, value)
@@ -187,7 +235,7 @@ END $$;
 -- order of their keys. The answer is the horizon and then one part for each, until it holds
 -- max_bytes; the member asks for the rest again.
 CREATE PROCEDURE leasehold.load(
-  known_lineage uuid, lane bigint, max_bytes bigint,
+  ticket bigint[], known_lineage uuid, max_bytes bigint,
   keys bytea[], numbers bigint[], requests bytea[], claims boolean[],
   INOUT answer bytea) LANGUAGE plpgsql
 AS $$
@@ -201,7 +249,7 @@ DECLARE
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter(known_lineage, lane);
+  PERFORM leasehold.enter(ticket, known_lineage);
   -- No row is purged between reading the floors and finding that row absent.
   PERFORM pg_advisory_xact_lock_shared(1818583411, 2);
   SELECT * INTO purged FROM leasehold.store WHERE only_row;
@@ -251,7 +299,7 @@ END $$;
 -- Moves the horizon, drops some of the receipts and empty rows behind it, and answers whether
 -- more are left. The horizon never goes back, so it follows the slower of two clocks.
 CREATE PROCEDURE leasehold.purge(
-  known_lineage uuid, lane bigint, member_now_millis bigint, retention_millis bigint,
+  ticket bigint[], known_lineage uuid, member_now_millis bigint, retention_millis bigint,
   max_rows integer, INOUT answer boolean) LANGUAGE plpgsql
 AS $$
 DECLARE
@@ -260,7 +308,7 @@ DECLARE
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter(known_lineage, lane);
+  PERFORM leasehold.enter(ticket, known_lineage);
   answer := false;
   IF pg_try_advisory_xact_lock(1818583411, 3) THEN
     UPDATE leasehold.store SET horizon_millis = greatest(
@@ -276,7 +324,7 @@ BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   IF EXISTS (SELECT FROM leasehold.rows WHERE empty_since_millis <= horizon) THEN
-    PERFORM leasehold.enter(known_lineage, lane);
+    PERFORM leasehold.enter(ticket, known_lineage);
     IF pg_try_advisory_xact_lock(1818583411, 3) THEN
       PERFORM pg_advisory_xact_lock(1818583411, 2);
       WITH gone AS (
@@ -300,6 +348,7 @@ CREATE PROCEDURE leasehold.after_restore() LANGUAGE sql
 AS $$
   UPDATE leasehold.store SET
     lineage = gen_random_uuid(),
+    halted = false,
     horizon_millis = greatest(horizon_millis, leasehold.now_millis());
 $$;
 

@@ -154,7 +154,7 @@ class BatchTest {
     member.commit(write("kept", 1, 2, "sword", TestMember.receiptOfNow())).get();
     claimTogether(member.client(), numbers(5000), 7);
 
-    SERVER.connect(store.withReceiptRetention(Duration.ofSeconds(1)));
+    SERVER.connect(store, Duration.ofSeconds(1));
     TestServer.await(() -> SERVER.sql("select key from leasehold.rows").size() == 2);
     assertThat(SERVER.sql("select key from leasehold.receipts")).isEmpty();
     assertThat(member.claim("0", 7).get()).extracting("row", "epoch").containsExactly(null, 7L);

@@ -2,6 +2,7 @@ package dev.leasehold.postgres;
 
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
@@ -138,6 +139,28 @@ class DurabilityTest {
     assertThat(retry.horizonMillis()).isGreaterThanOrEqualTo(lost.id().issuedAtMillis());
     assertThat(fresh.commit(write("ada", 2, 2, "new")).get()).isTrue();
     assertThat(late).isNotDone();
+  }
+
+  @Test
+  void promotingAStandbyThatLacksAnAcknowledgedWriteStopsEveryMemberUntilTheLossIsAccepted()
+      throws Exception {
+    TestMember owner = SERVER.member("owner");
+    owner.create("ada", "old");
+    SERVER.postgres.stopStandby();
+    SERVER.sql("alter system set synchronous_standby_names = ''");
+    SERVER.sql("select pg_reload_conf()");
+    assertThat(owner.commit(write("ada", 1, 2, "lost")).get()).isTrue();
+
+    SERVER.postgres.promoteStandby();
+    // The owner makes no further call, and is noticed all the same.
+    TestServer.await(() -> SERVER.sql("select halted from leasehold.store").contains("t"));
+    var read = owner.read("ada");
+    assertThatThrownBy(() -> SERVER.member("newcomer"))
+        .hasMessageContaining("lost acknowledged writes");
+
+    SERVER.sql("call leasehold.after_restore()");
+    assertThat(SERVER.member("fresh").read("ada").get()).isEqualTo("old");
+    assertThat(read).isNotDone();
   }
 
   private static void awaitCommitWaitingForStandby() throws Exception {

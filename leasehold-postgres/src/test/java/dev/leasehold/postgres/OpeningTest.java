@@ -3,6 +3,10 @@ package dev.leasehold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.RequestId;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -64,7 +68,10 @@ class OpeningTest {
   @Test
   void anotherClusterIsRefused() {
     SERVER.member("first");
-    assertThatThrownBy(() -> PostgresStore.at(SERVER.postgres.url()).open("other", Runnable::run))
+    assertThatThrownBy(
+            () ->
+                PostgresStore.at(SERVER.postgres.url())
+                    .open("other", TestServer.RETENTION, Runnable::run))
         .hasMessageContainingAll(TestServer.CLUSTER, "other");
   }
 
@@ -105,5 +112,18 @@ class OpeningTest {
     TestMember member = new TestMember(SERVER.connect(PostgresStore.at(url)));
     member.create("ada", "sword");
     assertThat(member.read("ada").get()).isEqualTo("sword");
+  }
+
+  @Test
+  void aStoredDatabaseOfFormatOneIsOpened() throws Exception {
+    SERVER.sql(Files.readString(Path.of("src/test/resources/postgres-v1.sql")));
+    TestMember member = SERVER.member("member");
+    RequestId order = RequestId.of("order", Instant.parse("2100-01-01T00:00:00Z"));
+
+    assertThat(member.read("ada").get()).isEqualTo("sword");
+    assertThat(member.claim("ada", 6).get().epoch()).isEqualTo(7);
+    assertThat(member.client().findReceipt(TestMember.key("ada"), order).receipt().result())
+        .containsExactly(9);
+    assertThat(member.commit(TestMember.write("ada", 7, 2, "shield")).get()).isTrue();
   }
 }

@@ -61,6 +61,6 @@ class PgBouncerContractTest extends StoreContract {
   @Override
   protected StoreClient connect(Duration retention) {
     String url = "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres";
-    return SERVER.connect(PostgresStore.at(url).withReceiptRetention(retention));
+    return SERVER.connect(PostgresStore.at(url), retention);
   }
 }

@@ -10,6 +10,6 @@ class PostgresContractTest extends StoreContract {
 
   @Override
   protected StoreClient connect(Duration retention) {
-    return SERVER.connect(PostgresStore.at(SERVER.postgres.url()).withReceiptRetention(retention));
+    return SERVER.connect(PostgresStore.at(SERVER.postgres.url()), retention);
   }
 }

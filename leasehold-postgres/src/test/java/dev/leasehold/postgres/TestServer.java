@@ -14,6 +14,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 final class TestServer
     implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
   static final String CLUSTER = "test-cluster";
+  static final Duration RETENTION = Duration.ofDays(1);
 
   private final List<StoreClient> members = new ArrayList<>();
   private final List<ExecutorService> engines = new ArrayList<>();
@@ -84,8 +86,12 @@ final class TestServer
   }
 
   StoreClient connect(Store.Provider provider) {
+    return connect(provider, RETENTION);
+  }
+
+  StoreClient connect(Store.Provider provider, Duration retention) {
     ExecutorService engine = Executors.newSingleThreadExecutor();
-    StoreClient member = new StoreClient(provider.open(CLUSTER, engine), engine);
+    StoreClient member = new StoreClient(provider.open(CLUSTER, retention, engine), engine);
     synchronized (members) {
       engines.add(engine);
       members.add(member);

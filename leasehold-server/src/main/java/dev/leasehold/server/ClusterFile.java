@@ -154,7 +154,7 @@ public record ClusterFile(
             .filter(g -> g.kind() == Group.Kind.DIRECTORY)
             .map(Group::replicas)
             .toList();
-    return new Layout(clusterId, coordinators, partitions, shards);
+    return new Layout(clusterId, coordinators, partitions, shards, receiptRetention);
   }
 
   /** Returns every server's address. */

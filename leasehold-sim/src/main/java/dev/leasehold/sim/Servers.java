@@ -69,7 +69,8 @@ final class Servers implements AutoCloseable {
             IntStream.range(0, mix.partitions())
                 .mapToObj(i -> addresses(coordinatorMachines, PORT + 1 + i))
                 .toList(),
-            shards.stream().map(machines -> addresses(machines, PORT)).toList());
+            shards.stream().map(machines -> addresses(machines, PORT)).toList(),
+            mix.retention());
     this.<Runnable>add(
         coordinatorMachines,
         layout.coordinators(),

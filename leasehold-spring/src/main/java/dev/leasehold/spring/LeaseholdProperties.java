@@ -56,13 +56,9 @@ public record LeaseholdProperties(
    * @param url The JDBC URL.
    * @param username The user, if it is not in the URL.
    * @param password The password, if it is not in the URL.
-   * @param receiptRetention How long request ids are remembered. Default: 24h.
    */
   public record Postgres(
-      @Nullable String url,
-      @Nullable String username,
-      @Nullable String password,
-      @Nullable Duration receiptRetention) {
+      @Nullable String url, @Nullable String username, @Nullable String password) {
     /** Leaves out whatever may hold the password. */
     @Override
     public String toString() {

@@ -7,7 +7,6 @@ import dev.leasehold.store.Store;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,11 +58,8 @@ final class Settings {
       throw new IllegalArgumentException("add the dependency dev.leasehold:leasehold-postgres");
     }
     String url = required("postgres.url", postgres.url());
-    PostgresStore store =
-        PostgresStore.at(
-            with(with(url, "user", postgres.username()), "password", postgres.password()));
-    Duration retention = postgres.receiptRetention();
-    return retention == null ? store : store.withReceiptRetention(retention);
+    return PostgresStore.at(
+        with(with(url, "user", postgres.username()), "password", postgres.password()));
   }
 
   private static String with(String url, String parameter, @Nullable String value) {

@@ -44,7 +44,8 @@ final class EmbeddedServers implements AutoCloseable {
             clusterId,
             leases.replicas(),
             List.of(directory.replicas()),
-            shards.stream().map(SoloReplica::replicas).toList());
+            shards.stream().map(SoloReplica::replicas).toList(),
+            RECEIPT_RETENTION);
     leases.start(new LeaseRole(wrap.apply(leases.env()), leases, layout, GENERATION, Audit.NONE));
     directory.start(
         new DirectoryRole(wrap.apply(directory.env()), directory, layout, GENERATION, Audit.NONE));

@@ -100,7 +100,7 @@ class EmbeddedClusterTest {
   void aClusterOnAnotherStoreOpensThatStore() {
     try (EmbeddedCluster other =
         EmbeddedCluster.start(
-            (clusterId, engine) -> {
+            (clusterId, retention, engine) -> {
               throw new IllegalStateException("opened the other store");
             })) {
       assertThatThrownBy(other::member).hasMessage("opened the other store");

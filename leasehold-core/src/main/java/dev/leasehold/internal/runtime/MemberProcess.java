@@ -87,7 +87,10 @@ public final class MemberProcess {
               ? "This cluster has no bundled store, so the builder needs store(...)"
               : "This cluster has a bundled store, so the builder must not be given store(...)");
     }
-    Store opened = provider == null ? null : provider.open(layout.clusterId(), engineNode.env());
+    Store opened =
+        provider == null
+            ? null
+            : provider.open(layout.clusterId(), layout.receiptRetention(), engineNode.env());
     external = opened;
     assembly.useStore(() -> hooks.wrap(opened != null ? opened : assembly.bundledStore(layout)));
   }

@@ -44,8 +44,7 @@ public record LeaseholdConnector(Access access, MovePolicy policy, boolean json)
             // The lab's callbacks are short and never block, so they need no thread of their own.
             .callbackExecutor(Runnable::run);
     if (access.postgres() != null) {
-      builder.store(
-          PostgresStore.at(access.postgres()).withReceiptRetention(cluster.receiptRetention()));
+      builder.store(PostgresStore.at(access.postgres()));
     }
     builder.hooks(
         new Hooks() {

@@ -11,6 +11,7 @@ import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +25,8 @@ import java.util.random.RandomGenerator;
 final class Script implements Env, Clock, ReplicatedLog<Runnable> {
   static final Address CLIENT = new Address("client", 1);
   private static final List<Address> GROUP = List.of(new Address("replica", 1));
-  static final Layout LAYOUT = new Layout("one", GROUP, List.of(GROUP), List.of());
+  static final Layout LAYOUT =
+      new Layout("one", GROUP, List.of(GROUP), List.of(), Duration.ofDays(1));
 
   final ArrayDeque<Runnable> entries = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();

@@ -17,6 +17,7 @@ import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.World;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -42,7 +43,12 @@ final class Fleet {
   final List<Machine> leaseMachines = machines("lease");
   final List<Machine> directoryMachines = machines("directory");
   final Layout layout =
-      new Layout("one", addresses(leaseMachines), List.of(addresses(directoryMachines)), List.of());
+      new Layout(
+          "one",
+          addresses(leaseMachines),
+          List.of(addresses(directoryMachines)),
+          List.of(),
+          Duration.ofDays(1));
   final Set<Audit.Event> events = new LinkedHashSet<>();
   final List<Service> services = new ArrayList<>();
   final Map<Long, Long> expiredNanos = new HashMap<>();

@@ -233,7 +233,9 @@ class LeaseScenariosTest {
     a = fleet.join();
     Layout old = fleet.layout;
     fleet.build(
-        new Layout("two", old.coordinators(), old.directories(), old.shards()), Generation.ONLY);
+        new Layout(
+            "two", old.coordinators(), old.directories(), old.shards(), old.receiptRetention()),
+        Generation.ONLY);
     fleet.run(3000);
     Service stranger = fleet.join();
     assertThat(stranger.id()).isEqualTo(a.id());
