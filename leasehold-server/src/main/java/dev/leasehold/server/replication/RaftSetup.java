@@ -29,7 +29,7 @@ final class RaftSetup extends NodeOptions {
     this.raftThread = raftThread;
     this.calls = calls;
     setInitialConf(Peers.configuration(settings.replicas()));
-    setSnapshotUri(settings.folder().resolve("snapshots").toString());
+    setSnapshotUri(settings.snapshotFolder().toString());
     setServiceFactory(
         new DefaultJRaftServiceFactory() {
           @Override

@@ -1,9 +1,10 @@
 package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import dev.leasehold.internal.protocol.Timing;
@@ -44,12 +45,13 @@ final class Reign<T> {
   private static final byte[] NO_CONTEXT = {};
 
   final long term;
-  private final Node raft;
+  private final NodeImpl raft;
   private final LongSupplier nanos;
   private final Executor whileLeading;
   private final ArrayDeque<Task> held = new ArrayDeque<>();
   private final ArrayDeque<Proposal<T>> unapplied = new ArrayDeque<>();
   private List<Runnable> unconfirmed = new ArrayList<>();
+  private @Nullable Configuration changingFrom;
   private boolean confirming;
   private long confirmNanos;
   private long proposedNanos;
@@ -61,7 +63,7 @@ final class Reign<T> {
   }
 
   /** Takes an executor that runs a task on the role's thread unless the term has ended. */
-  Reign(long term, Node raft, LongSupplier nanos, Executor whileLeading) {
+  Reign(long term, NodeImpl raft, LongSupplier nanos, Executor whileLeading) {
     this.term = term;
     this.raft = raft;
     this.nanos = nanos;
@@ -82,6 +84,23 @@ final class Reign<T> {
 
   void confirm(Runnable then) {
     unconfirmed.add(then);
+  }
+
+  /**
+   * Changes the group's replicas, unless a change is under way. {@code done} runs on any thread.
+   */
+  void setReplicas(Configuration replicas, Runnable done) {
+    if (changingFrom == null) {
+      changingFrom = raft.getCurrentConf();
+      raft.changePeers(
+          replicas,
+          outcome -> {
+            whileLeading.execute(() -> changingFrom = null);
+            if (outcome.isOk()) {
+              done.run();
+            }
+          });
+    }
   }
 
   /** Hands this turn's work to JRaft, and returns when another turn is needed. */
@@ -134,7 +153,9 @@ final class Reign<T> {
 
   private void endRound(List<Runnable> round, boolean confirmed) {
     confirming = false;
-    if (confirmed) {
+    // Midway through a change JRaft asks only the new replicas, while the old could elect another.
+    boolean midChange = changingFrom != null && !changingFrom.equals(raft.getCurrentConf());
+    if (confirmed && !midChange) {
       round.forEach(Runnable::run);
     } else {
       unconfirmed.addAll(0, round);

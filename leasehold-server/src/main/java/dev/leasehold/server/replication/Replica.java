@@ -96,6 +96,8 @@ public final class Replica<T> implements AutoCloseable {
     this.onFailure = onFailure;
     this.pool = new RaftPool(settings.group());
     Path folder = DiskFiles.createFolder(settings.folder());
+    // JRaft would make this folder without syncing its name.
+    DiskFiles.createFolder(settings.snapshotFolder());
     VoteFile votes = new VoteFile(folder.resolve("vote"), this::fail);
     this.log = new FileLog(folder.resolve("log"), settings.segmentBytes(), pool, this::fail);
     Node bound = null;

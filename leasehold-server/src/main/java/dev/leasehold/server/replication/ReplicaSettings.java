@@ -19,6 +19,10 @@ public record ReplicaSettings(
     this(group, self, replicas, folder, DEFAULT_SNAPSHOT_BYTES);
   }
 
+  Path snapshotFolder() {
+    return folder.resolve("snapshots");
+  }
+
   int segmentBytes() {
     return (int) (snapshotBytes / 32);
   }

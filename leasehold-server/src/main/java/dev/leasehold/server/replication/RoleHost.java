@@ -1,7 +1,7 @@
 package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -29,7 +29,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
   final Env env;
   final CompletableFuture<Void> ready = new CompletableFuture<>();
   private final ReplicaSettings settings;
-  private final Node raft;
+  private final NodeImpl raft;
   private final FileLog log;
   private final VoteFile votes;
   private final Runnable trustDisk;
@@ -52,7 +52,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
   RoleHost(
       Env env,
       ReplicaSettings settings,
-      Node raft,
+      NodeImpl raft,
       FileLog log,
       VoteFile votes,
       Runnable trustDisk,
@@ -193,13 +193,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
       }
       case SET_REPLICAS -> {
         if (reign != null && !order.replicas().isEmpty()) {
-          raft.changePeers(
-              Peers.configuration(order.replicas()),
-              outcome -> {
-                if (outcome.isOk()) {
-                  env.execute(answer);
-                }
-              });
+          reign.setReplicas(Peers.configuration(order.replicas()), () -> env.execute(answer));
         }
       }
     }

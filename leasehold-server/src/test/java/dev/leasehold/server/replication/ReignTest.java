@@ -3,8 +3,11 @@ package dev.leasehold.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.JRaftUtils;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
@@ -21,6 +24,8 @@ class ReignTest {
   private final List<ReadIndexClosure> rounds = new ArrayList<>();
   private final List<String> confirmed = new ArrayList<>();
   private long now = SECOND;
+  private Configuration replicas = JRaftUtils.getConfiguration("a:1,b:1,c:1");
+  private Closure change;
 
   private final Reign<String> reign =
       new Reign<>(
@@ -29,6 +34,16 @@ class ReignTest {
             @Override
             public void apply(Task task) {
               proposed.add(task);
+            }
+
+            @Override
+            public Configuration getCurrentConf() {
+              return replicas;
+            }
+
+            @Override
+            public void changePeers(Configuration next, Closure done) {
+              change = done;
             }
 
             @Override
@@ -108,5 +123,25 @@ class ReignTest {
     reign.endTurn(0);
     rounds.get(1).run(Status.OK());
     assertThat(confirmed).containsExactly("only");
+  }
+
+  @Test
+  void aQuorumOfTheNewReplicasAloneConfirmsNothingUntilTheChangeIsCommitted() throws IOException {
+    Configuration next = JRaftUtils.getConfiguration("a:1,b:1,d:1");
+    reign.setReplicas(next, () -> confirmed.add("changed"));
+    reign.confirm(() -> confirmed.add("while d copies"));
+    reign.endTurn(0);
+    rounds.get(0).run(Status.OK());
+
+    replicas = next;
+    reign.confirm(() -> confirmed.add("midway"));
+    reign.endTurn(0);
+    rounds.get(1).run(Status.OK());
+    change.run(Status.OK());
+    now = reign.endTurn(0);
+    reign.endTurn(0);
+    rounds.get(2).run(Status.OK());
+
+    assertThat(confirmed).containsExactly("while d copies", "changed", "midway");
   }
 }
