@@ -5,6 +5,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Properties;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.postgresql.Driver;
 
@@ -14,6 +16,10 @@ import org.postgresql.Driver;
  */
 public final class PostgresStore implements Store.Provider {
 
+  private static final Pattern LOOPBACK = Pattern.compile("(?i)localhost|127(\\.\\d+){3}|\\[::1]");
+  private static final String TLS_HINT =
+      " Beyond loopback, the URL needs sslrootcert=FILE, or sslmode=disable for plaintext.";
+
   private final Session.Connector connector;
 
   private PostgresStore(Session.Connector connector) {
@@ -22,9 +28,17 @@ public final class PostgresStore implements Store.Provider {
 
   /**
    * Connects to a JDBC URL, such as {@code jdbc:postgresql://db1,db2/game?user=game}. Of several
-   * hosts it uses the primary, and follows a promotion.
+   * hosts it uses the primary, and follows a promotion. Beyond loopback it needs verified TLS,
+   * unless the URL has an {@code sslmode}.
    */
   public static PostgresStore at(String url) {
+    String trimmed = url.strip();
+    Properties defaults = defaultsFor(trimmed);
+    return new PostgresStore(() -> new Driver().connect(trimmed, defaults));
+  }
+
+  /** Returns the driver's settings, which the URL's own override. */
+  static Properties defaultsFor(String url) {
     Properties defaults = new Properties();
     defaults.setProperty("ApplicationName", "leasehold");
     defaults.setProperty("targetServerType", "primary");
@@ -33,13 +47,17 @@ public final class PostgresStore implements Store.Provider {
     defaults.setProperty("loadBalanceHosts", "true");
     defaults.setProperty("connectTimeout", "2");
     defaults.setProperty("socketTimeout", Integer.toString(Session.PATIENCE_SECONDS));
-    String trimmed = url.strip();
-    if (Driver.parseURL(trimmed, defaults) == null) {
+    Properties parsed = Driver.parseURL(url, defaults);
+    if (parsed == null) {
       // The URL is not shown, since it may hold a password.
       throw new IllegalArgumentException(
           "The store needs a JDBC URL, like jdbc:postgresql://HOST:5432/DATABASE?user=NAME");
     }
-    return new PostgresStore(() -> new Driver().connect(trimmed, defaults));
+    if (!Stream.of(parsed.getProperty("PGHOST").split(",")).allMatch(LOOPBACK.asMatchPredicate())) {
+      // The driver's own default accepts any certificate, and falls back to plaintext.
+      defaults.setProperty("sslmode", "verify-full");
+    }
+    return defaults;
   }
 
   /** Takes two connections from a source, and keeps them until they fail or the member closes. */
@@ -59,7 +77,10 @@ public final class PostgresStore implements Store.Provider {
     try (Session session = new Session(connector, new Progress())) {
       return new OpenStore(connector, Schema.open(session, clusterId), retention, engine);
     } catch (SQLException e) {
-      throw new IllegalStateException("Cannot keep data in PostgreSQL: " + Session.reason(e), e);
+      String reason = Session.reason(e);
+      throw new IllegalStateException(
+          "Cannot keep data in PostgreSQL: " + reason + (reason.contains("SSL") ? TLS_HINT : ""),
+          e);
     }
   }
 }

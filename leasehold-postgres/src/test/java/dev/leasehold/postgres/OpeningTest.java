@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.Driver;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** Which databases and settings the store takes, and which it refuses. */
@@ -80,6 +81,29 @@ class OpeningTest {
     SERVER.member("first");
     SERVER.sql("update leasehold.store set format = 2");
     assertThatThrownBy(() -> SERVER.member("second")).hasMessageContaining("format 2");
+  }
+
+  /** These URLs are only parsed. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "db1/game|verify-full",
+        "localhost,db2:5433/game|verify-full",
+        "127.0.0.1.db/game|verify-full",
+        "db1/game?sslmode=disable|disable",
+        "localhost,127.0.0.1:5433,[::1]:5434/game|"
+      })
+  void beyondLoopbackTlsIsVerifiedUnlessTheUrlSaysOtherwise(String rest, String mode) {
+    String url = "jdbc:postgresql://" + rest;
+    assertThat(Driver.parseURL(url, PostgresStore.defaultsFor(url)).getProperty("sslmode"))
+        .isEqualTo(mode);
+  }
+
+  @Test
+  void aServerWithoutTlsIsRefusedWithTheWayOut() {
+    PostgresStore store = PostgresStore.at(SERVER.postgres.url() + "&sslmode=verify-full");
+    assertThatThrownBy(() -> SERVER.connect(store)).hasMessageContaining("sslmode=disable");
   }
 
   @Test
