@@ -1,13 +1,11 @@
 package dev.leasehold.internal.caller;
 
 import dev.leasehold.NotAppliedException;
-import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +19,9 @@ public final class ReadOp extends Op {
   /** Leaves time for the directory to say that a silent owner has left already. */
   private static final long SILENT_PATIENCE_NANOS = 10 * Timing.MILLISECOND_NANOS;
 
-  private static final int MAX_DIRECT_READS = 1024;
-
   private final Completion<Value> completion;
   private long patienceNanos = PATIENCE_NANOS;
-  private @Nullable Call direct;
-  private @Nullable Value stored;
-  private long storedShowsNanos;
+  private DirectReads.@Nullable Flight direct;
 
   public ReadOp(Key key, Completion<Value> completion) {
     super(key);
@@ -44,7 +38,7 @@ public final class ReadOp extends Op {
     if (result instanceof Result.Found found) {
       succeed(router, found.value());
     } else if (result == Result.Plain.NO_LEASE) {
-      readStore(router);
+      patienceNanos = 0;
       router.pause(this, PATIENCE_NANOS);
     } else {
       throw unexpected(result);
@@ -58,50 +52,18 @@ public final class ReadOp extends Op {
 
   @Override
   void tick(Router router, long nowNanos) {
-    if (stored != null && nowNanos >= storedShowsNanos) {
+    if (direct == null && nowNanos - router.beganNanos(this) >= patienceNanos) {
+      direct = router.directReads.join(key, router.beganNanos(this));
+    }
+    Value stored = direct == null ? null : direct.value(nowNanos);
+    if (stored != null) {
       succeed(router, stored);
-    } else if (router.ageNanos(this, nowNanos) >= patienceNanos) {
-      readStore(router);
     }
-  }
-
-  /** The store's value is held back until no owner can still be showing the one before it. */
-  private void readStore(Router router) {
-    if (direct != null
-        || stored != null
-        || router.directReads >= MAX_DIRECT_READS
-        || !router.context.hasStore()) {
-      return;
-    }
-    router.directReads++;
-    router.context.count(Counters.Counter.DIRECT_READS);
-    direct =
-        router
-            .context
-            .store()
-            .read(
-                key,
-                reading -> {
-                  direct = null;
-                  router.directReads--;
-                  stored = Value.of(reading.row().value());
-                  long nowNanos = router.context.now();
-                  storedShowsNanos = nowNanos + Timing.surelyAfter(reading.waitNanos());
-                  tick(router, nowNanos);
-                });
   }
 
   private void succeed(Router router, Value value) {
     router.end(this);
     completion.succeed(value);
-  }
-
-  @Override
-  void ended(Router router) {
-    if (direct != null) {
-      direct.cancel();
-      router.directReads--;
-    }
   }
 
   @Override

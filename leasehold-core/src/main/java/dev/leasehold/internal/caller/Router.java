@@ -40,13 +40,14 @@ public final class Router {
   final Context context;
   final Host host;
   final Map<Key, ReserveOp> reserving = new HashMap<>();
-  int directReads;
+  final DirectReads directReads;
 
   private final Roster<Op> ops = new Roster<>();
   private final LongObjectHashMap<Op> calls = new LongObjectHashMap<>();
 
   public Router(Context context, Entries entries) {
     this.context = context;
+    directReads = new DirectReads(context);
     host =
         new Host(
             context,
@@ -72,8 +73,9 @@ public final class Router {
     op.ended(this);
   }
 
-  long ageNanos(Op op, long nowNanos) {
-    return nowNanos - (op.deadlineNanos - context.settings.timeoutNanos());
+  /** Returns when the caller made the call. */
+  long beganNanos(Op op) {
+    return op.deadlineNanos - context.settings.timeoutNanos();
   }
 
   void route(Op op) {

@@ -3,7 +3,6 @@ package dev.leasehold.internal.net;
 import dev.leasehold.internal.actor.Address;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -37,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Each outcome is passed on by a listener.
 final class Sockets {
   /** Chunks of 512 KiB, since a machine may run 1,000 processes that each keep one or two. */
-  static final ByteBufAllocator ALLOCATOR =
+  static final PooledByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 0, 4, 8192, 6, 16, 0, false);
 
   private static final Executor RESOLVER = pool("leasehold-resolver");

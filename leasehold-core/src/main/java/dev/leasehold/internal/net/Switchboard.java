@@ -22,6 +22,9 @@ final class Switchboard {
   /** Once this much waits for one peer, further messages to it are dropped. */
   static final int MAX_UNSENT_BYTES = 32 << 20;
 
+  /** A JVM allows as much direct memory as heap, unless it is told otherwise. */
+  private static final long SHORT_OF_BUFFERS_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long FIRST_REDIAL_NANOS = 25 * Timing.MILLISECOND_NANOS;
   private static final int MOST_DOUBLINGS = 3;
@@ -55,12 +58,22 @@ final class Switchboard {
       return;
     }
     Peer peer = peer(to);
-    if (peer.unsentBytes() >= MAX_UNSENT_BYTES) {
+    if (isFull(peer)) {
       reportLoss(peer);
     } else {
       peer.outbox.add(message);
       flushSoon(peer);
     }
+  }
+
+  /**
+   * A bound for each peer is not enough: a server has a thousand, and one turn may answer them all.
+   */
+  private static boolean isFull(Peer peer) {
+    long unsent = peer.unsentBytes();
+    long used = Sockets.ALLOCATOR.metric().usedDirectMemory();
+    return used > 2 * SHORT_OF_BUFFERS_BYTES
+        || unsent >= (used > SHORT_OF_BUFFERS_BYTES ? Outbox.PIECE_BYTES : MAX_UNSENT_BYTES);
   }
 
   private Peer peer(Address address) {

@@ -35,7 +35,12 @@ final class Ledger {
 
   private static final int FEW_RECEIPTS = 8;
   private static final long CROWDED_ROW_MILLIS = 2_000;
-  private static final int LARGE_RESULT_BYTES = 16 << 10;
+  private static final int RECEIPT_BYTES = 20;
+
+  /**
+   * Under overload few callers settle, and every commit and claim would carry all their receipts.
+   */
+  private static final int MAX_ROW_BYTES = 128 << 10;
 
   private final Map<RequestId, Receipt> inRow = new LinkedHashMap<>();
   private long newestMillis;
@@ -94,12 +99,16 @@ final class Ledger {
   Commit.Write seal(Key key, long epoch, long version, Value value, long wallMillis) {
     // One wrong clock, the owner's or a caller's, must not age everyone's receipts.
     long nowMillis = Math.min(wallMillis, newestMillis);
+    long bytes = 0;
+    for (Receipt receipt : inRow.values()) {
+      bytes += rowBytes(receipt, value);
+    }
     for (Iterator<Receipt> receipts = inRow.values().iterator(); receipts.hasNext(); ) {
       Receipt receipt = receipts.next();
       long ageMillis = nowMillis - receipt.id().issuedAtMillis();
-      byte[] result = receipt.result();
       if (ageMillis > (inRow.size() > FEW_RECEIPTS ? CROWDED_ROW_MILLIS : QUIET_ROW_MILLIS)
-          || (result != null && result.length > LARGE_RESULT_BYTES && !isValue(receipt, value))) {
+          || bytes > MAX_ROW_BYTES) {
+        bytes -= rowBytes(receipt, value);
         toArchive(receipt);
         receipts.remove();
       }
@@ -158,6 +167,11 @@ final class Ledger {
   private void toArchive(Receipt receipt) {
     archivedUpToMillis = Math.max(archivedUpToMillis, receipt.id().issuedAtMillis());
     archive().add(receipt);
+  }
+
+  private static int rowBytes(Receipt receipt, Value value) {
+    byte[] result = receipt.result();
+    return RECEIPT_BYTES + (result == null || isValue(receipt, value) ? 0 : result.length);
   }
 
   private static boolean isValue(Receipt receipt, Value value) {

@@ -106,6 +106,16 @@ class LedgerTest {
   }
 
   @Test
+  void aRowStaysSmallWhenNobodySettles() {
+    for (int i = 1; i <= 50_000; i++) {
+      ledger.add(generated(i, NOW), false);
+    }
+    Commit.Write write = commit(NOW);
+    assertThat(write.row().ledger()).hasSizeLessThan(130 << 10);
+    assertThat(reload(write).needsLookup(generated(1, NOW).id(), NOW)).isTrue();
+  }
+
+  @Test
   void unsettledReceiptsLeaveACrowdedRowForTheArchive() {
     for (int i = 1; i <= 100; i++) {
       ledger.add(generated(i, NOW), false);

@@ -1,0 +1,69 @@
+package dev.leasehold.internal.caller;
+
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store reads that stand in for owners that do not answer: one at a time for each key, and
+ * capped.
+ */
+final class DirectReads {
+  private static final int MAX_KEYS = 1024;
+
+  /** One read of the store. Its value is null until the store has answered. */
+  static final class Flight {
+    private final long sentNanos;
+    private @Nullable Value value;
+    private long showsNanos;
+
+    private Flight(long sentNanos) {
+      this.sentNanos = sentNanos;
+    }
+
+    /** Returns the value, once no owner can still be showing the one before it. */
+    @Nullable Value value(long nowNanos) {
+      return nowNanos >= showsNanos ? value : null;
+    }
+  }
+
+  private final Context context;
+  private final Map<Key, Flight> flights = new HashMap<>();
+
+  DirectReads(Context context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns a read for a call to wait for, or null if it must ask again later. One that was sent
+   * before the call began could miss a write that the caller has seen. None is cancelled, since the
+   * store would answer it all the same.
+   */
+  @Nullable Flight join(Key key, long callBeganNanos) {
+    Flight sent = flights.get(key);
+    if (sent != null) {
+      return sent.sentNanos > callBeganNanos ? sent : null;
+    }
+    if (flights.size() >= MAX_KEYS || !context.hasStore()) {
+      return null;
+    }
+    Flight flight = new Flight(context.now());
+    flights.put(key, flight);
+    context.count(Counters.Counter.DIRECT_READS);
+    context
+        .store()
+        .read(
+            key,
+            reading -> {
+              flights.remove(key);
+              flight.value = Value.of(reading.row().value());
+              flight.showsNanos = context.now() + Timing.surelyAfter(reading.waitNanos());
+            });
+    return flight;
+  }
+}
