@@ -73,6 +73,12 @@ class InspectOnPostgresTest {
       assertThat(run("get", "t/a")).contains("sword");
       assertThat(run("request", "t/a", id.toString())).contains("It happened");
       assertThat(run("request", "t/b", id.toString())).contains("not-so-far", "no trace");
+      assertThat(
+              run(
+                  "request",
+                  "t/a",
+                  "order-17@" + Instant.ofEpochSecond(id.issuedAtMillis() / 1000)))
+          .contains(id.toString());
       assertThat(run("explain", "t/a")).contains("Nobody owns it", "an operator evicted it");
       assertThat(member.stats().claims()).isOne();
     }

@@ -7,9 +7,10 @@ import java.util.List;
 /**
  * How a member's ownership of a key ended.
  *
+ * @param member the id that it had then
  * @param heir the member that it was handed to; 0 if it was freed
  */
-public record Departure(long epoch, Reason reason, long heir, long wallMillis) {
+public record Departure(long member, long epoch, Reason reason, long heir, long wallMillis) {
   private static final List<Reason> REASONS = List.of(Reason.values());
 
   /** Why an owner gives a key up. The ordinals are sent. */
@@ -29,11 +30,14 @@ public record Departure(long epoch, Reason reason, long heir, long wallMillis) {
   }
 
   static void put(ByteBuf out, Departure departure) {
-    out.writeLong(departure.epoch).writeByte(departure.reason.ordinal());
+    out.writeLong(departure.member)
+        .writeLong(departure.epoch)
+        .writeByte(departure.reason.ordinal());
     out.writeLong(departure.heir).writeLong(departure.wallMillis);
   }
 
   static Departure get(ByteBuf in) {
-    return new Departure(in.readLong(), Wire.getEnum(in, REASONS), in.readLong(), in.readLong());
+    return new Departure(
+        in.readLong(), in.readLong(), Wire.getEnum(in, REASONS), in.readLong(), in.readLong());
   }
 }

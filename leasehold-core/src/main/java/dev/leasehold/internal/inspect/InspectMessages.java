@@ -105,7 +105,9 @@ public final class InspectMessages {
     }
   }
 
-  /** What a member is doing with a key, if anything, and the times that it recalls giving it up. */
+  /**
+   * What a member is doing with a key, if anything, and the times that it remembers giving it up.
+   */
   public record Explanation(@Nullable Holding holding, List<Departure> departures)
       implements Message {
     @Override

@@ -29,7 +29,10 @@ final class Departures {
       recent.remove();
     }
     recent.add(
-        new Noted(key, new Departure(epoch, reason, heir, context.env.clock().wallMillis())));
+        new Noted(
+            key,
+            new Departure(
+                context.self().id(), epoch, reason, heir, context.env.clock().wallMillis())));
   }
 
   List<Departure> of(Key key) {

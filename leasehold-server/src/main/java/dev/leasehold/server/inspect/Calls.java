@@ -47,6 +47,25 @@ final class Calls implements AutoCloseable {
   /** A call, and those who may yet answer it. */
   private record Waiting(Set<Address> reachable, CompletableFuture<Message> answer) {}
 
+  /**
+   * An answer that is on its way. {@code who} starts the sentence that says why it did not come.
+   */
+  record Pending(String who, CompletableFuture<Message> answer) {
+    <T> T await(Class<T> type) throws IOException {
+      try {
+        return type.cast(answer.join());
+      } catch (CompletionException e) {
+        Throwable cause = Objects.requireNonNull(e.getCause());
+        throw new IOException(
+            who
+                + (cause instanceof TimeoutException
+                    ? " did not answer in time"
+                    : " cannot be reached. " + cause.getMessage()),
+            e);
+      }
+    }
+  }
+
   Calls(ClusterFile cluster) {
     Message.Reader reader =
         Envelopes.reader(
@@ -61,18 +80,18 @@ final class Calls implements AutoCloseable {
   }
 
   /** Calls a group's leader. */
-  Message leader(Group group, Message body) throws IOException {
-    CompletableFuture<Message> answer =
-        start(
-            group.replicas(),
-            PATIENCE,
-            (id, reply) -> groups.computeIfAbsent(group.replicas(), rpc::group).call(body, reply));
-    return await("The leader of group " + group.name() + " " + group.replicas(), answer);
+  Pending leader(Group group, Message body) {
+    return start(
+        "The leader of group " + group.name() + " " + group.replicas(),
+        group.replicas(),
+        PATIENCE,
+        (id, reply) -> groups.computeIfAbsent(group.replicas(), rpc::group).call(body, reply));
   }
 
-  /** Sends members one copy each of a question, and completes with the first answer. */
-  CompletableFuture<Message> members(List<Address> members, Message body, Duration patience) {
+  /** Sends members one copy each of a question. The first answer counts. */
+  Pending members(String who, List<Address> members, Message body, Duration patience) {
     return start(
+        who,
         members,
         patience,
         (id, reply) -> members.forEach(member -> node.env().send(member, new Request(id, body))));
@@ -83,29 +102,20 @@ final class Calls implements AutoCloseable {
     node.env().execute(() -> servers.forEach(server -> node.env().send(server, message)));
   }
 
-  static Message await(String who, CompletableFuture<Message> answer) throws IOException {
-    try {
-      return answer.join();
-    } catch (CompletionException e) {
-      Throwable cause = Objects.requireNonNull(e.getCause());
-      throw new IOException(
-          who
-              + (cause instanceof TimeoutException
-                  ? " did not answer in time"
-                  : " cannot be reached. " + cause.getMessage()),
-          e);
-    }
-  }
-
-  private CompletableFuture<Message> start(
-      List<Address> callees, Duration patience, BiConsumer<Long, Consumer<Message>> send) {
+  private Pending start(
+      String who,
+      List<Address> callees,
+      Duration patience,
+      BiConsumer<Long, Consumer<Message>> send) {
     long id = lastId.incrementAndGet();
     CompletableFuture<Message> answer = new CompletableFuture<>();
     waiting.put(id, new Waiting(new HashSet<>(callees), answer));
     node.env().execute(() -> send.accept(id, answer::complete));
-    return answer
-        .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
-        .whenComplete((message, failure) -> waiting.remove(id));
+    return new Pending(
+        who,
+        answer
+            .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+            .whenComplete((message, failure) -> waiting.remove(id)));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.leasehold.server.inspect;
 
 import dev.leasehold.internal.inspect.InspectMessages.Evict;
+import dev.leasehold.internal.inspect.InspectMessages.Explanation;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.LeaseMessages.Revoke;
 import dev.leasehold.internal.protocol.Member;
@@ -67,12 +68,12 @@ public final class EvictCommand extends InspectCommand {
     Member owner = before.owner();
     String remedy = "; 'evict --member " + owner.id() + "' frees all of its keys";
     try {
-      Calls.await(
-          "Its owner at " + owner.address(),
-          inquiry.calls.members(
-              List.of(owner.address()),
-              new Evict(key, owner.id(), before.epoch()),
-              Calls.PATIENCE));
+      Evict order = new Evict(key, owner.id(), before.epoch());
+      inquiry
+          .calls
+          .members(
+              "Its owner at " + owner.address(), List.of(owner.address()), order, Calls.PATIENCE)
+          .await(Explanation.class);
     } catch (IOException e) {
       throw new IOException(e.getMessage() + remedy, e);
     }

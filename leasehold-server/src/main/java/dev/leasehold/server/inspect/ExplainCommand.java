@@ -13,8 +13,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -36,7 +36,17 @@ public final class ExplainCommand extends InspectCommand {
   record Activity(String state, long version, int queued, int committing) {}
 
   /** One end of an ownership. {@code to} is null if the key was freed. */
-  record Move(String time, long epoch, long from, @Nullable Long to, String reason, String why) {}
+  record Move(String time, long epoch, long from, @Nullable Long to, String reason, String why) {
+    static Move of(Departure d) {
+      return new Move(
+          Instant.ofEpochMilli(d.wallMillis()).toString(),
+          d.epoch(),
+          d.member(),
+          d.heir() == 0 ? null : d.heir(),
+          Terminal.word(d.reason()),
+          Reasons.of(d.reason()));
+    }
+  }
 
   record Story(
       String key,
@@ -66,13 +76,12 @@ public final class ExplainCommand extends InspectCommand {
       terminal.line("");
       terminal.line(why);
       if (moves.isEmpty()) {
-        terminal.line("No running member recalls giving it up.");
+        terminal.line("No running member remembers giving it up.");
       } else {
         terminal.line("");
         terminal.table(
             "TIME,EPOCH,FROM,TO,WHY", moves, m -> row(m.time, m.epoch, m.from, m.to, m.why));
       }
-      problems.forEach(terminal::line);
     }
   }
 
@@ -83,7 +92,7 @@ public final class ExplainCommand extends InspectCommand {
     // Each member remembers only its own part of a key's past.
     Inquiry.Answers<Explanation> answers =
         inquiry.ask(inquiry.members(), new Explain(key), Explanation.class, Duration.ZERO);
-    List<Move> moves = moves(answers.byMember());
+    List<Move> moves = moves(answers.byMember().values());
     if (placement == null) {
       return new Story(
           Names.of(key),
@@ -116,22 +125,12 @@ public final class ExplainCommand extends InspectCommand {
   }
 
   /** Epochs only rise, so they order the moves whatever the members' clocks say. */
-  private static List<Move> moves(Map<Long, Explanation> answers) {
-    TreeMap<Long, Move> byEpoch = new TreeMap<>();
-    answers.forEach(
-        (member, answer) -> {
-          for (Departure d : answer.departures()) {
-            byEpoch.putIfAbsent(
-                d.epoch(),
-                new Move(
-                    Instant.ofEpochMilli(d.wallMillis()).toString(),
-                    d.epoch(),
-                    member,
-                    d.heir() == 0 ? null : d.heir(),
-                    Terminal.word(d.reason()),
-                    Reasons.of(d.reason())));
-          }
-        });
-    return byEpoch.values().stream().skip(Math.max(0, byEpoch.size() - MAX_MOVES)).toList();
+  private static List<Move> moves(Collection<Explanation> answers) {
+    TreeMap<Long, Departure> byEpoch = new TreeMap<>();
+    answers.forEach(answer -> answer.departures().forEach(d -> byEpoch.putIfAbsent(d.epoch(), d)));
+    return byEpoch.values().stream()
+        .skip(Math.max(0, byEpoch.size() - MAX_MOVES))
+        .map(Move::of)
+        .toList();
   }
 }

@@ -45,7 +45,6 @@ public final class HotKeysCommand extends InspectCommand {
             keys,
             k -> row(k.callsPerSecond, k.forwardedPerSecond, k.commitsPerSecond, k.owner, k.key));
       }
-      problems.forEach(terminal::line);
     }
   }
 

@@ -30,8 +30,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The questions that the commands put to a cluster. It never joins, so it can own no key. */
@@ -41,6 +41,8 @@ final class Inquiry {
 
   /** How many members are asked at once to read another store, in case one is dead. */
   private static final int RELAYS = 3;
+
+  private static final int LOOKUPS_AT_ONCE = 16;
 
   final ClusterFile cluster;
   final Calls calls;
@@ -54,7 +56,7 @@ final class Inquiry {
   }
 
   Members leases() throws IOException {
-    return (Members) calls.leader(groups(Group.Kind.LEASES).get(0), new ListMembers());
+    return calls.leader(groups(Group.Kind.LEASES).get(0), new ListMembers()).await(Members.class);
   }
 
   List<Member> members() throws IOException {
@@ -64,29 +66,31 @@ final class Inquiry {
   long ownedKeys() throws IOException {
     long keys = 0;
     for (Group partition : groups(Group.Kind.DIRECTORY)) {
-      keys += ((KeyCounts) calls.leader(partition, new CountKeys())).keys();
+      keys += calls.leader(partition, new CountKeys()).await(KeyCounts.class).keys();
     }
     return keys;
   }
 
   @Nullable Placement locate(Key key) throws IOException {
-    return ((Placed) calls.leader(groupOf(key, Group.Kind.DIRECTORY), new Locate(key))).placement();
+    return calls
+        .leader(groupOf(key, Group.Kind.DIRECTORY), new Locate(key))
+        .await(Placed.class)
+        .placement();
   }
 
   /** Asks members all at once. {@code work} is how long each may need for its answer. */
   <T> Answers<T> ask(List<Member> members, Message question, Class<T> type, Duration work) {
     Duration patience = Calls.PATIENCE.plus(work).plus(PER_MEMBER.multipliedBy(members.size()));
-    Map<Member, CompletableFuture<Message>> asked = new LinkedHashMap<>();
-    members.forEach(
-        member -> asked.put(member, calls.members(List.of(member.address()), question, patience)));
+    Map<Long, Calls.Pending> asked = new LinkedHashMap<>();
+    for (Member member : members) {
+      String who = "Member " + member.id() + " at " + member.address();
+      asked.put(member.id(), calls.members(who, List.of(member.address()), question, patience));
+    }
     Answers<T> answers = new Answers<>(new LinkedHashMap<>(), new ArrayList<>());
     asked.forEach(
-        (member, answer) -> {
+        (member, pending) -> {
           try {
-            answers.byMember.put(
-                member.id(),
-                type.cast(
-                    Calls.await("Member " + member.id() + " at " + member.address(), answer)));
+            answers.byMember.put(member, pending.await(type));
           } catch (IOException e) {
             answers.problems.add(String.valueOf(e.getMessage()));
           }
@@ -96,7 +100,7 @@ final class Inquiry {
 
   /** Returns a key's row, once no owner can be showing an older one. */
   Row read(Key key) throws IOException {
-    Store.Reading reading = ((KeyRead) askStore(key, new ReadKey(key))).reading();
+    Store.Reading reading = storeOf(key).apply(new ReadKey(key)).await(KeyRead.class).reading();
     long untilNanos = Clock.SYSTEM.nanos() + Timing.surelyAfter(reading.waitNanos());
     while (Clock.SYSTEM.nanos() < untilNanos) {
       LockSupport.parkNanos(untilNanos - Clock.SYSTEM.nanos());
@@ -104,13 +108,27 @@ final class Inquiry {
     return reading.row();
   }
 
-  Store.Lookup findReceipt(Key key, RequestId id) throws IOException {
-    return ((ReceiptFound) askStore(key, new FindReceipt(key, id))).lookup();
+  /** Looks for each id's receipt in the archive. */
+  List<Store.Lookup> findReceipts(Key key, List<RequestId> ids) throws IOException {
+    Function<Message, Calls.Pending> store = storeOf(key);
+    List<Store.Lookup> found = new ArrayList<>();
+    while (found.size() < ids.size()) {
+      List<Calls.Pending> asked =
+          ids.stream()
+              .skip(found.size())
+              .limit(LOOKUPS_AT_ONCE)
+              .map(id -> store.apply(new FindReceipt(key, id)))
+              .toList();
+      for (Calls.Pending pending : asked) {
+        found.add(pending.await(ReceiptFound.class).lookup());
+      }
+    }
+    return found;
   }
 
-  private Message askStore(Key key, Message question) throws IOException {
+  private Function<Message, Calls.Pending> storeOf(Key key) throws IOException {
     if (!cluster.shards().isEmpty()) {
-      return calls.leader(groupOf(key, Group.Kind.SHARD), question);
+      return question -> calls.leader(groupOf(key, Group.Kind.SHARD), question);
     }
     List<Address> relays =
         leases().members().stream()
@@ -122,9 +140,8 @@ final class Inquiry {
       throw new IOException(
           "This cluster has no bundled store, so its store is read through a member, and none is running");
     }
-    return Calls.await(
-        "The store, read through the members at " + relays + ",",
-        calls.members(relays, question, Calls.PATIENCE));
+    String who = "The store, read through the members at " + relays + ",";
+    return question -> calls.members(who, relays, question, Calls.PATIENCE);
   }
 
   private Group groupOf(Key key, Group.Kind kind) {

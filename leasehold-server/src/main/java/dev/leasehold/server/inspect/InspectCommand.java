@@ -33,7 +33,8 @@ abstract class InspectCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    ClusterFile cluster = ClusterFile.read(config != null ? config : trialCluster());
+    ClusterFile cluster =
+        ClusterFile.read(config == null || config.toString().isEmpty() ? trialCluster() : config);
     Report report;
     try (Calls calls = new Calls(cluster)) {
       report = ask(new Inquiry(cluster, calls));
@@ -48,7 +49,12 @@ abstract class InspectCommand implements Callable<Integer> {
               .writerWithDefaultPrettyPrinter()
               .writeValueAsString(report));
     } else {
-      report.print(new Terminal(out));
+      Terminal terminal = new Terminal(out);
+      report.print(terminal);
+      if (!report.problems().isEmpty()) {
+        terminal.line("");
+        report.problems().forEach(terminal::line);
+      }
     }
     out.flush();
     return report.exitStatus();

@@ -54,7 +54,6 @@ public final class MembersCommand extends InspectCommand {
           "MEMBER,ADDRESS,RENEWED,KEYS,MiB/CAP,BUSY KEYS,MOVES,EVICTIONS,EXPIRIES",
           members,
           MemberLine::cells);
-      problems.forEach(terminal::line);
     }
   }
 

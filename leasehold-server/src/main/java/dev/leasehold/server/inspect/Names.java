@@ -28,7 +28,7 @@ final class Names {
   }
 
   static RequestId requestId(String text) {
-    return RequestId.parse(typed(text));
+    return RequestId.parse(typed(text.strip()));
   }
 
   /** Returns what {@link #key} reads as this key. */

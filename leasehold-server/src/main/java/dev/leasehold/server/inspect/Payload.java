@@ -31,10 +31,11 @@ record Payload(int bytes, @Nullable String text, String base64) {
   }
 
   String shown() {
+    byte[] raw = Base64.getDecoder().decode(base64);
+    String asNumber =
+        raw.length == Long.BYTES ? " (" + ByteBuffer.wrap(raw).getLong() + " as an int64)" : "";
     String whole =
-        text != null
-            ? Terminal.quote(text)
-            : "0x" + HexFormat.of().formatHex(Base64.getDecoder().decode(base64));
+        text != null ? Terminal.quote(text) : "0x" + HexFormat.of().formatHex(raw) + asNumber;
     return whole.length() <= SHOWN_CHARS
         ? whole
         : whole.substring(0, SHOWN_CHARS) + "... (--json has all of it)";

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Parameters;
@@ -22,6 +24,9 @@ import picocli.CommandLine.Parameters;
     description = "Says whether a write happened, by its request id.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class RequestCommand extends InspectCommand {
+  private static final String UNKNOWN = "unknown";
+  private static final long SECOND_MILLIS = 1000;
+
   @Parameters(index = "0", paramLabel = "TABLE/KEY", description = "A key that it was to write.")
   String name;
 
@@ -39,6 +44,21 @@ public final class RequestCommand extends InspectCommand {
   record Verdict(
       String key, String request, String outcome, String meaning, @Nullable Payload result)
       implements Report {
+    Verdict(Key key, RequestId id, String outcome, String meaning, byte @Nullable [] result) {
+      this(Names.of(key), Terminal.quote(id.toString()), outcome, meaning, Payload.of(result));
+    }
+
+    static Verdict of(Key key, Receipt receipt) {
+      String meaning =
+          switch (receipt.outcome()) {
+            case APPLIED -> "It happened, once.";
+            case REFUSED -> "It ran and refused, and changed nothing.";
+            case FAILED -> "It ran and threw, and changed nothing.";
+          };
+      return new Verdict(
+          key, receipt.id(), Terminal.word(receipt.outcome()), meaning, receipt.result());
+    }
+
     @Override
     public void print(Terminal terminal) {
       List<List<?>> rows =
@@ -59,45 +79,68 @@ public final class RequestCommand extends InspectCommand {
     RequestId id = Names.requestId(idText);
     // A receipt moves from the row to the archive and never back, so this order cannot miss it.
     Row row = inquiry.read(key);
-    Receipt receipt = Receipts.inRow(row, id);
-    long horizonMillis = 0;
-    if (receipt == null) {
-      Store.Lookup lookup = inquiry.findReceipt(key, id);
-      receipt = lookup.receipt();
-      horizonMillis = lookup.horizonMillis();
+    Receipt inRow = Receipts.inRow(row, id);
+    if (inRow != null) {
+      return Verdict.of(key, inRow);
     }
-    String outcome = "unknown";
-    String meaning;
-    if (receipt != null) {
-      outcome = Terminal.word(receipt.outcome());
-      meaning =
-          switch (receipt.outcome()) {
-            case APPLIED -> "It happened, once.";
-            case REFUSED -> "It ran and refused, and changed nothing.";
-            case FAILED -> "It ran and threw, and changed nothing.";
-          };
-    } else if (id.issuedAtMillis() <= horizonMillis) {
-      meaning =
+    Store.Lookup lookup = inquiry.findReceipts(key, List.of(id)).get(0);
+    if (lookup.receipt() != null) {
+      return Verdict.of(key, lookup.receipt());
+    }
+    if (id.issuedAtMillis() <= lookup.horizonMillis()) {
+      return new Verdict(
+          key,
+          id,
+          UNKNOWN,
           "It may have happened: receipts of requests issued up to "
-              + Instant.ofEpochMilli(horizonMillis)
-              + " are no longer kept.";
-    } else if (id.generated()) {
-      meaning =
+              + Instant.ofEpochMilli(lookup.horizonMillis())
+              + " are no longer kept.",
+          null);
+    }
+    if (id.generated()) {
+      return new Verdict(
+          key,
+          id,
+          UNKNOWN,
           "It may have happened: the receipt of one of the library's own ids is dropped once its caller has the answer,"
-              + " and a transaction keeps it on only one of its keys. Ask with each of its keys.";
-    } else {
-      outcome = "not-so-far";
-      meaning =
-          "No request with exactly this name and time, to the millisecond, has run on this key. A call that is still under way, or a retry, may yet run it."
-              + (row.ledger().length == 0
-                  ? " The store has no trace of any write to this key; check its spelling."
-                  : "");
+              + " and a transaction keeps it on only one of its keys. Ask with each of its keys.",
+          null);
+    }
+    List<String> namesakes = namesakes(inquiry, key, id);
+    if (!namesakes.isEmpty()) {
+      return new Verdict(
+          key,
+          id,
+          UNKNOWN,
+          "Its name ran later in that second, as "
+              + String.join(" and ", namesakes)
+              + ". Ask with that.",
+          null);
     }
     return new Verdict(
-        Names.of(key),
-        Terminal.quote(id.toString()),
-        outcome,
-        meaning,
-        receipt == null ? null : Payload.of(receipt.result()));
+        key,
+        id,
+        "not-so-far",
+        "No request with exactly this name and time has run on this key. A call that is still under way, or a retry, may yet run it."
+            + (row.ledger().length == 0
+                ? " The store has no trace of any write to this key; check its spelling."
+                : ""),
+        null);
+  }
+
+  /** People and logs drop a time's milliseconds, and that must not turn a purchase into a "no". */
+  private static List<String> namesakes(Inquiry inquiry, Key key, RequestId id) throws IOException {
+    if (id.issuedAtMillis() % SECOND_MILLIS != 0) {
+      return List.of();
+    }
+    List<RequestId> ids =
+        LongStream.range(1, SECOND_MILLIS)
+            .mapToObj(millis -> new RequestId(id.name(), 0, 0, id.issuedAtMillis() + millis))
+            .toList();
+    return inquiry.findReceipts(key, ids).stream()
+        .map(Store.Lookup::receipt)
+        .filter(Objects::nonNull)
+        .map(receipt -> Terminal.quote(receipt.id().toString()))
+        .toList();
   }
 }

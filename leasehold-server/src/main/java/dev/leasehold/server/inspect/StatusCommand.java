@@ -64,14 +64,13 @@ public final class StatusCommand extends InspectCommand {
           "GROUP,ADDRESS,STATE,TERM,APPLIED",
           replicas,
           r -> row(r.group, r.address, r.state, r.term, r.appliedIndex));
-      problems.forEach(terminal::line);
     }
 
     @Override
     public int exitStatus() {
       return switch (Health.valueOf(health.toUpperCase(Locale.ROOT))) {
         case HEALTHY -> 0;
-        case DEGRADED -> 3;
+        case DEGRADED -> INCOMPLETE;
         case DOWN -> 1;
       };
     }

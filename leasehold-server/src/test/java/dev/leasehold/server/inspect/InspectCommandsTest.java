@@ -187,6 +187,17 @@ class InspectCommandsTest {
   }
 
   @Test
+  void requestDoesNotDenyAnIdWhoseMillisecondsWereLeftOut() {
+    Instant second = Instant.ofEpochSecond(Instant.now().getEpochSecond() - 1);
+    RequestId id = RequestId.of("order-17", second.plusMillis(999));
+    here.put("rounded", "x", id);
+
+    assertThat(cluster.run("request", "t/rounded", " order-17@" + second + "\r").out())
+        .contains("unknown", id.toString());
+    assertThat(outcome("t/rounded", RequestId.of("order-18", second))).isEqualTo("not-so-far");
+  }
+
+  @Test
   void requestDoesNotDenyWhatIsPastTheHorizon() {
     RequestId old = RequestId.of("old", Instant.now().minus(Duration.ofDays(2)));
     here.put("aged", "x");
