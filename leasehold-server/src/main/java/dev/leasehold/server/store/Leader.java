@@ -97,9 +97,6 @@ final class Leader {
   void handle(Caller caller, Message request) {
     if (request instanceof Resolve resolve) {
       attempts.resolve(caller, resolve.attempt());
-    } else if (state.summary.loading && !(request instanceof Load)) {
-      // Reads too: half a backup would show keys and receipts as absent.
-      caller.busy();
     } else if (request instanceof ReadKey read) {
       query(caller, read.key(), () -> new KeyRead(state.rows.read(read.key())));
     } else if (request instanceof FindReceipt find) {
@@ -112,6 +109,8 @@ final class Leader {
       caller.busy();
     } else if (request instanceof Load) {
       proposals.propose(request, outcome -> caller.verdict(outcome.accepted()));
+    } else if (state.summary.loading) {
+      caller.busy();
     } else if (request instanceof CommitWrites commit) {
       commits++;
       commit(caller, commit);
