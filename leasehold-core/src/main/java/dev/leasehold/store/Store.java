@@ -71,11 +71,13 @@ public interface Store extends AutoCloseable {
   @FunctionalInterface
   interface Provider {
     /**
-     * Connects. It is called once, on the thread that starts the member, and may block.
+     * Connects. It is called on the thread that starts the member, and may block.
      *
      * @param clusterId the store must refuse a cluster other than the one whose data it holds
      * @param receiptRetention how long to keep archived receipts, from the cluster file
      * @param engine runs replies on the member's engine thread
+     * @throws java.io.UncheckedIOException if the store is out of reach for now. The member then
+     *     calls again, until its start timeout.
      */
     Store open(String clusterId, Duration receiptRetention, Executor engine);
   }

@@ -1,6 +1,8 @@
 package dev.leasehold.postgres;
 
 import dev.leasehold.store.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Properties;
@@ -19,6 +21,9 @@ public final class PostgresStore implements Store.Provider {
   private static final Pattern LOOPBACK = Pattern.compile("(?i)localhost|127(\\.\\d+){3}|\\[::1]");
   private static final String TLS_HINT =
       " Beyond loopback, the URL needs sslrootcert=FILE, or sslmode=disable for plaintext.";
+
+  /** No connection, a cancelled wait for the standby, a restart, a lock, or a standby's refusal. */
+  private static final Pattern OUTAGES = Pattern.compile("0800[0136]|01...|57...|55P03|25006");
 
   private final Session.Connector connector;
 
@@ -68,9 +73,9 @@ public final class PostgresStore implements Store.Provider {
   /**
    * {@inheritDoc}
    *
-   * @throws IllegalStateException if the database cannot be reached, holds another cluster's data
-   *     or a newer format, has a setting that can lose acknowledged writes, or is known to have
-   *     lost some
+   * @throws IllegalStateException if the database refuses the user, holds another cluster's data or
+   *     a newer format, has a setting that can lose acknowledged writes, or is known to have lost
+   *     some
    */
   @Override
   public Store open(String clusterId, Duration retention, Executor engine) {
@@ -78,9 +83,13 @@ public final class PostgresStore implements Store.Provider {
       return new OpenStore(connector, Schema.open(session, clusterId), retention, engine);
     } catch (SQLException e) {
       String reason = Session.reason(e);
-      throw new IllegalStateException(
-          "Cannot keep data in PostgreSQL: " + reason + (reason.contains("SSL") ? TLS_HINT : ""),
-          e);
+      String message = "Cannot keep data in PostgreSQL: " + reason;
+      if (reason.contains("SSL")) {
+        throw new IllegalStateException(message + TLS_HINT, e);
+      }
+      throw OUTAGES.matcher(String.valueOf(e.getSQLState())).matches()
+          ? new UncheckedIOException(message, new IOException(e))
+          : new IllegalStateException(message, e);
     }
   }
 }

@@ -4,9 +4,12 @@ import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.Codecs;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
+import dev.leasehold.testkit.EmbeddedCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -161,6 +164,27 @@ class DurabilityTest {
     SERVER.sql("call leasehold.after_restore()");
     assertThat(SERVER.member("fresh").read("ada").get()).isEqualTo("old");
     assertThat(read).isNotDone();
+  }
+
+  @Test
+  void aMemberThatStartsWhileTheStandbyIsAwayWaitsForIt() throws Exception {
+    PostgresStore store = PostgresStore.at(SERVER.postgres.url());
+    AtomicLong tries = new AtomicLong();
+    SERVER.postgres.stopStandby();
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.start(
+            (id, retention, engine) -> {
+              tries.incrementAndGet();
+              return store.open(id, retention, engine);
+            })) {
+      var member =
+          CompletableFuture.supplyAsync(
+              () -> cluster.member(builder -> builder.startTimeout(Duration.ofMinutes(2))));
+      TestServer.await(() -> member.isDone() || tries.get() > 1);
+      SERVER.postgres.startStandby();
+
+      assertThat(member.get().table("gold", Codecs.int64()).get("ada")).isNull();
+    }
   }
 
   private static void awaitCommitWaitingForStandby() throws Exception {

@@ -9,6 +9,8 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +106,19 @@ class EmbeddedClusterTest {
               throw new IllegalStateException("opened the other store");
             })) {
       assertThatThrownBy(other::member).hasMessage("opened the other store");
+    }
+  }
+
+  @Test
+  void aStoreThatStaysOutOfReachFailsTheStartAtItsTimeout() {
+    try (EmbeddedCluster other =
+        EmbeddedCluster.start(
+            (clusterId, retention, engine) -> {
+              throw new UncheckedIOException("out of reach", new IOException());
+            })) {
+      assertThatThrownBy(() -> other.member(builder -> builder.startTimeout(Duration.ofSeconds(5))))
+          .isInstanceOf(IllegalStateException.class)
+          .hasMessage("out of reach");
     }
   }
 }

@@ -2,12 +2,15 @@ package dev.leasehold.internal.runtime;
 
 import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.store.Store;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +21,8 @@ public final class MemberProcess {
 
   /** Beyond the calls' timeout: a second for others' calls, and a lease for the coordinator. */
   private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long REOPEN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Launch launch;
   private final Node engineNode;
@@ -64,6 +69,7 @@ public final class MemberProcess {
   }
 
   private void join() {
+    long deadlineNanos = Clock.SYSTEM.nanos() + launch.startTimeout().toNanos();
     Hooks hooks = launch.hooks();
     engineNode.start(hooks.wrap(assembly.engine()));
     keeperNode.start(hooks.wrap(assembly.keeper()));
@@ -87,12 +93,23 @@ public final class MemberProcess {
               ? "This cluster has no bundled store, so the builder needs store(...)"
               : "This cluster has a bundled store, so the builder must not be given store(...)");
     }
-    Store opened =
-        provider == null
-            ? null
-            : provider.open(layout.clusterId(), layout.receiptRetention(), engineNode.env());
+    Store opened = provider == null ? null : open(provider, layout, deadlineNanos);
     external = opened;
     assembly.useStore(() -> hooks.wrap(opened != null ? opened : assembly.bundledStore(layout)));
+  }
+
+  private Store open(Store.Provider provider, Layout layout, long deadlineNanos) {
+    while (true) {
+      try {
+        return provider.open(layout.clusterId(), layout.receiptRetention(), engineNode.env());
+      } catch (UncheckedIOException outage) {
+        if (Clock.SYSTEM.nanos() - deadlineNanos >= 0 || Thread.currentThread().isInterrupted()) {
+          throw new IllegalStateException(outage.getMessage(), outage);
+        }
+        LOG.warn("{} Trying again.", outage.getMessage());
+        LockSupport.parkNanos(REOPEN_NANOS);
+      }
+    }
   }
 
   /** Returns the address that this member's peers know it by. */
