@@ -30,7 +30,8 @@ unknown fields is refused. The merge keeps numbers as text, because a double rou
 
 An owner's read allocates nothing only if the value can be handed to every reader. A record's lists, sets and maps are
 decoded as unmodifiable, so its type almost settles that. The exception is a constructor that says
-`items = new ArrayList<>(items)`, or gives a missing list a modifiable default, which no type shows. The codec therefore
-builds two samples of each record that holds a collection, and looks at what they keep. A record that refuses the sample
-is decoded for each read: slower, and never wrong. A constructor that swaps the list only for certain contents would
-escape this check.
+`items = new ArrayList<>(items)`, or gives a missing list a modifiable default, which no type shows. The first answer was to
+build two samples of each such record and look at what they kept (3a8909c). A constructor that swaps the list only for
+certain contents escaped that, and one reader's edit would then have reached all others. So the codec now walks each
+decoded value once, and shares it only if every collection in it is one of the JDK's unmodifiable ones. That is less
+code than the samples were. It adds a walk to each decoding, which was not measured, and nothing to a shared read.

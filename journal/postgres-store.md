@@ -16,7 +16,8 @@ PostgreSQL hides a commit until the standby has it, with two exceptions: the wai
 commit is then visible on the primary only. A resend that found "already landed" would write nothing, wait for nothing, and
 acknowledge something that a promotion loses; a read or a claim would show it likewise.
 
-So every transaction writes one empty log message, and thereby waits for the standby behind all that it saw. Polling
+So every transaction writes something (at first an empty log message, now
+[its call's number](silent-losses.md#postgresql-promotes-a-standby-that-is-behind)), and thereby waits for the standby behind all that it saw. Polling
 `pg_stat_replication` would need a privilege and a second round trip. A cancelled wait still reports success, with only a
 warning, so any warning makes the member resend. The price is that reads stop while the standby is away.
 

@@ -92,10 +92,16 @@ A wiped follower of a real shard copied a 671 MiB snapshot and the log after it,
 | Gives a snapshot's copy five minutes, whether it is slow or its request was lost | The request is repeated each second, with no limit. |
 | Ignores a failure to flush a copied file | `Snapshots` checks every file's size before it is used. |
 | Does not wait for a cancelled copy, which then deletes the next one's folder | `RaftPool`'s tasks cannot be cancelled. The churn test's log showed the interrupt. |
+| Confirms a read index with the new replicas alone while a change of replicas is uncommitted, when the old ones can still elect a leader | `Reign` counts no confirmation in that stretch. It needed a replaced server that was not dead, and was found by reading. |
+| Creates the snapshots folder without syncing its name | `Replica` creates it first. |
+| Sends heartbeats whatever the state machine does | After 4 s without a turn of the role, `RaftCalls` sends nothing, so the others elect a leader and this replica wins no vote. |
+
+For that last row, exiting was rejected because one overload could then end all replicas together. A transfer of
+leadership was too: one that times out starts the same term a second time, which `RoleHost` does not expect, and the
+stuck replica could win the next election.
 
 ## Still open
 
 - A heartbeat waits behind the entries sent before it. An entry that takes the network more than about half a second
   (20 MiB at 300 Mbit/s) can cost an election.
-- A leader whose role is stuck, but whose process and disk are not, keeps leading.
 - The copy of a snapshot is not rate-limited, beyond having one 512 KiB piece in flight.

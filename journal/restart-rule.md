@@ -63,5 +63,5 @@ Its crashes keep the page cache, so it says nothing about syncs. `FileLogTest` c
 
 ## Still open
 
-If every disk of a group is emptied, the group looks new. Nothing can tell it from a first boot, so a coordinator that
-has lost everything must be rebuilt with `rebuild-coordinator`, which raises the generation.
+If every disk of a group is emptied, the group looks new. For the coordinator that is made harmless, and for a store shard
+it is not; see [silent-losses.md](silent-losses.md).

@@ -97,7 +97,9 @@ public final class LeaseholdBuilder {
     return this;
   }
 
-  /** Sets how long {@link #start()} waits for the coordinator. The default is 30 s. */
+  /**
+   * Sets how long {@link #start()} waits for the coordinator and the store. The default is 30 s.
+   */
   public LeaseholdBuilder startTimeout(Duration value) {
     require(
         !value.isNegative() && !value.isZero() && value.toDays() < 365,

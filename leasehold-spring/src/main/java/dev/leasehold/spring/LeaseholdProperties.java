@@ -19,7 +19,7 @@ import org.springframework.util.unit.DataSize;
  * @param tls Mutual TLS.
  * @param postgres PostgreSQL as the store.
  * @param timeout The longest that a call waits. Default: 3s.
- * @param startTimeout How long the start waits for the coordinator. Default: 30s.
+ * @param startTimeout How long the start waits for the coordinator and the store. Default: 30s.
  * @param maxMemory The cap on the memory of owned keys. Default: a third of the heap.
  * @param maxInFlight The cap on calls in flight. Default: 32768.
  * @param movePolicy When keys move to the processes that use them. Default: adaptive.
