@@ -13,7 +13,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,9 +30,6 @@ final class Turns implements IoHandler, Executor {
   @SuppressWarnings("UnnecessaryLambda") // A marker, known by its identity.
   private static final Runnable END_OF_TURN = () -> {};
 
-  private static final long TURN_GAP_NANOS = 200_000;
-
-  private long turnNanos;
   private final IoHandler io;
   private final NodeSettings settings;
 
@@ -107,11 +103,8 @@ final class Turns implements IoHandler, Executor {
 
   @Override
   public int run(IoHandlerContext loop) {
-    // The thread is not in the selector during the gap, so messages that arrive wake nobody.
-    LockSupport.parkNanos(turnNanos + TURN_GAP_NANOS - System.nanoTime());
     mayBeAsleep.set(true);
     int handled = io.run(new Sleep(loop));
-    turnNanos = System.nanoTime();
     mayBeAsleep.set(false);
     runTasks();
     endTurn();
