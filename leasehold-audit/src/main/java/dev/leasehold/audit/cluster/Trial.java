@@ -77,6 +77,7 @@ public final class Trial {
       servers.restore();
       fleet.fill(Math.min(members, 3), 0);
       callEveryKey(run, fleet, Kind.GET, Kind.SLOT_GET);
+      probeLimits(run, fleet.all().get(0));
     } finally {
       Servers.kill(servers.all());
     }
@@ -155,6 +156,13 @@ public final class Trial {
       Retries open = fleet.retries();
       run.verdict().violation(Rule.STUCK, open.size() + " requests, such as", open.examples());
     }
+  }
+
+  private static void probeLimits(Run run, Child member) {
+    run.note("trying the limits through " + member);
+    member.tell(Member.PROBE);
+    member.close();
+    member.awaitEnd();
   }
 
   private Request request(Kind kind, int world, int key) {

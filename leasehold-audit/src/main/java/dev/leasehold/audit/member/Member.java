@@ -33,6 +33,9 @@ public final class Member {
   /** The line on standard input that ends the member's own calls. */
   public static final String QUIET = "quiet";
 
+  /** The line on standard input that has it try the limits, and exit if one is wrong. */
+  public static final String PROBE = "probe";
+
   private static final int MOST_IN_FLIGHT = 2000;
   private static final int BLOCKING_THREADS = 2;
   private static final long TICK_MILLIS = 2;
@@ -67,7 +70,7 @@ public final class Member {
       Member member = new Member(client, new Traffic(Integer.parseInt(args[3]), process));
       System.out.println(READY);
       member.play(Double.parseDouble(args[6]), random);
-      member.obey();
+      member.obey(new LimitProbe(leasehold));
     }
     for (int waits = 0; client.inFlight() > 0; waits++) {
       if (waits == 200) {
@@ -133,11 +136,13 @@ public final class Member {
   }
 
   @SuppressWarnings("LockNotBeforeTry") // it is never unlocked
-  private void obey() throws IOException {
+  private void obey(LimitProbe probe) throws IOException {
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       if (line.equals(QUIET)) {
         quiet = true;
+      } else if (line.equals(PROBE)) {
+        probe.run();
       } else {
         client.call(Request.parse(line), false, Member::reportIfSettled);
       }
