@@ -69,6 +69,36 @@ class TransactionTest extends ClusterTest {
   }
 
   @Test
+  void aContendedKeyLeavesAnOwnerThatLacksTheTransaction() {
+    Game old = Game.of(cluster.member());
+    old.banks().put("north", 0L);
+    IntStream.range(0, 8).forEach(i -> a.banks().put("player" + i, 1000L));
+    // Eight players pay in turn, so that new calls arrive while others wait for the bank.
+    CompletableFuture.allOf(
+            IntStream.range(0, 8)
+                .mapToObj(
+                    i -> {
+                      CompletableFuture<Void> payments = CompletableFuture.completedFuture(null);
+                      for (int round = 0; round < 50; round++) {
+                        payments =
+                            payments.thenCompose(
+                                unused ->
+                                    a.leasehold()
+                                        .transactAsync(
+                                            PAY,
+                                            a.banks().key("player" + i),
+                                            a.banks().key("north"),
+                                            1L));
+                      }
+                      return payments;
+                    })
+                .toArray(CompletableFuture[]::new))
+        .join();
+    assertThat(a.banks().owner("north").orElseThrow().local()).isTrue();
+    assertThat(a.banks().get("north")).isEqualTo(400);
+  }
+
+  @Test
   void theSameKeyOnBothSidesIsRefused() {
     assertThatThrownBy(
             () -> a.leasehold().transact(PAY, a.banks().key("k"), a.banks().key("k"), 1L))

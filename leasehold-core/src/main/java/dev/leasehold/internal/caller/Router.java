@@ -6,6 +6,7 @@ import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Roster;
 import dev.leasehold.internal.owner.Entries;
 import dev.leasehold.internal.owner.Host;
+import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
@@ -119,6 +120,7 @@ public final class Router {
     op.callee = to;
     op.sentNanos = nowNanos;
     calls.put(op.call, op);
+    Ask ask = op.ask(this, to);
     context.send(
         to.address(),
         new PeerMessage.Forward(
@@ -128,10 +130,10 @@ public final class Router {
             to.id(),
             op.key,
             confirmed,
-            host.wantsKeys(),
+            host.wantsKey(ask),
             host.load(),
             (int) (budgetNanos / Timing.MILLISECOND_NANOS),
-            op.ask(this, to)));
+            ask));
   }
 
   public void receive(PeerMessage.Response response) {

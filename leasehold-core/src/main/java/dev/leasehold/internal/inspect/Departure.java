@@ -26,7 +26,8 @@ public record Departure(long member, long epoch, Reason reason, long heir, long 
     RECALLED,
     EVICTED,
     FENCED,
-    ABANDONED
+    ABANDONED,
+    NO_PROCEDURE
   }
 
   static void put(ByteBuf out, Departure departure) {

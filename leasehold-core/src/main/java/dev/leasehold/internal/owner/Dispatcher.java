@@ -91,7 +91,7 @@ final class Dispatcher {
     } else if (job.held == work) {
       job.queuedNanos = context.now();
       work.queue.addFirst(job);
-    } else if (isBackedUp(work)) {
+    } else if (job.ask() == Ask.Plain.BORROW && isBackedUp(work)) {
       jobs.answer(job, Result.Plain.OVERLOADED);
     } else {
       // A hold that it still has is on an entry that has since been dropped.

@@ -62,6 +62,9 @@ public final class Host {
       Value value = ask == Ask.Plain.READ ? entry.peek(context.env.clock()) : null;
       result = value == null ? null : new Result.Found(value);
     }
+    if (result == Result.Plain.NO_PROCEDURE && entry != null && !local) {
+      mover.lacksProcedure(entry, new Member(forward.fromMember(), from), forward.wantsKey());
+    }
     if (result != null && !(ask instanceof Ask.Run)) {
       context.send(from, new PeerMessage.Response(forward.call(), result));
       return;
@@ -195,8 +198,9 @@ public final class Host {
         : lender.lend(agenda.open(key, entry), borrower);
   }
 
-  public boolean wantsKeys() {
-    return !leaving && mover.healthy();
+  /** Whether this member could serve a key, and the calls like this one that others make on it. */
+  public boolean wantsKey(Ask ask) {
+    return !leaving && mover.healthy() && !(ask instanceof Ask.Run run && !dispatcher.canRun(run));
   }
 
   public int load() {

@@ -1,9 +1,11 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ final class Mover {
   /** Below this many calls a second, a member's load is not worth evening out. */
   private static final int BUSY_LOAD = 1000;
 
+  private static final int QUEUED_LOANS = 3;
   private static final int MAX_SHED_KEYS_PER_SECOND = 200;
 
   /** A store call this late means that this member should be given no more keys. */
@@ -68,6 +71,20 @@ final class Mover {
       case ADAPTIVE ->
           earned ? Reason.TRAFFIC : rate > 0 && sheds(rate, forward.load()) ? Reason.LOAD : null;
     };
+  }
+
+  /**
+   * A transaction that the owner lacks borrows the key for a commit of its own. Once such loans
+   * queue, the key goes to a member that has the procedure, where they share commits again.
+   */
+  void lacksProcedure(Entry entry, Member caller, boolean wantsKey) {
+    Work work = entry.work;
+    if (wantsKey
+        && work != null
+        && work.borrowers >= QUEUED_LOANS
+        && context.settings.movePolicy() != MovePolicy.NEVER_MOVE) {
+      work.bequeath(caller, Reason.NO_PROCEDURE);
+    }
   }
 
   /** A key is shed only if the caller would still be the less busy, so it does not come back. */

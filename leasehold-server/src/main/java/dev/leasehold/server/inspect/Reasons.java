@@ -15,6 +15,7 @@ final class Reasons {
       case ALWAYS_MOVE -> "the owner's policy is to move a key to every caller";
       case PREFERRED -> "the other member asked for it with prefer()";
       case STUCK_STORE -> "the owner's call to the store was stuck";
+      case NO_PROCEDURE -> "transactions that the owner lacked were queueing for it";
       case RELEASED -> "the owner called release()";
       case MEMORY -> "the owner was over its memory cap";
       case IDLE -> "it had long been idle";
