@@ -3,7 +3,8 @@ package dev.leasehold.store;
 import java.util.List;
 
 /**
- * Writes to distinct keys that land together or not at all.
+ * Writes that land together or not at all. Each is checked by itself: a key that was fenced and
+ * lent again can be in a commit twice, and the older epoch must then have the commit rejected.
  *
  * @param member with {@code sequence}, names this commit; a resend has the same pair and content
  * @param showOldMillis how long the keys' owners may show the old values, from when it was first

@@ -108,7 +108,7 @@ public final class Router {
     long leftNanos = op.deadlineNanos - nowNanos;
     long budgetNanos = leftNanos - Math.min(ANSWER_NANOS, context.settings.timeoutNanos() / 2);
     if (budgetNanos < Timing.MILLISECOND_NANOS) {
-      giveUp(op, "The call on " + op.key + " timed out");
+      timeOut(op);
       return;
     }
     boolean local = context.isSelf(to.address());
@@ -150,7 +150,7 @@ public final class Router {
     } else if (result == Result.Plain.OVERLOADED) {
       giveUp(op, "A key of the call on " + op.key + " is overloaded or out of reach");
     } else if (result == Result.Plain.EXPIRED) {
-      giveUp(op, "The call on " + op.key + " timed out");
+      timeOut(op);
     } else {
       op.answered(this, result);
     }
@@ -203,6 +203,10 @@ public final class Router {
     op.giveUp(reason);
   }
 
+  private void timeOut(Op op) {
+    giveUp(op, "The call on " + op.key + " timed out");
+  }
+
   /** Gives up on the forward that is out, which may still run. */
   private void forget(Op op) {
     if (op.call != 0) {
@@ -225,7 +229,7 @@ public final class Router {
       return;
     }
     if (nextTickNanos > op.deadlineNanos) {
-      giveUp(op, "The call on " + op.key + " timed out");
+      timeOut(op);
     } else if (op.retryNanos != 0 && nowNanos >= op.retryNanos) {
       op.retryNanos = 0;
       op.attempt(this);

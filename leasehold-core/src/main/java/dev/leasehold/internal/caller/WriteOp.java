@@ -87,7 +87,7 @@ public final class WriteOp extends Op {
       if (logic != null) {
         router.send(this, router.context.self(), true);
       } else {
-        key = Leads.choose(router, invocation.keys);
+        key = Runner.chooseKey(router, invocation.keys);
         router.route(this);
       }
     } else if (logic != null) {
@@ -192,7 +192,7 @@ public final class WriteOp extends Op {
         };
     // The receipt must stay if another copy may still arrive, or if the caller may ask again.
     if (heard && !inDoubt && !stamp.supplied() && callee != null) {
-      router.context.sendUnhurried(callee.address(), new PeerMessage.Settled(key, stamp.id()));
+      router.context.sendWithNextCall(callee.address(), new PeerMessage.Settled(key, stamp.id()));
     }
   }
 

@@ -60,7 +60,7 @@ public final class Context {
   }
 
   /** Sends a message that may wait for other traffic to the same member. */
-  public void sendUnhurried(Address to, PeerMessage message) {
+  public void sendWithNextCall(Address to, PeerMessage message) {
     if (isSelf(to)) {
       toSelf.add(message);
     } else {

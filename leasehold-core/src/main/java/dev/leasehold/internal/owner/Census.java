@@ -155,15 +155,7 @@ final class Census {
         .toList();
   }
 
-  /** The uses still count against eviction and against a move, as they would have later. */
   private static int takeUses(@Nullable Entry entry) {
-    if (entry == null) {
-      return 0;
-    }
-    int uses = entry.takeUses();
-    if (entry.traffic != null) {
-      entry.traffic.local(uses);
-    }
-    return uses;
+    return entry == null ? 0 : entry.takeUses();
   }
 }

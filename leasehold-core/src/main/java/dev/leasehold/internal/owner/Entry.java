@@ -112,11 +112,14 @@ public final class Entry {
     }
   }
 
-  /** Returns the local uses since the last call, and credits them against eviction. */
+  /** Returns the local uses since the last call, and counts them against eviction and a move. */
   int takeUses() {
     int taken = uses;
     uses = 0;
     addCredit(taken);
+    if (traffic != null) {
+      traffic.local(taken);
+    }
     return taken;
   }
 

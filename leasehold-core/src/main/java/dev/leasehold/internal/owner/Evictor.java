@@ -61,10 +61,7 @@ final class Evictor {
     if (key == null || entry == null || entry.work != null) {
       return;
     }
-    int uses = entry.takeUses();
-    if (entry.traffic != null) {
-      entry.traffic.local(uses);
-    }
+    entry.takeUses();
     if (!entry.spendCredit()) {
       ownership.release(key, entry, overCap() ? Reason.MEMORY : Reason.IDLE);
       context.count(Counters.Counter.EVICTIONS);

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * Decides when a key is better off with another member: for its traffic, for load, or for health.
  */
 final class Mover {
-  private static final long SECOND_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
   /** Below this many calls a second, a member's load is not worth evening out. */
   private static final int BUSY_LOAD = 1000;
@@ -22,10 +21,10 @@ final class Mover {
   private static final int MAX_SHED_KEYS_PER_SECOND = 200;
 
   /** A store call this late means that this member should be given no more keys. */
-  private static final long SLOW_STORE_NANOS = SECOND_NANOS / 2;
+  private static final long SLOW_STORE_NANOS = Timing.SECOND_NANOS / 2;
 
   /** One this late, longer than a change of leader takes, costs it the key if another wants it. */
-  private static final long STUCK_STORE_NANOS = 2 * SECOND_NANOS;
+  private static final long STUCK_STORE_NANOS = 2 * Timing.SECOND_NANOS;
 
   private final Context context;
   private final Ownership ownership;
@@ -59,7 +58,7 @@ final class Mover {
       entry.traffic = traffic;
     }
     entry.addCredit(1);
-    traffic.local(entry.takeUses());
+    entry.takeUses();
     boolean earned = traffic.remote(forward.fromMember(), nowNanos);
     int rate = traffic.closeWindow(nowNanos);
     if (!forward.wantsKey()) {
@@ -103,9 +102,9 @@ final class Mover {
   }
 
   void tick(long nowNanos) {
-    if (nowNanos - secondNanos >= SECOND_NANOS) {
+    if (nowNanos - secondNanos >= Timing.SECOND_NANOS) {
       long served = context.counters.get(Counters.Counter.SERVED);
-      load = (int) ((served - servedBefore) * SECOND_NANOS / (nowNanos - secondNanos));
+      load = (int) ((served - servedBefore) * Timing.SECOND_NANOS / (nowNanos - secondNanos));
       servedBefore = served;
       secondNanos = nowNanos;
       shedLoad = 0;
@@ -127,7 +126,7 @@ final class Mover {
             ? nowNanos - work.sent.sentNanos
             : claiming ? nowNanos - work.takingSinceNanos : 0;
     if (waitedNanos > SLOW_STORE_NANOS) {
-      unhealthyUntilNanos = nowNanos + 5 * SECOND_NANOS;
+      unhealthyUntilNanos = nowNanos + 5 * Timing.SECOND_NANOS;
     }
     if (waitedNanos > STUCK_STORE_NANOS) {
       work.jobs()

@@ -14,7 +14,6 @@ final class Traffic {
   /** What a move costs, in forwards. */
   private static final int MOVE_COST = 12;
 
-  private static final long SECOND_NANOS = 1000 * Timing.MILLISECOND_NANOS;
   private static final int WINDOW_CALLS = 64;
   private static final int TRACKED_CALLERS = 4;
 
@@ -55,7 +54,7 @@ final class Traffic {
 
   /** Counts a call from another member, and returns whether that member should have the key. */
   boolean remote(long member, long nowNanos) {
-    long seconds = (nowNanos - halvedNanos) / SECOND_NANOS;
+    long seconds = (nowNanos - halvedNanos) / Timing.SECOND_NANOS;
     if (seconds > 0) {
       int halvings = (int) Math.min(seconds, Integer.SIZE - 1);
       recentCalls >>= halvings;
@@ -91,7 +90,7 @@ final class Traffic {
     shared = remoteCalls > localCalls;
     int rate =
         remoteCalls > 2 * localCalls
-            ? (int) (remoteCalls * SECOND_NANOS / (nowNanos - windowNanos))
+            ? (int) (remoteCalls * Timing.SECOND_NANOS / (nowNanos - windowNanos))
             : 0;
     windowNanos = nowNanos;
     localCalls = 0;
@@ -118,7 +117,7 @@ final class Traffic {
   }
 
   private boolean windowIsFull(long nowNanos) {
-    return remoteCalls >= WINDOW_CALLS && nowNanos - windowNanos >= SECOND_NANOS;
+    return remoteCalls >= WINDOW_CALLS && nowNanos - windowNanos >= Timing.SECOND_NANOS;
   }
 
   /** Returns a lower bound of the member's calls in this window. A quiet key keeps no counts. */

@@ -3,6 +3,7 @@ package dev.leasehold.internal.protocol;
 /** The times that members and servers must agree on. */
 public final class Timing {
   public static final long MILLISECOND_NANOS = 1_000_000;
+  public static final long SECOND_NANOS = 1000 * MILLISECOND_NANOS;
 
   /** How long the coordinator counts a lease, from when it received the renewal. */
   public static final long LEASE_NANOS = 3000 * MILLISECOND_NANOS;

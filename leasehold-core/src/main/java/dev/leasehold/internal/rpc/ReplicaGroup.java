@@ -24,14 +24,13 @@ final class ReplicaGroup implements Rpc.Group {
   /** The most calls that are sent again in 100 ms on the guess that they were lost. */
   static final int MOST_GUESSES = 32;
 
-  private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
-  private static final long SILENCE_NANOS = 100 * MILLISECOND;
-  private static final long PARKED_SILENCE_NANOS = 250 * MILLISECOND;
-  private static final long SEARCH_NANOS = 50 * MILLISECOND;
-  private static final long REFUSED_NANOS = 10 * MILLISECOND;
-  private static final long LOST_NANOS = 200 * MILLISECOND;
-  private static final long PARKED_LOST_NANOS = 1000 * MILLISECOND;
-  private static final long LONGEST_PAUSE_NANOS = 4000 * MILLISECOND;
+  private static final long SILENCE_NANOS = 100 * Timing.MILLISECOND_NANOS;
+  private static final long PARKED_SILENCE_NANOS = 250 * Timing.MILLISECOND_NANOS;
+  private static final long SEARCH_NANOS = 50 * Timing.MILLISECOND_NANOS;
+  private static final long REFUSED_NANOS = 10 * Timing.MILLISECOND_NANOS;
+  private static final long LOST_NANOS = 200 * Timing.MILLISECOND_NANOS;
+  private static final long PARKED_LOST_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+  private static final long LONGEST_PAUSE_NANOS = 4000 * Timing.MILLISECOND_NANOS;
   private static final int MOST_DOUBLINGS = 5;
   private static final int MOST_LEARNED_REPLICAS = 8;
 

@@ -32,12 +32,12 @@ import java.util.Map;
  * is that a member with logged silence is renewed only by an entry that takes the silence back.
  */
 final class LeaseLeader {
-  private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
-  private static final long FIRST_SILENCE_NANOS = LeaseKeeper.RENEWAL_NANOS + 250 * MILLISECOND;
-  private static final long SILENCE_STEP_NANOS = 200 * MILLISECOND;
+  private static final long FIRST_SILENCE_NANOS =
+      LeaseKeeper.RENEWAL_NANOS + 250 * Timing.MILLISECOND_NANOS;
+  private static final long SILENCE_STEP_NANOS = 200 * Timing.MILLISECOND_NANOS;
 
   /** Renewals share quorum rounds, so a large fleet costs no more of them than a small one. */
-  private static final long ROUND_GAP_NANOS = 25 * MILLISECOND;
+  private static final long ROUND_GAP_NANOS = 25 * Timing.MILLISECOND_NANOS;
 
   private static final int MAX_MEMBERS = 10_000;
   private static final int MAX_WAITING = 4 * MAX_MEMBERS;
@@ -206,7 +206,8 @@ final class LeaseLeader {
     List<MemberAge> ages = new ArrayList<>();
     for (Holder holder : table.holders()) {
       long heardNanos = count(holder).heardNanos;
-      ages.add(new MemberAge(holder.member, (clock.nanos() - heardNanos) / MILLISECOND));
+      ages.add(
+          new MemberAge(holder.member, (clock.nanos() - heardNanos) / Timing.MILLISECOND_NANOS));
     }
     return new Members(ages, renewals, table.expiries());
   }
@@ -256,7 +257,7 @@ final class LeaseLeader {
       }
     }
     // The clock may be standing still just short of an expiry.
-    return Math.max(pauseNanos, MILLISECOND);
+    return Math.max(pauseNanos, Timing.MILLISECOND_NANOS);
   }
 
   private void append() {

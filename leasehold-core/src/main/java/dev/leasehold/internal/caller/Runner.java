@@ -7,20 +7,20 @@ import java.util.List;
 /**
  * Picks the key at whose owner a transaction runs: the most contended, since lending stalls a key.
  */
-final class Leads {
+final class Runner {
   private static final int QUIET_HERE = 0;
   private static final int BUSY_HERE = 1;
   private static final int UNKNOWN = 2;
   private static final int ELSEWHERE = 3;
   private static final int CONTENDED_HERE = Integer.MAX_VALUE;
 
-  private Leads() {}
+  private Runner() {}
 
   /**
    * Also starts to take the other keys that may be free, so that they do not pile up at the runner.
    */
-  static Key choose(Router router, List<Key> keys) {
-    Key lead = keys.get(0);
+  static Key chooseKey(Router router, List<Key> keys) {
+    Key chosen = keys.get(0);
     int best = -1;
     for (Key key : keys) {
       int rank = rank(router, key);
@@ -29,10 +29,10 @@ final class Leads {
       }
       if (rank >= best) {
         best = rank;
-        lead = key;
+        chosen = key;
       }
     }
-    return lead;
+    return chosen;
   }
 
   private static int rank(Router router, Key key) {
