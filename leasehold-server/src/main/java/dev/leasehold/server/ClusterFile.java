@@ -2,9 +2,9 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.server.disk.DiskFiles;
 import dev.leasehold.server.replication.Replica;
 import dev.leasehold.server.replication.ReplicaClient;
-import dev.leasehold.server.replication.disk.DiskFiles;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;

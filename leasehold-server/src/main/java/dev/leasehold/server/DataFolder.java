@@ -1,6 +1,7 @@
 package dev.leasehold.server;
 
-import dev.leasehold.server.replication.disk.DiskFiles;
+import dev.leasehold.server.disk.DiskFiles;
+import dev.leasehold.server.disk.Folders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -32,7 +33,7 @@ final class DataFolder implements Closeable {
     if (Files.isRegularFile(folder)) {
       throw new IOException(folder + " is a file, not a data folder");
     }
-    Path path = DiskFiles.createFolder(folder).toRealPath();
+    Path path = Folders.create(folder).toRealPath();
     if (!Files.exists(path.resolve(IDENTITY))) {
       requireEmpty(path);
     }

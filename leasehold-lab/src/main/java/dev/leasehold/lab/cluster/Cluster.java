@@ -2,7 +2,6 @@ package dev.leasehold.lab.cluster;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.lab.history.Audits;
-import dev.leasehold.lab.process.Folders;
 import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.localpostgres.LocalPostgres;
@@ -10,6 +9,7 @@ import dev.leasehold.server.ClusterFile;
 import dev.leasehold.server.Group;
 import dev.leasehold.server.Main;
 import dev.leasehold.server.Protection;
+import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.leasehold.lab.process;
 
+import dev.leasehold.server.disk.Folders;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -8,8 +8,8 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.disk.DamagedDiskException;
-import dev.leasehold.server.replication.disk.DiskFiles;
 import dev.leasehold.server.replication.disk.FileLog;
 import dev.leasehold.server.replication.disk.VoteFile;
 import java.io.IOException;
@@ -95,9 +95,9 @@ public final class Replica<T> implements AutoCloseable {
     this.settings = settings;
     this.onFailure = onFailure;
     this.pool = new RaftPool(settings.group());
-    Path folder = DiskFiles.createFolder(settings.folder());
+    Path folder = Folders.create(settings.folder());
     // JRaft would make this folder without syncing its name.
-    DiskFiles.createFolder(settings.snapshotFolder());
+    Folders.create(settings.snapshotFolder());
     VoteFile votes = new VoteFile(folder.resolve("vote"), this::fail);
     this.log = new FileLog(folder.resolve("log"), settings.segmentBytes(), pool, this::fail);
     Node bound = null;

@@ -5,8 +5,8 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.disk.DamagedDiskException;
-import dev.leasehold.server.replication.disk.DiskFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,12 +56,12 @@ final class Snapshots {
 
   void write(Role.Snapshot snapshot, SnapshotWriter writer) throws IOException {
     Path root = Path.of(writer.getPath());
-    snapshot.writeTo(DiskFiles.createFolder(root.resolve(ROLE_FOLDER)));
+    snapshot.writeTo(Folders.create(root.resolve(ROLE_FOLDER)));
     long total = 0;
     try (Stream<Path> paths = Files.walk(root.resolve(ROLE_FOLDER))) {
       for (Path path : paths.toList()) {
         if (Files.isDirectory(path)) {
-          DiskFiles.syncFolder(path);
+          Folders.sync(path);
         } else {
           long size = Files.size(path);
           total += size;
@@ -95,9 +95,9 @@ final class Snapshots {
       total += size;
     }
     for (Path folder : folders) {
-      DiskFiles.syncFolder(folder);
+      Folders.sync(folder);
     }
     planNext(total);
-    return DiskFiles.createFolder(root.resolve(ROLE_FOLDER));
+    return Folders.create(root.resolve(ROLE_FOLDER));
   }
 }

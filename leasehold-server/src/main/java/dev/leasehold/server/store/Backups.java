@@ -5,6 +5,7 @@ import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
+import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.store.BackupMessages.Cut;
 import dev.leasehold.server.store.BackupMessages.Held;
 import dev.leasehold.server.store.BackupMessages.Hold;

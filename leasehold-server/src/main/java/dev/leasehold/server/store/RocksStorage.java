@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;

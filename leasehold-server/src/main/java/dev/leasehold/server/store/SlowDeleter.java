@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;

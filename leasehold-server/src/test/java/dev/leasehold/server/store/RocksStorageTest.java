@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.store.Storage.Entry;
 import io.netty.buffer.ByteBufUtil;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.server.disk.Folders;
 import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
@@ -55,7 +56,7 @@ public final class FileLog implements LogStorage {
       throws IOException {
     this.segmentBytes = segmentBytes;
     this.onFailure = onFailure;
-    this.spares = new SpareFiles(DiskFiles.createFolder(folder), segmentBytes, background);
+    this.spares = new SpareFiles(Folders.create(folder), segmentBytes, background);
     List<Segment> found = new ArrayList<>();
     try {
       try (DirectoryStream<Path> paths =

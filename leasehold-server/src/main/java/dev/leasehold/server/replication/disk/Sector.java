@@ -1,5 +1,6 @@
 package dev.leasehold.server.replication.disk;
 
+import dev.leasehold.server.disk.DiskFiles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package dev.leasehold.server.replication.disk;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
+import dev.leasehold.server.disk.DiskFiles;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,5 +1,6 @@
 package dev.leasehold.server.replication.disk;
 
+import dev.leasehold.server.disk.DiskFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

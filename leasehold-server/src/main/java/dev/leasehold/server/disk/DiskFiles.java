@@ -1,4 +1,4 @@
-package dev.leasehold.server.replication.disk;
+package dev.leasehold.server.disk;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -10,27 +10,16 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 
-/** Whole reads and writes, and files and folders whose names survive a power cut. */
+/** Whole reads and writes, and files whose names survive a power cut. */
 public final class DiskFiles {
   private DiskFiles() {}
-
-  /** Creates a folder and its missing parents. */
-  public static Path createFolder(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
-      Path parent = createFolder(parentOf(folder));
-      Files.createDirectories(folder);
-      syncFolder(parent);
-    }
-    return folder;
-  }
 
   /** Opens a file to read and write, creating it if need be. */
   public static FileChannel open(Path path) throws IOException {
     if (!Files.exists(path)) {
       FileChannel.open(path, CREATE, WRITE).close();
-      syncFolder(parentOf(path));
+      Folders.syncParent(path);
     }
     return FileChannel.open(path, READ, WRITE);
   }
@@ -43,33 +32,23 @@ public final class DiskFiles {
       file.force(true);
     }
     Files.move(next, path, ATOMIC_MOVE);
-    syncFolder(parentOf(path));
+    Folders.syncParent(path);
   }
 
-  /** Makes the names in a folder durable. */
-  public static void syncFolder(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
-    }
-  }
-
-  static void write(FileChannel file, ByteBuffer bytes, long position) throws IOException {
+  /** Writes all of the bytes. */
+  public static void write(FileChannel file, ByteBuffer bytes, long position) throws IOException {
     for (long at = position; bytes.hasRemaining(); ) {
       at += file.write(bytes, at);
     }
   }
 
   /** Reads {@code count} bytes, or up to the file's end. */
-  static ByteBuffer read(FileChannel file, long position, long count) throws IOException {
+  public static ByteBuffer read(FileChannel file, long position, long count) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(count));
     int read = 0;
     while (bytes.hasRemaining() && read >= 0) {
       read = file.read(bytes, position + bytes.position());
     }
     return bytes.flip();
-  }
-
-  private static Path parentOf(Path path) {
-    return Objects.requireNonNull(path.toAbsolutePath().getParent());
   }
 }
