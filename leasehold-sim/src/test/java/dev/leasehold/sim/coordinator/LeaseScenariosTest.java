@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.lease.LeaseMessages.AskRoster;
 import dev.leasehold.internal.lease.LeaseMessages.ListMembers;
 import dev.leasehold.internal.lease.LeaseMessages.Members;
 import dev.leasehold.internal.protocol.Layout;
@@ -185,6 +186,8 @@ class LeaseScenariosTest {
   @Test
   void aCleanLeaveFreesEveryKeyAtOnceAndIsNoExpiry() {
     List<Key> keys = a.take("inventory", 1000);
+    // The directory must be told at once, and not find out by a lucky poll.
+    fleet.network.delay(packet -> packet.message() instanceof AskRoster, SECOND, SECOND);
     Service.Reply waiting = b.waitFor(keys.get(0), a);
     AtomicInteger done = new AtomicInteger();
     a.keeper.leave(done::incrementAndGet);
