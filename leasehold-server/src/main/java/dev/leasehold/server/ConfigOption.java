@@ -1,5 +1,6 @@
 package dev.leasehold.server;
 
+import dev.leasehold.server.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;

@@ -1,6 +1,8 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Protection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import dev.leasehold.server.inspect.MembersCommand;
 import dev.leasehold.server.inspect.RequestCommand;
 import dev.leasehold.server.inspect.StatusCommand;
 import dev.leasehold.server.inspect.Terminal;
-import dev.leasehold.server.replication.disk.DamagedDiskException;
+import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;

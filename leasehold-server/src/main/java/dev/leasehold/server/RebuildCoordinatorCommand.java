@@ -2,6 +2,7 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;

@@ -1,7 +1,10 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Group;
 import dev.leasehold.server.monitor.Monitor;
+import dev.leasehold.server.process.Server;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -6,6 +6,7 @@ import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.store.Backups;
 import dev.leasehold.server.store.ShardRole;
 import java.io.IOException;

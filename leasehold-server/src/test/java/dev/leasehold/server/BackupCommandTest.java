@@ -7,6 +7,8 @@ import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.process.Server;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;

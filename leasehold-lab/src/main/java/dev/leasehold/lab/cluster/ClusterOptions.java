@@ -1,7 +1,7 @@
 package dev.leasehold.lab.cluster;
 
 import dev.leasehold.lab.process.JvmOptions;
-import dev.leasehold.server.ClusterFile;
+import dev.leasehold.server.config.ClusterFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,7 +10,7 @@ import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.Value;
 import dev.leasehold.lab.member.Connector;
 import dev.leasehold.postgres.PostgresStore;
-import dev.leasehold.server.ClusterFile;
+import dev.leasehold.server.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

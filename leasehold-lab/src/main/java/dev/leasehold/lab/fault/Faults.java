@@ -7,7 +7,7 @@ import dev.leasehold.lab.history.State;
 import dev.leasehold.lab.measure.Owners;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.process.Cut;
-import dev.leasehold.server.Group;
+import dev.leasehold.server.config.Group;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -3,7 +3,7 @@ package dev.leasehold.lab.fault;
 import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.cluster.Server;
 import dev.leasehold.lab.process.Cut;
-import dev.leasehold.server.Group;
+import dev.leasehold.server.config.Group;
 import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.leasehold.lab.run;
 
 import dev.leasehold.lab.cluster.Access;
-import dev.leasehold.server.ClusterFile;
+import dev.leasehold.server.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

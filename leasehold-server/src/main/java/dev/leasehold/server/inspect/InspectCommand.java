@@ -3,7 +3,7 @@ package dev.leasehold.server.inspect;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.leasehold.server.ClusterFile;
+import dev.leasehold.server.config.ClusterFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

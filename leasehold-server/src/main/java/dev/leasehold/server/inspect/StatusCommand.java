@@ -4,8 +4,8 @@ import static dev.leasehold.server.inspect.Terminal.row;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.LeaseMessages.Members;
-import dev.leasehold.server.ClusterFile;
-import dev.leasehold.server.Group;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Group;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package dev.leasehold.server.monitor;
 
 import com.sun.net.httpserver.HttpExchange;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.server.Server;
+import dev.leasehold.server.process.Server;
 import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.replication.Vitals;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;

@@ -19,7 +19,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.server.replication.disk.VoteFile;
+import dev.leasehold.server.replication.log.VoteFile;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

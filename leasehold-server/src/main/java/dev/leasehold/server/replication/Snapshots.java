@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.disk.Folders;
-import dev.leasehold.server.replication.disk.DamagedDiskException;
+import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

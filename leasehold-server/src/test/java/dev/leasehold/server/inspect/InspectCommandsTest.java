@@ -14,7 +14,7 @@ import dev.leasehold.Table;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Wire;
-import dev.leasehold.server.Protection;
+import dev.leasehold.server.config.Protection;
 import dev.leasehold.store.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

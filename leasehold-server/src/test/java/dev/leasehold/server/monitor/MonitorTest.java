@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.server.Protection;
+import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster;
 import java.io.IOException;
 import java.net.URI;

@@ -1,4 +1,4 @@
-package dev.leasehold.server;
+package dev.leasehold.server.config;
 
 import java.io.IOException;
 import java.io.StringReader;

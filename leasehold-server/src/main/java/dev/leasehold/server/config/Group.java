@@ -1,4 +1,4 @@
-package dev.leasehold.server;
+package dev.leasehold.server.config;
 
 import dev.leasehold.internal.actor.Address;
 import java.util.List;

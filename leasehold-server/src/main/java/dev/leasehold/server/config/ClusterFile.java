@@ -1,4 +1,4 @@
-package dev.leasehold.server;
+package dev.leasehold.server.config;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
@@ -102,12 +102,12 @@ public record ClusterFile(
         clusterId, generation, coordinators, directories, shards, receiptRetention, other);
   }
 
-  ClusterFile nextGeneration() {
+  public ClusterFile nextGeneration() {
     return new ClusterFile(
         clusterId, generation + 1, coordinators, directories, shards, receiptRetention, protection);
   }
 
-  ClusterFile replacing(Address old, Address successor) {
+  public ClusterFile replacing(Address old, Address successor) {
     UnaryOperator<List<Address>> swap =
         group -> group.stream().map(server -> server.equals(old) ? successor : server).toList();
     return new ClusterFile(
@@ -172,7 +172,7 @@ public record ClusterFile(
     Files.writeString(file, text(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
   }
 
-  void overwrite(Path file) throws IOException {
+  public void overwrite(Path file) throws IOException {
     DiskFiles.replace(file.toRealPath(), text());
   }
 

@@ -1,4 +1,4 @@
-package dev.leasehold.server;
+package dev.leasehold.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package dev.leasehold.server.replication.disk;
+package dev.leasehold.server.replication.log;
 
 import java.io.IOException;
 

@@ -1,6 +1,8 @@
-package dev.leasehold.server;
+package dev.leasehold.server.process;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Group;
 import dev.leasehold.server.replication.Network;
 import dev.leasehold.server.replication.Replica;
 import dev.leasehold.server.replication.Vitals;

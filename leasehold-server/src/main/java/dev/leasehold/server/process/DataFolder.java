@@ -1,4 +1,4 @@
-package dev.leasehold.server;
+package dev.leasehold.server.process;
 
 import dev.leasehold.server.disk.DiskFiles;
 import dev.leasehold.server.disk.Folders;

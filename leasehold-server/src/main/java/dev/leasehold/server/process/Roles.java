@@ -1,7 +1,9 @@
-package dev.leasehold.server;
+package dev.leasehold.server.process;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.CoordinatorMessages;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Group;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.AuditFile;
 import dev.leasehold.server.coordinator.DirectoryRole;

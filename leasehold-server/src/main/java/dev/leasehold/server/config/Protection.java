@@ -1,4 +1,4 @@
-package dev.leasehold.server;
+package dev.leasehold.server.config;
 
 import dev.leasehold.Security;
 import java.nio.file.Path;
