@@ -109,7 +109,7 @@ public final class Fleet {
   }
 
   private int window() {
-    return Math.max(16, Math.min(MAX_MEMBER_WINDOW, FLEET_WINDOW / world.members()));
+    return Math.max(128, Math.min(MAX_MEMBER_WINDOW, FLEET_WINDOW / world.members()));
   }
 
   /** Waits until every host has loaded its keys, and returns the wall time when the last had. */

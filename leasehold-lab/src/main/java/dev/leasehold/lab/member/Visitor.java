@@ -12,6 +12,10 @@ import java.util.concurrent.locks.LockSupport;
 final class Visitor {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A smaller window means a large fleet, whose members' naps would take all of the cores. */
+  private static final int QUICK_WINDOW = 512;
+
   private static final long NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** One try at a key. Its future tells whether the key answered. */
@@ -49,12 +53,16 @@ final class Visitor {
       while (!retries.isEmpty() && retries.element().atNanos <= now) {
         attempt(retries.remove().key, false);
       }
-      while (next < keys.length
+      // Refilling only a half-empty window makes calls go in batches.
+      boolean refill = spreadNanos > 0 || next - served.get() <= window / 2;
+      while (refill
+          && next < keys.length
           && next - served.get() < window
           && spreadNanos * next / keys.length <= now - start) {
         attempt(keys[next++], true);
       }
-      LockSupport.parkNanos(keys.length > window ? NAP_NANOS : RETRY_NANOS);
+      LockSupport.parkNanos(
+          keys.length > window && window >= QUICK_WINDOW ? NAP_NANOS : RETRY_NANOS);
     }
     return new Visit(keys.length, keys.length - served.get(), lastServedNanos.get());
   }

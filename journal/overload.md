@@ -1,0 +1,27 @@
+# Overload
+
+## The problem
+
+The first member had only a cap on calls in flight. At 150,000 operations a second on cold JVMs (4 members, 8 cores), it
+answered **no write at all** for 10 s. Queues grew to the cap, so each write reached the store just in time to miss its
+deadline. Meanwhile the cures for failure added load: calls were resent, reads went to the store, and keys with "stuck"
+commits were handed over, 58 a second.
+
+## What was done
+
+| Step | Why |
+|---|---|
+| Refuse calls while even the quickest one is slow (`Throttle`, 4b10e05) | A lower cap would also refuse calls while one shard elects a leader. A dead owner or shard slows only some calls; a standing queue slows all |
+| Refuse at the gate, on the caller's thread (2712caa) | Refused calls first went through the engine's queue, and at five times capacity they starved it: still no write for 5 s. Afterwards 45,000 in the worst 5 s |
+| Look at timers less often when many calls wait | Each look walks over all of them |
+| Cap a row's receipts at 128 KiB, share one direct read among a key's waiting calls, and bound a process's send buffers (fa7f04d) | See below |
+
+## The store leader that ran out of memory
+
+At 1.7 million operations a second, a store leader died with 1 GiB of send buffers. Each part was bounded: 20,000 queries,
+and 32 MiB for each peer. But under overload few callers settle their receipts, so the hottest bank's row grew; every late
+read of that bank fetched the whole row from the store; and one turn answered them all. We first suspected the Raft link,
+since it carries the most bytes.
+
+After the fix, one shard offered 2.6 million operations a second answered 2.37 million, with no replica lost, no lease
+expired and no violation in 75 million.

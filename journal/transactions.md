@@ -1,0 +1,58 @@
+# Transactions: lending, and the order of keys
+
+## The problem
+
+A transfer changes keys with different owners, whole or not at all (P7). The hard case is a guild bank that the whole
+fleet pays into: if each transfer holds the bank for one commit, 2 ms, the bank takes 500 a second.
+
+## What was built
+
+The transaction runs at the owner of its most contended key, the *lead*. The other keys are lent to it, and one commit,
+conditional on every key's epoch and version, is the only commit point. The lead is never locked, so transfers into one
+bank share commits: `hotbank` held 20,000 a second at a p99 of 20 ms with 16 members.
+
+Two simplifications mattered more than any tuning:
+
+- **Every key but the lead is borrowed, even from the same member,** through the same messages. A batch then holds one
+  owned key, so batches never merge or wait for each other.
+- **The caller lends its own keys ahead,** with the request. A player's deposit is one round trip and a commit.
+
+Moving the cold keys to the bank's owner was the rival. It was not built, because `--policy always-move` already shows
+what a move for each call costs: a grant and a claim, two replicated rounds, each way. With 8 members on 8 cores it
+failed at 7,000 to 16,000 moves a second, while loans ran at 20,000 a second on 3.3 cores.
+
+## Waiting without deadlock: two versions
+
+| | First (until 2712caa) | Now |
+|---|---|---|
+| Rule | Try without waiting. On meeting a lent key that sorts earlier, give everything back and start again | Take keys in sorted order. The lead takes its place in that order with a *hold*, which stops it being lent but not written |
+| Work for a key with n waiters | Each borrowed again after every loan ahead of it: n² | Each borrows once |
+| `trades` at 100,000/s, 4 members on 8 cores, overloaded by a cold JIT | 11,500 loans a second, for under 4,000 transfers | 7,500 loans a second |
+| `hotbank` at 20,000/s, write p99, one run each | 51 ms | 13 ms |
+
+The `hotbank` difference is mostly noise between runs, since its bank is never lent. We blamed the collapse of `trades` on
+the n² retries, and it collapsed again after the change. The cause was the JIT compiler ([jvm.md](jvm.md)). The new rule
+stayed because it has one message less, and no retry loop.
+
+Borrowing the lead too would have been simpler still. It was rejected on paper: once the bank is lent, every transfer
+behind it would borrow it in turn, and it would never get back to sharing commits.
+
+## What the independent check found
+
+When the bank's owner lacks the procedure, as an old build does in a rolling deploy, each caller runs the transaction
+itself and borrows the bank. That is exactly the convoy above. With a store that answered in 45 ms, 146 to 314 of 400 writes
+succeeded, and the retries of the rest kept one key like that for nine minutes. Now the key moves to a caller that has the
+procedure once three loans queue, and a full queue refuses only borrowers (62246f1): 400 of 400.
+
+## Lambdas
+
+The design ran a lambda optimistically and borrowed the key after a conflict. But a loan holds the key's reads, and the
+hottest bank would have been held about a quarter of the time. Instead the owner *reserves* the key: it hands over its
+newest value, committed or not, and holds other writes for one round trip. Reads go on, and the version check alone gives
+safety. Lambdas that wait in one process share a reservation. One key took 60,000 writes a second at a p99 of 14 ms with
+4 members, one in 20 of them a lambda, and 150,000 at 32 ms. With 16 members it stops near 120,000.
+
+## What is still slow
+
+A *lent* key takes one transaction for each commit. In `trades` the hottest player is in about 100 transfers a second, and
+that sets the sustained rate. Past it, the key's queue refuses borrowers after 150 ms so that they hold nothing else up.
