@@ -2,9 +2,10 @@ package dev.leasehold.lab;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.lab.bench.CoordinatorCommand;
 import dev.leasehold.lab.micro.CallsCommand;
+import dev.leasehold.lab.micro.CoordinatorCommand;
 import dev.leasehold.lab.micro.ReadCommand;
+import dev.leasehold.lab.micro.TransportCommand;
 import dev.leasehold.lab.peers.PlotCommand;
 import dev.leasehold.lab.run.ClusterUpCommand;
 import dev.leasehold.lab.run.DemoCommand;
@@ -14,7 +15,6 @@ import dev.leasehold.lab.run.ReceiveCommand;
 import dev.leasehold.lab.run.RunCommand;
 import dev.leasehold.lab.run.SendCommand;
 import dev.leasehold.lab.run.SweepCommand;
-import dev.leasehold.lab.transport.TransportBench;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
@@ -46,7 +46,7 @@ public final class Main {
         ReceiveCommand.class,
         PlotCommand.class,
         CoordinatorCommand.class,
-        TransportBench.class,
+        TransportCommand.class,
         CallsCommand.class,
         ReadCommand.class
       })

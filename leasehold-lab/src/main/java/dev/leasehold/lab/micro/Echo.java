@@ -1,4 +1,4 @@
-package dev.leasehold.lab.transport;
+package dev.leasehold.lab.micro;
 
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;

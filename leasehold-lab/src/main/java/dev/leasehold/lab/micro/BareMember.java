@@ -1,4 +1,4 @@
-package dev.leasehold.lab.bench;
+package dev.leasehold.lab.micro;
 
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;

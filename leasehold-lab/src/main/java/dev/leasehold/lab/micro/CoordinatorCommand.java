@@ -1,4 +1,4 @@
-package dev.leasehold.lab.bench;
+package dev.leasehold.lab.micro;
 
 import dev.leasehold.internal.lease.Directory.Terms;
 import dev.leasehold.lab.cluster.Cluster;

@@ -1,4 +1,4 @@
-package dev.leasehold.lab.transport;
+package dev.leasehold.lab.micro;
 
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 
 /** Measures two nodes of one process over loopback, with nothing above the transport. */
 @CommandLine.Command(name = "transport", description = "Measures the transport alone.")
-public final class TransportBench implements Callable<Integer> {
+public final class TransportCommand implements Callable<Integer> {
   private static final int SMALL_BYTES = 64;
   private static final int LARGE_BYTES = 4 << 20;
   private static final byte[] RECEIPT = new byte[0];
