@@ -137,9 +137,10 @@ public final class LeaseholdBuilder {
   }
 
   /**
-   * Sets where futures complete. The default is a small pool, where a callback may block. With
-   * {@code Runnable::run} they complete on the engine's thread, which is quicker but must never be
-   * held up.
+   * Sets where futures complete. The default is a pool of two threads, where a callback may make
+   * blocking Leasehold calls; one that waits for anything else holds up other futures. With {@code
+   * Runnable::run} they complete on the engine's thread, which is quicker but must never be held
+   * up.
    */
   public LeaseholdBuilder callbackExecutor(Executor value) {
     callbacks = Objects.requireNonNull(value, "callbackExecutor");
