@@ -2,6 +2,7 @@ package dev.leasehold.postgres;
 
 import dev.leasehold.localpostgres.Launcher;
 import dev.leasehold.localpostgres.LocalPostgres;
+import dev.leasehold.server.disk.Folders;
 import dev.leasehold.store.Store;
 import dev.leasehold.testkit.StoreClient;
 import java.io.IOException;
@@ -62,7 +63,7 @@ final class TestServer
     if (postgres != null) {
       postgres.close();
     }
-    new ProcessBuilder("rm", "-rf", folder.toString()).start().onExit().join();
+    Folders.delete(folder);
   }
 
   /** Below the ports of outgoing connections, so that none is taken while its server restarts. */
