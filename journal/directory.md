@@ -27,7 +27,7 @@ restoring them 4 s. Expiring the owners of 5 million keys took 3 ms; sweeping th
 
 We guessed that a heap with no object for each key would have no pauses. It has nothing to trace, but G1 still copies
 young segments while the table grows. `-XX:MaxTenuringThreshold=1 -XX:MaxGCPauseMillis=20` with huge pages made that worse
-(125 and 136 ms). The lab runs its servers on ZGC.
+(125 and 136 ms). So the servers run on a concurrent collector.
 
 ## One partition or several
 

@@ -32,7 +32,7 @@ it has just archived (`ArchiveCache`). With that, `hotkey` ran at 150,000 writes
 
 ## One remedy for every doubt
 
-The design has the store recognise a resent commit. With receipts in the row, that became an optimisation: whatever goes
+The store recognises a resent commit, which at first seemed needed for safety. With receipts in the row, that became an optimisation: whatever goes
 wrong with a commit, the member claims its keys under fresh epochs and lets callers retry against the reloaded ledgers.
 The store's contract shrank to "true if it landed; false says nothing". The simulation agrees: with recognition taken
 out, 8,000 seeds found no violation.

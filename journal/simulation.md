@@ -61,13 +61,13 @@ held reads from not caught in 4,000 to seed 1373, though other changes to the mi
 A seed names a run of one commit only: any change to a message moves all that follows. So each bug also has a named test in
 `FaultScenarioTest`, which fails with its fix taken out. At c1a4d5f, seeds 620 and 1375 show the two.
 
-Found and left as they are:
+It found three more:
 
-- An asynchronous call's deadline is kept by the engine. While the engine hangs, or if the member closes while the calling
-  thread is stopped in mid-call, its future does not complete. A blocking call has its own timer.
-- Under `ALWAYS_MOVE`, a write whose id needs a look-up can chase the key until its deadline, with no fault at all.
-- A new shard believes its first leader's wall clock. If that is ahead by more than the retention time, writes to new
-  keys end as unknown until the true time catches up. Later jumps are limited. The storm starts after the first election.
+- An asynchronous call's future did not complete while the engine hung. The lease keeper now ends overdue calls.
+- A new shard believed its first leader's wall clock, however far ahead; see
+  [silent-losses.md](silent-losses.md#a-new-shards-first-clock-is-far-ahead).
+- Under `ALWAYS_MOVE`, a write whose id needs a look-up can chase the key until its deadline, with no fault at all. That
+  was left as it is.
 
 ## Taking out each rule
 
@@ -99,8 +99,8 @@ failed. All lie among the 2,000 that `mvn verify` runs.
 Recognising a resend is not needed for safety as the member is built. It takes "false" to mean only that this copy did not
 land, claims the key anew, and finds the receipts. The rule saves that grant and claim.
 
-Not tried: direct reads never share a store read, so there is nothing to take out; and the three rules for a restarted
-replica are below the simulated log.
+Not tried: that a direct read joins no store read sent before its call began, since direct reads were not yet shared;
+and the three rules for a restarted replica, which are below the simulated log.
 
 Rules of less note, taken out in the same way:
 
