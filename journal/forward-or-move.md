@@ -25,12 +25,12 @@ machines' host was crowded, so the latencies are high throughout and only the co
 On `roaming`, the adaptive policy gets as many local reads as always moving, with a twentieth of the moves. The hottest
 key did not move in any adaptive run. These are fixed rates: the sustained rate of each policy was not searched for.
 
-## The rules, and where they leave the design
+## The rules
 
-The design's two rules are kept (`Traffic`): a majority vote that follows a player within 12 calls, and counts over a window
+We began with two rules (`Traffic`): a majority vote that follows a player within 12 calls, and counts over a window
 for a largest sharer that has no majority. Three things were added.
 
-- **The vote's bar rises with recent calls from others.** The design's simulation drew callers one by one. Real callers come
+- **The vote's bar rises with recent calls from others.** The vote assumed that callers arrive one by one. Real callers come
   in bursts: at 200,000 calls a second, one process's millisecond is a run of 12, enough to win the vote. The bar is 12 plus
   the calls from others in the last second or so, and that count travels with the key. Bursts of 50 from 2 or 16 processes
   now move a key at most three times (`TrafficTest`), and a player's quiet key is not slowed.

@@ -99,8 +99,8 @@ failed. All lie among the 2,000 that `mvn verify` runs.
 Recognising a resend is not needed for safety as the member is built. It takes "false" to mean only that this copy did not
 land, claims the key anew, and finds the receipts. The rule saves that grant and claim.
 
-Not tried: that a direct read joins no store read sent before its call began, since direct reads were not yet shared;
-and the three rules for a restarted replica, which are below the simulated log.
+Direct reads were not yet shared. At 6a4602b, letting one join a store read that was sent before its call began was caught
+by P2/P7 at seed 842. Not tried: the three rules for a restarted replica, which are below the simulated log.
 
 Rules of less note, taken out in the same way:
 

@@ -7,7 +7,7 @@ fleet pays into: if each transfer holds the bank for one commit, 2 ms, the bank 
 
 ## What was built
 
-The transaction runs at the owner of its most contended key, the *lead*. The other keys are lent to it, and one commit,
+The transaction runs at the owner of its most contended key, the *lead*, which `Runner` picks. The other keys are lent to it, and one commit,
 conditional on every key's epoch and version, is the only commit point. The lead is never locked, so transfers into one
 bank share commits: `hotbank` held 20,000 a second at a p99 of 20 ms with 16 members.
 
@@ -46,7 +46,7 @@ procedure once three loans queue, and a full queue refuses only borrowers (62246
 
 ## Lambdas
 
-The design ran a lambda optimistically and borrowed the key after a conflict. But a loan holds the key's reads, and the
+The first plan was to run a lambda optimistically and borrow the key after a conflict. But a loan holds the key's reads, and the
 hottest bank would have been held about a quarter of the time. Instead the owner *reserves* the key: it hands over its
 newest value, committed or not, and holds other writes for one round trip. Reads go on, and the version check alone gives
 safety. Lambdas that wait in one process share a reservation. One key took 60,000 writes a second at a p99 of 14 ms with
