@@ -68,9 +68,6 @@ public final class FaultOptions {
     if (steadySeconds != null && steadySeconds < 0) {
       throw new IllegalArgumentException("--steady must be at least 0");
     }
-    if (faults.contains(Fault.KILL_HOST) && faults.indexOf(Fault.KILL_HOST) < faults.size() - 1) {
-      throw new IllegalArgumentException("kill-host is never undone, so it must be the last fault");
-    }
     if (any() && victims.stream().anyMatch(count -> count < 1 || count >= members)) {
       throw new IllegalArgumentException(
           "--victims must be at least 1, and faults need more --members than that");

@@ -94,11 +94,10 @@ final class MemberFaults {
     welcomeBack(victims);
   }
 
-  /** Kills every member of the last host, for good. */
+  /** Kills every member of the last host. */
   void killHost() throws IOException, InterruptedException {
     Host last = new Host(fleet.host().count() - 1, fleet.host().count());
-    Set<Integer> victims = everyone().stream().filter(last::runs).collect(Collectors.toSet());
-    fail("killing", victims, () -> fleet.kill(victims), 0);
+    kill(everyone().stream().filter(last::runs).collect(Collectors.toSet()));
   }
 
   void pause(Set<Integer> victims) throws IOException, InterruptedException {
