@@ -35,8 +35,13 @@ public record Span(
 
   /** One fault and the calm after it, in seconds from the start of the span. */
   public record Episode(String fault, int from, int until, List<Recovery> recoveries) {
+    private static final String OUT_OF_STEP = " (hosts out of step)";
+
+    /** A host that is late harms its members after the others have asked for their keys. */
     private Episode plus(Episode other) {
-      return new Episode(fault, from, until, join(recoveries, other.recoveries));
+      boolean inStep = from == other.from && until == other.until;
+      String name = inStep || fault.endsWith(OUT_OF_STEP) ? fault : fault + OUT_OF_STEP;
+      return new Episode(name, from, until, join(recoveries, other.recoveries));
     }
   }
 
