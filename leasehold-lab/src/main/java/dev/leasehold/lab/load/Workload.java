@@ -36,6 +36,14 @@ public enum Workload {
     return this == HOTBANK || this == SAVES;
   }
 
+  /**
+   * Returns the most calls that a member leaves unanswered; further operations are shed. Saves are
+   * offered faster than the store can take them, and a longer queue would only make them time out.
+   */
+  public int maxInFlight() {
+    return this == SAVES ? 4_000 : 50_000;
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);

@@ -14,15 +14,13 @@ import java.util.concurrent.locks.LockSupport;
  * became of earlier ones, and the thread sleeps until the next tick that has any.
  */
 final class Generator implements Runnable, Traffic.Sink {
-  /** The most calls that a member leaves unanswered. Further operations are shed. */
-  static final int MAX_IN_FLIGHT = 50_000;
-
   private static final long TICK_NANOS = 1_000_000;
   private static final int TICKS_PER_SECOND = 1000;
   private static final int LONGEST_SLEEP_TICKS = 20;
 
   private final Traffic traffic;
   private final Caller caller;
+  private final int maxInFlight;
   private final long originNanos;
   private final ConcurrentSkipListMap<Long, Double> rateChanges = new ConcurrentSkipListMap<>();
   private volatile long offeredUpToNanos;
@@ -38,7 +36,8 @@ final class Generator implements Runnable, Traffic.Sink {
     LEFT
   }
 
-  Generator(Traffic traffic, Caller caller, long originNanos) {
+  Generator(Traffic traffic, Caller caller, int maxInFlight, long originNanos) {
+    this.maxInFlight = maxInFlight;
     this.traffic = traffic;
     this.caller = caller;
     this.originNanos = originNanos;
@@ -97,7 +96,7 @@ final class Generator implements Runnable, Traffic.Sink {
     Presence now = presence;
     boolean backlogOfNobody = now == Presence.FAILED && lateNanos > 100 * TICK_NANOS;
     if (now != Presence.LEFT && !backlogOfNobody) {
-      shedding = lateNanos > Meter.DEADLINE_NANOS || caller.inFlight() >= MAX_IN_FLIGHT;
+      shedding = lateNanos > Meter.DEADLINE_NANOS || caller.inFlight() >= maxInFlight;
       for (int i = 0; i < draws; i++) {
         traffic.draw(this);
       }

@@ -123,7 +123,7 @@ public final class Worker {
   public Visit reconnect(int[] orphans) {
     return Visitor.visit(
         orphans,
-        Generator.MAX_IN_FLIGHT / 3,
+        world.workload().maxInFlight() / 3,
         RECONNECT_SPREAD_NANOS,
         (key, first) ->
             first ? caller.reconnect(key) : caller.write(Write.touch(key), false, Caller.UNTIMED));
@@ -162,7 +162,11 @@ public final class Worker {
   /** Starts the clock of the traffic, with none offered yet. */
   public void begin(long originNanos) {
     Generator started =
-        new Generator(new Traffic(world, member, processNumber), caller, originNanos);
+        new Generator(
+            new Traffic(world, member, processNumber),
+            caller,
+            world.workload().maxInFlight(),
+            originNanos);
     new Thread(started, "load").start();
     generator = started;
   }

@@ -69,4 +69,28 @@ class FiguresTest {
     assertThat(figures.number("longest_other_write_ms")).isEqualTo(4);
     assertThat(figures.number("longest_write_ms")).isEqualTo(2900);
   }
+
+  private Span withFault(int from, int until, double recoveryMillis) {
+    var recoveries = List.of(new Span.Recovery(recoveryMillis, 100, 100));
+    var episodes = List.of(new Span.Episode("kill-owner", from, until, recoveries));
+    return new Span(0, 20, meter.take(), Map.of(), Map.of(), Map.of(), episodes);
+  }
+
+  @Test
+  void eachFaultHasItsOwnLineWithAllHostsInIt() {
+    record(3, Series.WRITE, 12, 0, false);
+    Span first = withFault(10, 20, 2800);
+    record(4, Series.WRITE, 19, 0, false);
+    Span second = withFault(10, 20, 3100);
+
+    assertThat(new Figures(first.plus(second)).summary())
+        .contains("steady, 10 s: 0 errors", "kill-owner, 10 s: 7 errors", "200 orphans, 3100 ms");
+  }
+
+  @Test
+  void aFaultThatOneHostInflictedLateIsMarked() {
+    Span both = withFault(10, 20, 2800).plus(withFault(14, 20, 2800));
+
+    assertThat(new Figures(both).summary()).contains("kill-owner (hosts out of step)");
+  }
 }
