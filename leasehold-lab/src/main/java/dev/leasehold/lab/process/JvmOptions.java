@@ -65,6 +65,7 @@ public final class JvmOptions {
       options.addAll(
           List.of("-Xms" + heapMib / 2 + "m", "-Xmx" + (heapMib + 256) + "m", "-Xmn12m"));
       options.add("-XX:ActiveProcessorCount=2");
+      options.addAll(hugePages());
       return with(options, List.of("-XX:+UseSerialGC"), extra);
     }
     long roomyMib = Math.max(heapMib, Math.min(320 + 3 * heapMib, MACHINE_MIB / 3 / members));
@@ -75,10 +76,12 @@ public final class JvmOptions {
   private static List<String> touchedHeap(long mib) {
     List<String> options =
         new ArrayList<>(List.of("-Xms" + mib + "m", "-Xmx" + mib + "m", "-XX:+AlwaysPreTouch"));
-    if (jvmHas("UseTransparentHugePages")) {
-      options.add("-XX:+UseTransparentHugePages");
-    }
+    options.addAll(hugePages());
     return options;
+  }
+
+  private static List<String> hugePages() {
+    return jvmHas("UseTransparentHugePages") ? List.of("-XX:+UseTransparentHugePages") : List.of();
   }
 
   /** Only Linux builds have huge pages, and Oracle's have no Shenandoah. */
