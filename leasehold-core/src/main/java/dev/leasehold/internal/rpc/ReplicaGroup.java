@@ -27,6 +27,8 @@ final class ReplicaGroup implements Rpc.Group {
   private static final long SILENCE_NANOS = 100 * Timing.MILLISECOND_NANOS;
   private static final long PARKED_SILENCE_NANOS = 250 * Timing.MILLISECOND_NANOS;
   private static final long SEARCH_NANOS = 50 * Timing.MILLISECOND_NANOS;
+  private static final long OUTAGE_NANOS = 2000 * Timing.MILLISECOND_NANOS;
+  private static final long OUTAGE_SEARCH_NANOS = 250 * Timing.MILLISECOND_NANOS;
   private static final long REFUSED_NANOS = 10 * Timing.MILLISECOND_NANOS;
   private static final long LOST_NANOS = 200 * Timing.MILLISECOND_NANOS;
   private static final long PARKED_LOST_NANOS = 1000 * Timing.MILLISECOND_NANOS;
@@ -295,6 +297,10 @@ final class ReplicaGroup implements Rpc.Group {
   }
 
   private long probeNanos() {
+    // An outage that outlasts an election is not ended sooner by a thousand members probing.
+    if (probedNanos - Math.max(progressNanos, heardNanos) > OUTAGE_NANOS) {
+      return probedNanos + OUTAGE_SEARCH_NANOS;
+    }
     if (leader == null) {
       return probedNanos + SEARCH_NANOS;
     }

@@ -1,9 +1,11 @@
 package dev.leasehold.lab.member;
 
 import dev.leasehold.lab.process.Child;
+import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.lab.process.Processes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,10 @@ public final class MemberProcess {
   public MemberProcess(
       Processes processes, String name, List<String> jvmOptions, Worker.Settings settings)
       throws IOException {
-    List<String> command = Processes.java(jvmOptions, MemberMain.class.getName(), List.of());
+    // Servers that got one thread's share among a thousand members could never keep a leader.
+    List<String> command =
+        new ArrayList<>(settings.members() > JvmOptions.LARGE_FLEET ? List.of("nice") : List.of());
+    command.addAll(Processes.java(jvmOptions, MemberMain.class.getName(), List.of()));
     child = processes.start(KIND, name, new ProcessBuilder(command));
     pipe = new Pipe(child.process().getInputStream(), child.process().getOutputStream());
     Thread reader = new Thread(this::readReplies, name);
