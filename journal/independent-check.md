@@ -1,7 +1,7 @@
 # The independent check
 
 The lab and the simulation were written with the implementation, and could share its mistakes about what is promised.
-So `./leasehold audit` was written from the brief, the docs, the public API and `--help` alone. It has its own
+So `./leasehold audit` was written from the promises, the docs, the public API and `--help` alone. It has its own
 processes, faults, record and checker.
 
 ## What is promised, and how the audit sees it

@@ -47,7 +47,7 @@ Two ideas were not built: claiming and committing in one step, and letting stead
 ## The rolling restart
 
 No call failed on 27 machines, but waits reached 2.5 s. Twenty-five new JVMs started every 7 s and compiled on the
-cores of the running members. The likely cause is that, together with hot keys landing on members that were still
+cores of the running members. That is the likely cause, together with hot keys landing on members that were still
 interpreting; it was not isolated. On 20 machines the same restart gave 36,709 errors, most of those logged on the
 hottest keys. One machine was so starved that 12 of its members ignored recalls, and the coordinator expired them. It happened
 again with a thousand members.
