@@ -152,6 +152,22 @@ public abstract class StoreContract {
   }
 
   @Test
+  void aKeyThatWasLentAgainAfterItsFenceStopsTheWholeCommit() throws Exception {
+    StoreClient store = connect(LONG);
+    List<Write> writes = new ArrayList<>(firstWrites(store, "lent", 6));
+    Write stale = writes.get(3);
+    store.claim(stale.key(), epoch + 1);
+    writes.add(new Write(stale.key(), epoch + 1, stale.row(), List.of()));
+    for (int order = 0; order < 2; order++) {
+      assertThat(store.commit(commit(writes))).isFalse();
+      Collections.reverse(writes);
+    }
+    for (Write write : writes) {
+      assertThat(rowOf(store.claim(write.key(), epoch + 2)).value()).isNull();
+    }
+  }
+
+  @Test
   void theNextCommitOfAThousandKeysMayComeAtOnceFromAnotherMember() throws Exception {
     List<StoreClient> members = List.of(connect(LONG), connect(LONG));
     List<Write> writes = firstWrites(members.get(0), "player", 1000);

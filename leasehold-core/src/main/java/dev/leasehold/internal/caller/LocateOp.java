@@ -2,6 +2,7 @@ package dev.leasehold.internal.caller;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Owner;
+import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
@@ -24,17 +25,15 @@ public final class LocateOp extends Op {
   @Override
   void attempt(Router router) {
     Context context = router.context;
-    if (!context.joined()) {
+    Directory directory = context.lookups();
+    if (directory == null) {
       router.pause(this, Router.TICK_NANOS);
     } else if (router.host.serves(key)) {
       found(router, context.self());
     } else {
       lookup =
-          context
-              .incarnation()
-              .directory()
-              .locate(
-                  key, placement -> found(router, placement == null ? null : placement.owner()));
+          directory.locate(
+              key, placement -> found(router, placement == null ? null : placement.owner()));
     }
   }
 

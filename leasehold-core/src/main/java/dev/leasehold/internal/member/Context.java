@@ -25,6 +25,7 @@ public final class Context {
 
   private final Queue<PeerMessage> toSelf = new ArrayDeque<>();
   private @Nullable Incarnation incarnation;
+  private @Nullable Directory lookups;
   private @Nullable Store store;
   private long lastNumber;
 
@@ -91,6 +92,15 @@ public final class Context {
 
   public void become(@Nullable Incarnation next) {
     incarnation = next;
+  }
+
+  /** Returns a directory for look-ups alone. They need no member id, so they outlive an expiry. */
+  public @Nullable Directory lookups() {
+    return lookups;
+  }
+
+  public void lookUpIn(Directory directory) {
+    lookups = directory;
   }
 
   public Store store() {

@@ -51,7 +51,10 @@ public final class Engine implements Actor {
   final Router router;
 
   private final Host host;
-  private final Rpc storeRpc;
+
+  /** The calls that do not end with an incarnation: the store's, and look-ups. */
+  private final Rpc lastingRpc;
+
   private @Nullable DirectoryLink directory;
   private @Nullable Drain drain;
   private long tickNanos;
@@ -69,7 +72,7 @@ public final class Engine implements Actor {
     entries = new Entries(context);
     router = new Router(context, entries);
     host = router.host();
-    storeRpc = new Rpc(env);
+    lastingRpc = new Rpc(env);
     turnNanos = env.clock().nanos();
   }
 
@@ -82,7 +85,7 @@ public final class Engine implements Actor {
       host.inspector.receive(from, request);
     } else {
       // Each Rpc ignores the answers that are not its own, so both must see them all.
-      storeRpc.receive(from, message);
+      lastingRpc.receive(from, message);
       if (directory != null && !directory.rpc.receive(from, message)) {
         directory.client.receive(from, message);
       }
@@ -110,7 +113,7 @@ public final class Engine implements Actor {
 
   @Override
   public void disconnected(Address peer) {
-    storeRpc.disconnected(peer);
+    lastingRpc.disconnected(peer);
     if (directory != null) {
       directory.rpc.disconnected(peer);
     }
@@ -144,7 +147,7 @@ public final class Engine implements Actor {
                 : nowNanos + IDLE_TURN_NANOS;
     nextNanos = Math.min(nextNanos, host.inspector.endTurn(nowNanos));
     return Math.min(
-        Math.min(nextNanos, storeRpc.endTurn()),
+        Math.min(nextNanos, lastingRpc.endTurn()),
         directory == null ? Long.MAX_VALUE : directory.rpc.endTurn());
   }
 
@@ -181,11 +184,14 @@ public final class Engine implements Actor {
   }
 
   Store bundledStore(Layout layout) {
-    return new ShardedStore(storeRpc, layout.shards());
+    return new ShardedStore(lastingRpc, layout.shards());
   }
 
   void joined(Lease lease, Layout layout) {
     left();
+    if (context.lookups() == null) {
+      context.lookUpIn(new DirectoryClient(lastingRpc, layout, lease.member(), host::recalled));
+    }
     Rpc rpc = new Rpc(context.env);
     directory =
         new DirectoryLink(rpc, new DirectoryClient(rpc, layout, lease.member(), host::recalled));
