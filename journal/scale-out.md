@@ -83,3 +83,17 @@ host's offset during the run would close that gap.
 The first try offered two shards 240,000 writes a second with up to 50,000 unanswered for each member. They achieved
 59,000, because the queue grew past the deadline. With at most 4,000 for each member, the same machines achieved 114,000.
 `saves` keeps that limit. It also means that the member's own throttle did not hold throughput up under that overload.
+
+## Hundreds of members on one machine
+
+Four hundred members first failed to load their keys at all. We suspected the directory. It was the lab: each member's
+loader woke every 2 ms to send a few calls, so nothing was batched (452637c). Two million keys then loaded in 39 s.
+
+A thousand failed differently. Starting together, they left the servers one thread's share of the cores, every group lost
+its leader, and the members' search for leaders, every 50 ms, kept the cores full. Members now run under `nice` and probe
+every 250 ms once an outage is 2 s old (34e14c4), and the fleet loaded and served.
+
+It did not survive `kill-all`. A thousand JVMs came back cold, at the full rate, with every key to claim again, and two
+shard leaders were reported stuck for over 4 s. Most failures said that the member's engine had not answered in time. The
+cause is not established. The suspects are the members' starved engines, and claims that read a restarted store's rows on
+the role's thread. `Throttle` cannot help there: it always admits 1,024 calls, which in a fleet this size is a million.
