@@ -50,6 +50,10 @@ Each ran inside one 8-core virtual machine, with `--partitions`. At 20,000 calls
 | 6307cc4 | PostgreSQL | 6 | 102 | 420 | 3,420,395 | 92 | 0 | 1 failed start |
 | 219f803 | 2 shards | 24 | 106 | 240 | 821,204 | 46 | 0 | 42 late calls |
 | afecaaf | PostgreSQL | 6 | 107 | 420 | 3,572,496 | 95 | 0 | |
+| b172c0e | 2 shards | 6 | 101 | 180 | 1,914,184 | 36 | 0 | 3 late calls |
+| 34e14c4 | 3 shards | 5 | 201 | 720 | 4,958,062 | 143 | 0 | 129 late calls |
+| 34e14c4 | PostgreSQL | 6 | 202 | 720 | 6,183,157 | 162 | 0 | |
+| 34e14c4 | 2 shards | 48 | 203 | 720 | 1,879,005 | 129 | 0 | 2,247 late calls; **one key stuck** |
 
 ## Found
 
@@ -62,4 +66,11 @@ Each ran inside one 8-core virtual machine, with `--partitions`. At 20,000 calls
    all 400 with a registered owner. Since 62246f1 such an owner hands the key over.
 3. **Deadlines slip on a starved machine.** Calls ended up to 4.8 s after they began, with 49 JVMs on 8 cores and a
    load average above 60. The tail is smooth from 3.0 s, and the three in the longest run were in processes that had just
-   started, so this looks like scheduling. It was not fixed, and the check was not widened.
+   started, so this looks like scheduling. It was not fixed, and the check was not widened. With 5 or 6 members the latest
+   call took 3.7 s.
+4. **Open: a hot key can stay overloaded by its own retries.** The fix for 2 removed one cause, not all. With 48 members
+   on 34e14c4, 7,374 requests were still open 90 s after the faults and the load had stopped. In that time the hottest
+   key answered 2,337 of about 115,000 tries: 1,656 transfers, 448 wider transactions, and only 230 commands, although
+   commands are the commonest write. So transactions seem to starve single-key writes. After a restart with three
+   members all were answered within 18 s. With 5 members the same key had two thirds of all failed calls, but caught up
+   in 8 s. The audit retries every 3.5 s with no back-off, and one member in six registers no procedures.
