@@ -25,7 +25,7 @@ Without the touched heap, Shenandoah had been the worst of all, and collapsed at
 
 ## The compiler
 
-Two dozen JVMs each compile the same code on the same cores. In 15 s of `trades`, four members spent 58 CPU-seconds
+Two dozen JVMs each compile the same code on the same cores. In 15 s of `trades` without tiers, four members spent 58 CPU-seconds
 compiling and 15 in their engines. Each fault or overload then takes a branch that was compiled as "never", and starts it
 again at the worst time.
 
@@ -48,7 +48,7 @@ more frequent. That is why the sustained rate is high and the CPU at a low rate 
 
 | Change | Result | Kept |
 |---|---|---|
-| At least 250 µs between the engine's turns (814362b) | Members' CPU 13.7 → 12.9 cores at 900,000/s, with the same p99. At 750,000/s the quietest seconds' read p99 was about 1.2 ms without it and 2 ms with it | no |
+| At least 250 µs between the engine's turns (814362b) | Members' CPU 13.7 → 12.9 cores at 900,000/s, with the same p99. At 750,000/s the quietest stretch's read p99 stepped from 1.2 to 2 ms, apparently as it came on; that run's phases were not logged | no |
 | RocksDB's, the compiler's and the collector's threads at idle priority | No difference in p99 | no |
 | Replication rounds 0 or 1 ms apart, joining the next for 1, 2 or 4 ms | Write p99 8.6 to 11.4 ms, but read p99 varied as much, which it cannot affect | no |
 | `Settled` rides with the next call (90dfb93) | One message in three fewer for a remote write. Members' CPU 3.32 → 3.28 cores, the mean of four alternating runs each: within the noise | yes |

@@ -47,7 +47,7 @@ procedure once three loans queue, and a full queue refuses only borrowers (62246
 ## Lambdas
 
 The first plan was to run a lambda optimistically and borrow the key after a conflict. But a loan holds the key's reads, and the
-hottest bank would have been held about a quarter of the time. Instead the owner *reserves* the key: it hands over its
+hottest bank would, by our estimate, have been held about a quarter of the time. Instead the owner *reserves* the key: it hands over its
 newest value, committed or not, and holds other writes for one round trip. Reads go on, and the version check alone gives
 safety. Lambdas that wait in one process share a reservation. One key took 60,000 writes a second at a p99 of 14 ms with
 4 members, one in 20 of them a lambda, and 150,000 at 32 ms. With 16 members it stops near 120,000.
