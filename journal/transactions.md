@@ -56,3 +56,11 @@ safety. Lambdas that wait in one process share a reservation. One key took 60,00
 
 A *lent* key takes one transaction for each commit. In `trades` the hottest player is in about 100 transfers a second, and
 that sets the sustained rate. Past it, the key's queue refuses borrowers after 150 ms so that they hold nothing else up.
+
+## A write that starved behind loans
+
+The independent check then found a hot key on which 7,374 retries were still open 90 s after the load had stopped, while
+transactions on it went through. A retry's id is old, so it leaves the queue for a look-up. Meanwhile the key was lent, the
+returned row replaced the ledger that the look-up was valid for, and the write had to look again, for ever. Only
+transactions held their key while they were away; now a look-up does too. `RequestIdTest` has the case, and times out
+without the hold.

@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.leasehold.Codecs;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
+import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RequestIdTest extends ClusterTest {
@@ -79,6 +84,44 @@ class RequestIdTest extends ClusterTest {
     }
     assertThat(a.banks().apply("k", ADD, 5L, unknown.requestId())).isEqualTo(5);
     assertThat(a.banks().get("k")).isEqualTo(5);
+  }
+
+  @Test
+  void aWriteThatNeedsALookUpGetsItsTurnOnAKeyThatIsAlwaysLent() {
+    a.banks().put("north", 0L);
+    a.banks().prefer("north");
+    AtomicBoolean lending = new AtomicBoolean(true);
+    // Nobody has registered it, so each run borrows the bank.
+    Transfer<Long, Long, Void, Void> inspect =
+        new Transfer<>("inspect", 1, Codecs.none(), Codecs.none(), (first, second, unused) -> null);
+    List<CompletableFuture<Void>> borrowers =
+        IntStream.range(0, 8)
+            .mapToObj(
+                i ->
+                    CompletableFuture.runAsync(
+                        () -> {
+                          while (lending.get()) {
+                            b.leasehold()
+                                .transact(
+                                    inspect,
+                                    b.banks().key("player" + i),
+                                    b.banks().key("north"),
+                                    null);
+                          }
+                        },
+                        task -> new Thread(task).start()))
+            .toList();
+    try {
+      for (int i = 1; i <= 200; i++) {
+        assertThat(
+                a.banks()
+                    .apply("north", ADD, 1L, RequestId.of(i, Instant.now().minusSeconds(3600))))
+            .isEqualTo(i);
+      }
+    } finally {
+      lending.set(false);
+    }
+    borrowers.forEach(CompletableFuture::join);
   }
 
   @Test

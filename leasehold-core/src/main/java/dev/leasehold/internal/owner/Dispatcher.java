@@ -204,7 +204,7 @@ final class Dispatcher {
 
   private void start(Job job, Work work) {
     if (job.ask() instanceof Ask.Write write) {
-      // A transaction keeps its place while it is away for a loan or a look-up.
+      // A transaction keeps its place while it is away for a loan.
       if (write instanceof Ask.Run run && run.keys().size() > 1) {
         jobs.hold(job, work);
       }

@@ -21,7 +21,9 @@ final class Job extends Roster.Item {
   /** The keys that a transaction has borrowed so far. */
   final List<Borrowed> loans = new ArrayList<>(0);
 
-  /** The owned key that a transaction keeps from being lent while it borrows later ones. */
+  /**
+   * The owned key that it keeps from being lent while it borrows later ones or looks for a receipt.
+   */
   @Nullable Work held;
 
   /** Since when it has had a loan or a hold. */

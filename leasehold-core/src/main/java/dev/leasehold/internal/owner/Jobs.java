@@ -58,7 +58,7 @@ final class Jobs {
     job.loans.add(borrowed);
   }
 
-  /** Keeps a transaction's own key from being lent. Other writes go on meanwhile. */
+  /** Keeps a job's own key from being lent. Other writes go on meanwhile. */
   void hold(Job job, Work work) {
     if (job.held == null) {
       notePossession(job);

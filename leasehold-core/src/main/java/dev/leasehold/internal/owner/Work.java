@@ -46,7 +46,7 @@ final class Work extends Roster.Item {
   /** The requests for a loan that are in the queue. */
   int borrowers;
 
-  /** The transactions that keep the key from being lent, while they borrow their others. */
+  /** The jobs that keep the key from being lent while they are away. */
   int holds;
 
   /** The member that is computing the next value, and until when others wait for it. */

@@ -193,6 +193,11 @@ final class Writer {
   }
 
   private void lookUp(Job job, Stamp stamp, Draft draft, @Nullable Work work) {
+    if (work != null) {
+      // A loan would replace the ledger and void the look-up, each time, on a key that is much
+      // lent.
+      jobs.hold(job, work);
+    }
     ArchiveCache archive = draft.ledger.archive();
     long mark = archive.mark();
     Runnable unpin = work == null ? () -> {} : work.pin(agenda);
