@@ -73,6 +73,13 @@ public final class SweepCommand implements Callable<Integer> {
       description = "The time measured at each step. Default: 5.")
   int stepSeconds = 5;
 
+  @Option(
+      names = "--rates",
+      split = ",",
+      paramLabel = "N",
+      description = "Instead of searching, warm up at --rate and run each of these for --seconds.")
+  List<Long> rates = List.of();
+
   private final Progress say = new Progress();
   private final NavigableMap<Long, Figures> steps = new TreeMap<>();
   private final NavigableMap<Long, Figures> confirmations = new TreeMap<>();
@@ -83,14 +90,28 @@ public final class SweepCommand implements Callable<Integer> {
     if (stepSeconds < 1) {
       throw new IllegalArgumentException("--step-seconds must be at least 1");
     }
+    if (rates.stream().anyMatch(rate -> rate < 1)) {
+      throw new IllegalArgumentException("Each of --rates must be at least 1");
+    }
     Map<Limits, Optional<Figures>> sustained = new TreeMap<>();
     Findings findings;
     try (LocalRun run = new LocalRun(options, false, 10L * load.rate * load.seconds, say)) {
       Driver driver = run.start();
       driver.reportEvery(Integer.MAX_VALUE);
-      step(driver, Collections.min(limits), load.rate, load.warmUpSeconds);
+      // The first report runs cold code in every member, so this second does not count.
+      driver.offer(load.rate, load.warmUpSeconds, 1, FaultOptions.of());
+      if (rates.isEmpty()) {
+        step(driver, Collections.min(limits), load.rate);
+      }
+      for (long rate : rates) {
+        steps.put(rate, measure(driver, confirmations, rate, load.seconds));
+      }
       for (Limits each : new TreeSet<>(limits)) {
-        sustained.put(each, confirm(driver, each, search(driver, each)));
+        if (rates.isEmpty()) {
+          confirm(driver, each, search(driver, each));
+        }
+        sustained.put(
+            each, confirmations.descendingMap().values().stream().filter(each::heldBy).findFirst());
       }
       findings = run.check();
     }
@@ -122,40 +143,39 @@ public final class SweepCommand implements Callable<Integer> {
       if (next.isEmpty() || steps.size() >= MAX_STEPS) {
         return RateSearch.best(held);
       }
-      step(driver, wanted, next.getAsLong(), SETTLE_SECONDS);
+      step(driver, wanted, next.getAsLong());
     }
   }
 
   /** Tries a rate, twice if it failed by a stall that passed: a step is too short to judge that. */
-  private void step(Driver driver, Limits wanted, long rate, int warmUpSeconds)
+  private void step(Driver driver, Limits wanted, long rate)
       throws IOException, InterruptedException, ExecutionException {
-    Figures first = measure(driver, steps, rate, warmUpSeconds, stepSeconds);
+    Figures first = measure(driver, steps, rate, stepSeconds);
     if (!wanted.heldBy(first) && wanted.heldAtTheEndOf(first)) {
-      measure(driver, steps, rate, SETTLE_SECONDS, stepSeconds);
+      measure(driver, steps, rate, stepSeconds);
     }
   }
 
   /** Runs the full time at a rate, and then at ever lower ones until one holds. */
-  private Optional<Figures> confirm(Driver driver, Limits wanted, long best)
+  private void confirm(Driver driver, Limits wanted, long best)
       throws IOException, InterruptedException, ExecutionException {
     long rate = best;
     for (int tries = 0; tries < MAX_CONFIRMATIONS && rate > 0; tries++) {
       if (!confirmations.containsKey(rate)) {
-        measure(driver, confirmations, rate, SETTLE_SECONDS, options.load.seconds);
+        measure(driver, confirmations, rate, options.load.seconds);
       }
       if (confirmations.tailMap(rate).values().stream().anyMatch(wanted::heldBy)) {
         break;
       }
       rate = RateSearch.rounded(rate * STEP_DOWN);
     }
-    return confirmations.descendingMap().values().stream().filter(wanted::heldBy).findFirst();
   }
 
   private Figures measure(
-      Driver driver, Map<Long, Figures> results, long rate, int warmUpSeconds, int seconds)
+      Driver driver, Map<Long, Figures> results, long rate, int seconds)
       throws IOException, InterruptedException, ExecutionException {
     Figures figures =
-        new Figures(driver.offer((double) rate, warmUpSeconds, seconds, FaultOptions.of()));
+        new Figures(driver.offer((double) rate, SETTLE_SECONDS, seconds, FaultOptions.of()));
     say.accept(seconds + " s at " + figures.line());
     results.put(rate, figures);
     return figures;
