@@ -171,8 +171,7 @@ public final class SweepCommand implements Callable<Integer> {
     }
   }
 
-  private Figures measure(
-      Driver driver, Map<Long, Figures> results, long rate, int seconds)
+  private Figures measure(Driver driver, Map<Long, Figures> results, long rate, int seconds)
       throws IOException, InterruptedException, ExecutionException {
     Figures figures =
         new Figures(driver.offer((double) rate, SETTLE_SECONDS, seconds, FaultOptions.of()));
