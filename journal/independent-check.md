@@ -54,6 +54,8 @@ Each ran inside one 8-core virtual machine, with `--partitions`. At 20,000 calls
 | 34e14c4 | 3 shards | 5 | 201 | 720 | 4,958,062 | 143 | 0 | 129 late calls |
 | 34e14c4 | PostgreSQL | 6 | 202 | 720 | 6,183,157 | 162 | 0 | |
 | 34e14c4 | 2 shards | 48 | 203 | 720 | 1,879,005 | 129 | 0 | 2,247 late calls; **one key stuck** |
+| ac7e22a | 2 shards | 5 | 301 | 240 | 1,956,710 | 51 | 0 | |
+| ac7e22a | PostgreSQL | 6 | 302 | 240 | 2,042,736 | 56 | 0 | |
 
 ## Found
 
