@@ -39,6 +39,11 @@ again at the worst time.
 
 The lab gives every backend the last set. A service that has a machine to itself needs none of this.
 
+That choice was made on `trades` and 8 cores, and probably costs the headline. On 32 cores at 600,000/s, the baseline with no
+tiers used 19.5 and 19.9 cores, against 19.6 to 21.6 for a later commit with these options, and in steps of a few seconds
+it held the loose limits at 1,410,000/s, where the later one missed them at 1,000,000/s for 30 s. The two were not
+compared on one commit, which is the next thing to measure.
+
 ## Wake-ups
 
 With 16 members on 32 cores, all processes together use about 14 cores at 150,000/s, 15 at 300,000/s and 18 at 750,000/s.
