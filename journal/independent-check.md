@@ -39,7 +39,8 @@ torn transactions, 9 requests applied twice, and swords both doubled and lost.
 
 ## Runs
 
-Each ran inside one 8-core virtual machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
+The last two ran on 16 and 6 cores of a larger machine, without partitions. Each of the others ran inside one 8-core virtual
+machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
 
 | Commit | Store | Members | Seed | Seconds | Answered | Faults | Wrong answers | Other violations |
 |---|---|---|---|---|---|---|---|---|
@@ -56,6 +57,8 @@ Each ran inside one 8-core virtual machine, with `--partitions`. At 20,000 calls
 | 34e14c4 | 2 shards | 48 | 203 | 720 | 1,879,005 | 129 | 0 | 2,247 late calls; **one key stuck** |
 | ac7e22a | 2 shards | 5 | 301 | 240 | 1,956,710 | 51 | 0 | |
 | ac7e22a | PostgreSQL | 6 | 302 | 240 | 2,042,736 | 56 | 0 | |
+| 6f9d82c | 2 shards | 48 | 9101 | 100 | 690,232 | 27 | 0 | |
+| 6f9d82c | PostgreSQL | 6 | 9102 | 120 | 611,583 | 33 | 0 | |
 
 ## Found
 
@@ -70,9 +73,11 @@ Each ran inside one 8-core virtual machine, with `--partitions`. At 20,000 calls
    load average above 60. The tail is smooth from 3.0 s, and the three in the longest run were in processes that had just
    started, so this looks like scheduling. It was not fixed, and the check was not widened. With 5 or 6 members the latest
    call took 3.7 s.
-4. **Open: a hot key can stay overloaded by its own retries.** The fix for 2 removed one cause, not all. With 48 members
+4. **A hot key stayed overloaded by its own retries.** The fix for 2 removed one cause, not all. With 48 members
    on 34e14c4, 7,374 requests were still open 90 s after the faults and the load had stopped. In that time the hottest
    key answered 2,337 of about 115,000 tries: 1,656 transfers, 448 wider transactions, and only 230 commands, although
    commands are the commonest write. So transactions seem to starve single-key writes. After a restart with three
    members all were answered within 18 s. With 5 members the same key had two thirds of all failed calls, but caught up
-   in 8 s. The audit retries every 3.5 s with no back-off, and one member in six registers no procedures.
+   in 8 s. The audit retries every 3.5 s with no back-off, and one member in six registers no procedures. The cause was a
+   receipt look-up that each loan voided, [fixed in 6f9d82c](transactions.md#a-write-that-starved-behind-loans). The one
+   48-member run since was clean, but it was shorter and had more cores.
