@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.config.PreferredLeaders;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.AuditFile;
 import dev.leasehold.server.coordinator.DirectoryRole;
@@ -80,9 +81,13 @@ final class Roles {
     return Replica.start(settings, network, ShardRole.READER, role, onFailure);
   }
 
-  private static ReplicaSettings settings(Group group, Address server, Path data) {
+  private ReplicaSettings settings(Group group, Address server, Path data) {
     return new ReplicaSettings(
-        group.name(), group.replicaIn(server), group.replicas(), data.resolve(group.name()));
+        group.name(),
+        group.replicaIn(server),
+        group.replicas(),
+        PreferredLeaders.of(cluster).get(group),
+        data.resolve(group.name()));
   }
 
   private <C extends Closeable> C opened(C file) {

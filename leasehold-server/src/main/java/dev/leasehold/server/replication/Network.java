@@ -17,7 +17,9 @@ public record Network(
     String clusterId, int generation, Security security, @Nullable String bindHost) {
   NodeSettings forRole(ReplicaSettings replica, Message.Reader reader) {
     return listening(
-            replica.group(), Envelopes.reader(reader.or(ReplicaOrder.READER)), replica.self())
+            replica.group(),
+            Envelopes.reader(reader.or(ReplicaOrder.READER).or(ReplicaStatus.READER)),
+            replica.self())
         .clusterId(clusterId)
         .admitNewcomers();
   }

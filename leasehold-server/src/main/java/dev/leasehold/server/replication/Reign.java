@@ -82,6 +82,15 @@ final class Reign<T> {
     return unapplied.peek() == proposal ? unapplied.poll() : null;
   }
 
+  boolean isSettled() {
+    return unapplied.isEmpty() && unconfirmed.isEmpty() && !confirming && changingFrom == null;
+  }
+
+  /** A round's heartbeats carry the index up to which the log is committed. */
+  void announceCommits() {
+    startRound();
+  }
+
   void confirm(Runnable then) {
     unconfirmed.add(then);
   }

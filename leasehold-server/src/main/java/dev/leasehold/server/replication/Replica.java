@@ -2,9 +2,7 @@ package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.wire.Message;
@@ -32,7 +30,7 @@ public final class Replica<T> implements AutoCloseable {
   /** Raft's messages use the port this far above the replica's own. */
   public static final int RAFT_PORT_OFFSET = 5;
 
-  private static final long HAND_OVER_MILLIS = 700;
+  private static final long HAND_OVER_MILLIS = 1000;
   private static final AtomicInteger STARTS = new AtomicInteger();
 
   static {
@@ -223,20 +221,9 @@ public final class Replica<T> implements AutoCloseable {
     }
   }
 
-  private void handOver() throws InterruptedException {
-    if (!raft.isLeader() || !raft.transferLeadershipTo(PeerId.ANY_PEER).isOk()) {
-      return;
-    }
-    // Stay to vote, and to name the new leader to callers.
-    long deadline = Clock.SYSTEM.nanos() + TimeUnit.MILLISECONDS.toNanos(HAND_OVER_MILLIS);
-    host.env.execute(host::stop);
-    while (Clock.SYSTEM.nanos() < deadline && !followsAnother()) {
-      Thread.sleep(5);
-    }
-  }
-
-  private boolean followsAnother() {
-    PeerId leader = raft.getLeaderId();
-    return leader != null && !leader.equals(raft.getServerId());
+  /** Stays to vote, and to name the new leader to callers. */
+  private void handOver() {
+    host.env.execute(host::leave);
+    host.left.completeOnTimeout(null, HAND_OVER_MILLIS, TimeUnit.MILLISECONDS).join();
   }
 }

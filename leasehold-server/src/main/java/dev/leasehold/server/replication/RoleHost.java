@@ -2,6 +2,8 @@ package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -23,24 +25,32 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Role} on its thread, and is the log that it sees. */
-final class RoleHost<T> implements Actor, ReplicatedLog<T> {
+final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(RoleHost.class);
 
   final Env env;
   final CompletableFuture<Void> ready = new CompletableFuture<>();
+
+  /** Completes, after {@link #leave}, once this replica does not lead and holds no call. */
+  final CompletableFuture<Void> left = new CompletableFuture<>();
+
   private final ReplicaSettings settings;
   private final NodeImpl raft;
   private final FileLog log;
   private final VoteFile votes;
   private final Runnable trustDisk;
   private final Consumer<Throwable> onFailure;
+  private final HandOver handOver;
+  private final HeldCalls held = new HeldCalls();
   private @Nullable Role<T> role;
   private @Nullable Reign<T> reign;
   private @Nullable Address leader;
   private List<Address> replicas;
   private long appliedIndex;
   private long nextTurnNanos;
+  private long electionEndNanos = Long.MIN_VALUE;
   private boolean caughtUp;
+  private boolean leaving;
   private boolean stopping;
   private boolean failed;
 
@@ -65,6 +75,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
     this.trustDisk = trustDisk;
     this.onFailure = onFailure;
     this.replicas = settings.replicas();
+    this.handOver = new HandOver(env, settings, this);
   }
 
   void createRole(Replica.RoleFactory<T> factory) throws IOException {
@@ -116,6 +127,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
     LOG.info("{} leads in term {}", settings.name(), term);
     leader = settings.self();
     reign = new Reign<>(term, raft, env.clock()::nanos, task -> whileLeading(term, task));
+    handOver.startedLeading(term);
     role().startedLeading();
     caughtUp();
   }
@@ -133,9 +145,16 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
     if (reign != null) {
       LOG.info("{} stopped leading", settings.name());
       reign = null;
-      leader = null;
+      follow(null);
+      handOver.stoppedLeading();
       role().stoppedLeading();
     }
+  }
+
+  /** Hands leadership over, if this replica has it. */
+  void leave() {
+    leaving = true;
+    handOver.leave();
   }
 
   /** Ends this replica's leading for good, so that nothing more is asked of JRaft. */
@@ -158,6 +177,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
 
   void follow(@Nullable Address newLeader) {
     leader = newLeader;
+    electionEndNanos = env.clock().nanos() + HeldCalls.ELECTION_NANOS;
   }
 
   void setReplicas(List<Address> newReplicas) {
@@ -171,6 +191,12 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
     }
     if (message instanceof Request request && request.body() instanceof ReplicaOrder order) {
       obey(order, () -> env.send(from, new Reply(request.call(), status())));
+    } else if (message instanceof Reply reply && reply.body() instanceof ReplicaStatus status) {
+      handOver.answered(reply.call(), status);
+    } else if ((message instanceof Request || message instanceof Probe)
+        && holdsCalls()
+        && !held.isFull()) {
+      held.add(from, message);
     } else if (caughtUp) {
       guard(() -> role().receive(from, message));
     } else if (message instanceof Request request) {
@@ -178,6 +204,11 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
     } else if (message instanceof Probe probe) {
       env.send(from, probe.answer(false, leader));
     }
+  }
+
+  private boolean holdsCalls() {
+    return handOver.holdsCalls()
+        || (leader == null && caughtUp && env.clock().nanos() < electionEndNanos);
   }
 
   private void obey(ReplicaOrder order, Runnable answer) {
@@ -226,11 +257,58 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T> {
   }
 
   private void endRoleTurn() throws IOException {
+    releaseCalls();
     nextTurnNanos = role().endTurn();
-    if (reign != null) {
+    if (reign != null && !handOver.holdsProposals()) {
       long unsynced = Math.max(0, appliedIndex - log.getLastLogIndex());
       nextTurnNanos = Math.min(nextTurnNanos, reign.endTurn(unsynced));
     }
+    boolean wasHolding = handOver.holdsCalls();
+    nextTurnNanos = Math.min(nextTurnNanos, handOver.endTurn());
+    if (wasHolding && !handOver.holdsCalls()) {
+      // The hand-over has been called off, so what it held back is due.
+      nextTurnNanos = env.clock().nanos();
+    } else if (leader == null && !held.isEmpty()) {
+      nextTurnNanos = Math.min(nextTurnNanos, electionEndNanos);
+    }
+  }
+
+  private void releaseCalls() {
+    if (!holdsCalls()) {
+      held.releaseTo(role());
+      if (leaving && (reign == null || replicas.size() == 1)) {
+        left.complete(null);
+      }
+    }
+  }
+
+  @Override
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public boolean isSettled() {
+    return reign != null && reign.isSettled();
+  }
+
+  @Override
+  public void announceCommits() {
+    Objects.requireNonNull(reign).announceCommits();
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // the request for a vote is the answer that counts
+  public void urgeElection(Address follower, long term) {
+    PeerId peer = Peers.id(follower);
+    TimeoutNowRequest request =
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(raft.getGroupId())
+            .setServerId(raft.getServerId().toString())
+            .setPeerId(peer.toString())
+            .setTerm(term)
+            .build();
+    raft.getRpcService().timeoutNow(peer.getEndpoint(), request, -1, null);
   }
 
   @Override

@@ -25,7 +25,11 @@ public final class LogBench {
     CompletableFuture<NumbersRole> created = new CompletableFuture<>();
     Replica.<CompletableFuture<Boolean>>start(
             new ReplicaSettings(
-                "bench", Address.parse(args[0]), Address.parseList(args[1]), Path.of(args[2])),
+                "bench",
+                Address.parse(args[0]),
+                Address.parseList(args[1]),
+                null,
+                Path.of(args[2])),
             new Network("bench", 1, Security.loopbackOnly(), null),
             (tag, in) -> null,
             (env, log) -> {

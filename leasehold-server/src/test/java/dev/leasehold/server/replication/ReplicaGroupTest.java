@@ -84,6 +84,25 @@ class ReplicaGroupTest {
   }
 
   @Test
+  void thePreferredReplicaComesToLeadUnderWrites() throws Exception {
+    group = new TestGroup(root, 3);
+    Address preferred = group.followers().get(0);
+    group.preferredLeader = preferred;
+    group.killAll();
+    group.startAll();
+    if (group.leader().equals(preferred)) {
+      group.stop(preferred);
+      add(1, SMALL);
+      group.start(preferred);
+    }
+    while (!group.leader().equals(preferred)) {
+      add(1, SMALL);
+    }
+    add(1, SMALL);
+    assertNothingLost();
+  }
+
+  @Test
   void aFollowerThatNeverHeardOfItsSnapshotIsToldAgain() throws Exception {
     group = new TestGroup(root, 3);
     Address follower = group.followers().get(0);

@@ -29,6 +29,9 @@ final class TestGroup implements AutoCloseable {
   private final Map<Address, NumbersRole> roles = new ConcurrentHashMap<>();
   private final Path root;
 
+  /** What replicas are told at their next start. */
+  Address preferredLeader;
+
   /** Starts the group, and waits until every replica has caught up. */
   TestGroup(Path root, int size) throws IOException {
     this.root = root;
@@ -50,7 +53,13 @@ final class TestGroup implements AutoCloseable {
     running.put(
         address,
         Replica.<CompletableFuture<Boolean>>start(
-            new ReplicaSettings("numbers", address, List.copyOf(addresses), folder, SNAPSHOT_BYTES),
+            new ReplicaSettings(
+                "numbers",
+                address,
+                List.copyOf(addresses),
+                preferredLeader,
+                folder,
+                SNAPSHOT_BYTES),
             new Network("test", 1, Security.loopbackOnly(), null),
             (tag, in) -> null,
             (env, log) -> {

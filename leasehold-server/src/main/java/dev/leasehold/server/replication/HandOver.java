@@ -1,0 +1,230 @@
+package dev.leasehold.server.replication;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Request;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes leadership on, to the preferred replica or because this one stops. It runs on the role's
+ * thread, and does no I/O.
+ *
+ * <ol>
+ *   <li>The leader polls its followers until one may take over.
+ *   <li>It holds new calls back, and finishes those that it has begun.
+ *   <li>It stops proposing, and waits until the successor has applied everything.
+ *   <li>It tells the successor to start an election, which that can then only win.
+ * </ol>
+ *
+ * <p>Until the successor asks for its vote the leader stays leader, so after a step that takes too
+ * long it simply goes on. JRaft's own transfer would end its leading first, drop the calls under
+ * way, and after a failure start the same term a second time.
+ */
+final class HandOver {
+  private static final Logger LOG = LoggerFactory.getLogger(HandOver.class);
+  private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
+
+  /** How long every follower must have kept up before a leader makes way for the preferred one. */
+  static final long CALM_NANOS = 10_000 * MILLISECOND;
+
+  /**
+   * The longest that a step holds calls back. A group that needs more is busy, and is left alone.
+   */
+  static final long STEP_NANOS = 50 * MILLISECOND;
+
+  /** A leader that stops has nothing better to go back to. */
+  private static final long LAST_STEP_NANOS = 300 * MILLISECOND;
+
+  /** Longer than Raft's heartbeat, which tells an idle group's followers what is committed. */
+  private static final long POLL_NANOS = 100 * MILLISECOND;
+
+  private static final long SUCCESSOR_POLL_NANOS = MILLISECOND;
+  private static final long LAGGING_NANOS = 1000 * MILLISECOND;
+  private static final long FORGIVE_NANOS = 600_000 * MILLISECOND;
+  private static final int MOST_DOUBLINGS = 16;
+  private static final ReplicaOrder STATUS = new ReplicaOrder(ReplicaOrder.Kind.STATUS, List.of());
+
+  private final Env env;
+  private final ReplicaSettings settings;
+  private final Leadership leadership;
+  private final Map<Address, Long> keptUpNanos = new HashMap<>();
+  private Step step = Step.NOT_LEADING;
+  private Address successor;
+  private boolean leaving;
+  private long term;
+  private long calmSinceNanos;
+  private long stepEndNanos;
+  private long pollNanos;
+  private long poll;
+
+  /** A follower keeps up if it has applied what the leader had at the poll before the last. */
+  private long dueIndex;
+
+  private long polledIndex;
+  private int attempts;
+  private long attemptNanos;
+
+  private enum Step {
+    NOT_LEADING,
+    WATCHING,
+    FINISHING,
+    WAITING_FOR_SUCCESSOR,
+    ELECTING
+  }
+
+  /** What a hand-over needs of the replica while it leads. */
+  interface Leadership {
+    List<Address> replicas();
+
+    long appliedIndex();
+
+    /** Whether no proposal, confirmation or change of replicas is under way. */
+    boolean isSettled();
+
+    /** Tells the followers what is committed, without waiting for the next heartbeat. */
+    void announceCommits();
+
+    /** Has a follower start an election at once, unless the term is over. */
+    void urgeElection(Address follower, long term);
+  }
+
+  HandOver(Env env, ReplicaSettings settings, Leadership leadership) {
+    this.env = env;
+    this.settings = settings;
+    this.leadership = leadership;
+    this.successor = settings.self();
+  }
+
+  void startedLeading(long newTerm) {
+    term = newTerm;
+    polledIndex = leadership.appliedIndex();
+    keptUpNanos.clear();
+    watch();
+  }
+
+  void stoppedLeading() {
+    step = Step.NOT_LEADING;
+  }
+
+  /** From now on the first follower that keeps up takes over. */
+  void leave() {
+    leaving = true;
+    polledIndex = leadership.appliedIndex();
+  }
+
+  boolean holdsCalls() {
+    return step == Step.FINISHING || holdsProposals();
+  }
+
+  /** One more entry would leave the successor's log behind, and cost it the election. */
+  boolean holdsProposals() {
+    return step == Step.WAITING_FOR_SUCCESSOR || step == Step.ELECTING;
+  }
+
+  void answered(long call, ReplicaStatus status) {
+    if (status.term() != term || status.state() != ReplicaStatus.State.FOLLOWER) {
+      return;
+    }
+    long now = env.clock().nanos();
+    Address follower = status.replica();
+    if (step == Step.WATCHING && call == poll && status.appliedIndex() >= dueIndex) {
+      keptUpNanos.put(follower, now);
+      if (leaving || (follower.equals(settings.preferredLeader()) && isCalm(now))) {
+        begin(follower, now);
+      }
+    } else if (step == Step.WAITING_FOR_SUCCESSOR
+        && follower.equals(successor)
+        && status.appliedIndex() >= leadership.appliedIndex()) {
+      enter(Step.ELECTING, now);
+      leadership.urgeElection(successor, term);
+    }
+  }
+
+  /**
+   * Each attempt doubles the calm that the next needs. So a preferred replica that cannot keep the
+   * lead, or servers whose files prefer each other, cost fewer and fewer changes.
+   */
+  private boolean isCalm(long now) {
+    if (now - attemptNanos > FORGIVE_NANOS + 4 * (CALM_NANOS << attempts)) {
+      attempts = 0;
+    }
+    return now - calmSinceNanos >= CALM_NANOS << attempts;
+  }
+
+  private void begin(Address follower, long now) {
+    LOG.info("{} hands over to {}", settings.name(), follower);
+    successor = follower;
+    attempts = Math.min(attempts + 1, MOST_DOUBLINGS);
+    attemptNanos = now;
+    enter(Step.FINISHING, now);
+  }
+
+  private void enter(Step next, long now) {
+    step = next;
+    stepEndNanos = now + (leaving ? LAST_STEP_NANOS : STEP_NANOS);
+    pollNanos = now;
+  }
+
+  private void watch() {
+    step = Step.WATCHING;
+    calmSinceNanos = env.clock().nanos();
+    pollNanos = calmSinceNanos;
+  }
+
+  /** Returns when another turn is needed. */
+  long endTurn() {
+    if (step == Step.NOT_LEADING || (step == Step.WATCHING && !wantsSuccessor())) {
+      return Long.MAX_VALUE;
+    }
+    long now = env.clock().nanos();
+    if (holdsCalls() && now >= stepEndNanos) {
+      LOG.info("{} goes on leading, as {} did not take over in time", settings.name(), successor);
+      watch();
+    }
+    if (step == Step.FINISHING && leadership.isSettled()) {
+      enter(Step.WAITING_FOR_SUCCESSOR, now);
+      leadership.announceCommits();
+    }
+    if (step == Step.WATCHING) {
+      return pollFollowers(now);
+    }
+    if (step != Step.WAITING_FOR_SUCCESSOR) {
+      return stepEndNanos;
+    }
+    if (now >= pollNanos) {
+      pollNanos = now + SUCCESSOR_POLL_NANOS;
+      env.send(successor, new Request(++poll, STATUS));
+    }
+    return pollNanos;
+  }
+
+  private boolean wantsSuccessor() {
+    Address preferred = settings.preferredLeader();
+    return leaving || (preferred != null && !preferred.equals(settings.self()));
+  }
+
+  private long pollFollowers(long now) {
+    if (now < pollNanos) {
+      return pollNanos;
+    }
+    pollNanos = now + POLL_NANOS;
+    poll++;
+    dueIndex = polledIndex;
+    polledIndex = leadership.appliedIndex();
+    for (Address replica : leadership.replicas()) {
+      if (!replica.equals(settings.self())) {
+        Long keptUp = keptUpNanos.get(replica);
+        if (keptUp == null || now - keptUp > LAGGING_NANOS) {
+          calmSinceNanos = now;
+        }
+        env.send(replica, new Request(poll, STATUS));
+      }
+    }
+    return pollNanos;
+  }
+}

@@ -1,0 +1,192 @@
+package dev.leasehold.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Message;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A leader whose followers answer only as each scenario says. */
+class HandOverTest {
+  private static final Address LEADER = new Address("leader", 1);
+  private static final Address PREFERRED = new Address("preferred", 1);
+  private static final Address OTHER = new Address("other", 1);
+  private static final List<Address> GROUP = List.of(LEADER, PREFERRED, OTHER);
+  private static final long TERM = 7;
+
+  private final World world = new World();
+  private final HandOver handOver =
+      new HandOver(
+          world, new ReplicaSettings("group", LEADER, GROUP, PREFERRED, Path.of("unused")), world);
+  private final Set<Address> silent = new HashSet<>();
+  private final Set<Address> catchingUp = new HashSet<>();
+  private final Map<Address, Long> entriesBehind = new HashMap<>();
+  private final List<Address> urged = new ArrayList<>();
+  private final ArrayDeque<Runnable> answers = new ArrayDeque<>();
+  private boolean settled = true;
+  private long applied = 1000;
+  private long millis;
+  private long heldMillis;
+
+  @BeforeEach
+  void lead() {
+    handOver.startedLeading(TERM);
+  }
+
+  private void run(long forMillis) {
+    for (long end = millis + forMillis; millis < end; millis++) {
+      while (!answers.isEmpty()) {
+        answers.remove().run();
+      }
+      applied += handOver.holdsCalls() ? 0 : 1;
+      handOver.endTurn();
+      heldMillis += handOver.holdsCalls() ? 1 : 0;
+    }
+  }
+
+  @Test
+  void thePreferredReplicaTakesOverAfterTenCalmSeconds() {
+    run(9_900);
+    assertThat(heldMillis).isZero();
+    run(300);
+    assertThat(urged).containsExactly(PREFERRED);
+  }
+
+  @Test
+  void nothingMovesWhileAnyReplicaIsSilentOrCatchingUpOrBehind() {
+    silent.add(OTHER);
+    run(30_000);
+    silent.clear();
+    catchingUp.add(OTHER);
+    run(30_000);
+    catchingUp.clear();
+    entriesBehind.put(PREFERRED, 500L);
+    run(30_000);
+    entriesBehind.clear();
+    run(9_000);
+    assertThat(heldMillis).isZero();
+    run(2_000);
+    assertThat(urged).containsExactly(PREFERRED);
+  }
+
+  @Test
+  void aLeaderThatCannotFinishItsWorkGoesOn() {
+    settled = false;
+    run(15_000);
+    assertThat(urged).isEmpty();
+    assertThat(heldMillis).isEqualTo(50);
+  }
+
+  @Test
+  void aSuccessorThatLacksTheLastEntryIsNotUrged() {
+    entriesBehind.put(PREFERRED, 1L);
+    run(15_000);
+    assertThat(urged).isEmpty();
+    assertThat(heldMillis).isEqualTo(50);
+  }
+
+  @Test
+  void handOversThatDoNotLastGrowRare() {
+    run(600_000);
+    assertThat(urged).hasSize(5);
+  }
+
+  @Test
+  void oldAttemptsAreForgiven() {
+    run(40_000);
+    handOver.stoppedLeading();
+    run(3_600_000);
+    urged.clear();
+    handOver.startedLeading(TERM);
+    run(10_500);
+    assertThat(urged).containsExactly(PREFERRED);
+  }
+
+  @Test
+  void aLeaderThatStopsTakesAnyFollowerThatKeepsUp() {
+    catchingUp.add(PREFERRED);
+    handOver.leave();
+    run(200);
+    assertThat(urged).containsExactly(OTHER);
+  }
+
+  private final class World implements Env, Clock, HandOver.Leadership {
+    @Override
+    public void send(Address to, Message message) {
+      var state =
+          catchingUp.contains(to) ? ReplicaStatus.State.CATCHING_UP : ReplicaStatus.State.FOLLOWER;
+      long index = applied - entriesBehind.getOrDefault(to, 0L);
+      ReplicaStatus status = new ReplicaStatus("group", to, state, TERM, index, GROUP);
+      if (!silent.contains(to)) {
+        answers.add(() -> handOver.answered(((Request) message).call(), status));
+      }
+    }
+
+    @Override
+    public List<Address> replicas() {
+      return GROUP;
+    }
+
+    @Override
+    public long appliedIndex() {
+      return applied;
+    }
+
+    @Override
+    public boolean isSettled() {
+      return settled;
+    }
+
+    @Override
+    public void announceCommits() {}
+
+    @Override
+    public void urgeElection(Address follower, long term) {
+      urged.add(follower);
+    }
+
+    @Override
+    public Address self() {
+      return LEADER;
+    }
+
+    @Override
+    public Clock clock() {
+      return this;
+    }
+
+    @Override
+    public RandomGenerator random() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long nanos() {
+      return millis * Timing.MILLISECOND_NANOS;
+    }
+
+    @Override
+    public long wallMillis() {
+      return millis;
+    }
+  }
+}
