@@ -47,13 +47,10 @@ final class TrustDiskCommand implements Callable<Integer> {
           System.out.println(group.name() + " has caught up, and needs no override.");
           continue;
         }
-        List<Address> silent = new ArrayList<>(group.replicas());
-        client.statuses(group.replicas()).forEach(other -> silent.remove(other.replica()));
         System.out.printf(
-            "%s: if this server's disk is empty or older than when it last ran, then acknowledged"
-                + " writes that only it and %s held will be lost for good%s.%n",
+            "%s: %s%s.%n",
             group.name(),
-            silent.isEmpty() ? "a minority" : silent,
+            loss(group, client.statuses(group.replicas())),
             group.kind() == Group.Kind.SHARD
                 ? ""
                 : ", and epochs may be used twice (rebuild-coordinator has no such risk)");
@@ -65,5 +62,17 @@ final class TrustDiskCommand implements Callable<Integer> {
     System.out.println(
         acceptLoss ? "Done." : "Nothing was changed. Add --accept-loss to go ahead.");
     return acceptLoss ? 0 : 1;
+  }
+
+  private static String loss(Group group, List<ReplicaStatus> answers) {
+    List<Address> silent = new ArrayList<>(group.replicas());
+    answers.forEach(answer -> silent.remove(answer.replica()));
+    if (silent.isEmpty() && answers.stream().allMatch(ReplicaStatus::isUnused)) {
+      return "every replica is empty, so all that the group held will be lost for good. Stop every"
+          + " member first, or they will go on showing the values that they own";
+    }
+    return "if this server's disk is empty or older than when it last ran, then acknowledged writes"
+        + " that only it and %s held will be lost for good"
+            .formatted(silent.isEmpty() ? "a minority" : silent);
   }
 }

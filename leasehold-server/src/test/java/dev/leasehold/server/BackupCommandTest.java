@@ -61,7 +61,7 @@ class BackupCommandTest {
     ClusterFile cluster =
         ClusterFile.create(TestPorts.servers(1), 1, addresses.stream().map(List::of).toList());
     cluster.write(folder.resolve(name));
-    for (Address address : addresses) {
+    for (Address address : cluster.servers()) {
       servers.add(Server.start(cluster, address, folder.resolve(name + address.port())));
     }
     return new ShardCalls(cluster);

@@ -103,6 +103,11 @@ public final class StatusCommand extends InspectCommand {
       if (!led) {
         leaderless.add(group);
       }
+      if (group.replicas().stream().map(statuses::get).allMatch(s -> s != null && s.isUnused())) {
+        problems.add(
+            "Every replica of %s is empty. Either it is new and waits for every coordinator, or it has lost its data; its servers' logs say which, and what to do."
+                .formatted(group.name()));
+      }
     }
     if (!leaderless.isEmpty()) {
       problems.add("No leader in " + leaderless.stream().map(Group::name).toList() + ".");

@@ -12,6 +12,7 @@ import dev.leasehold.server.coordinator.LeaseRole;
 import dev.leasehold.server.replication.Network;
 import dev.leasehold.server.replication.Replica;
 import dev.leasehold.server.replication.ReplicaSettings;
+import dev.leasehold.server.replication.Witness;
 import dev.leasehold.server.store.RocksStorage;
 import dev.leasehold.server.store.ShardRole;
 import java.io.Closeable;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Roles {
   private final ClusterFile cluster;
   private final Network network;
+  private final Witness witness;
   private final @Nullable Path auditFile;
   private final Consumer<Closeable> opened;
   private final Consumer<Throwable> onFailure;
@@ -33,11 +35,13 @@ final class Roles {
   Roles(
       ClusterFile cluster,
       Network network,
+      Witness witness,
       @Nullable Path auditFile,
       Consumer<Closeable> opened,
       Consumer<Throwable> onFailure) {
     this.cluster = cluster;
     this.network = network;
+    this.witness = witness;
     this.auditFile = auditFile;
     this.opened = opened;
     this.onFailure = onFailure;
@@ -58,7 +62,8 @@ final class Roles {
               : (env, log) ->
                   new DirectoryRole(env, log, cluster.layout(), cluster.generation(), audit);
       ReplicaSettings settings = settings(group, server, data);
-      started.accept(Replica.start(settings, network, CoordinatorMessages.READER, role, onFailure));
+      started.accept(
+          Replica.start(settings, network, witness, CoordinatorMessages.READER, role, onFailure));
     }
   }
 
@@ -78,7 +83,7 @@ final class Roles {
                 cluster.receiptRetention(),
                 new RocksStorage(settings.folder().resolve("work")),
                 audit);
-    return Replica.start(settings, network, ShardRole.READER, role, onFailure);
+    return Replica.start(settings, network, witness, ShardRole.READER, role, onFailure);
   }
 
   private ReplicaSettings settings(Group group, Address server, Path data) {

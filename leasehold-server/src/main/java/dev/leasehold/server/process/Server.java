@@ -24,6 +24,7 @@ public final class Server implements AutoCloseable {
   private final List<Replica<?>> replicas = new ArrayList<>();
   private final ArrayDeque<Closeable> files = new ArrayDeque<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private CompletableFuture<Void> ready = new CompletableFuture<>();
 
   private Server() {}
 
@@ -53,10 +54,19 @@ public final class Server implements AutoCloseable {
     try {
       DataFolder folder = DataFolder.take(data, identity(cluster, self, groups.get(0)));
       server.files.push(folder);
+      ServerWitness witness =
+          new ServerWitness(cluster, self, folder.path, server.failure::complete);
+      server.files.push(witness);
       Roles roles =
-          new Roles(cluster, network, audit, server.files::push, server.failure::complete);
+          new Roles(cluster, network, witness, audit, server.files::push, server.failure::complete);
 
       roles.start(groups, self, folder.path, server.replicas::add);
+      server.ready =
+          CompletableFuture.allOf(
+              server.replicas.stream()
+                  .map(replica -> replica.ready().thenRun(() -> witness.sawStart(replica.group())))
+                  .toArray(CompletableFuture<?>[]::new));
+      witness.start();
       return server;
     } catch (IOException | RuntimeException e) {
       server.abort();
@@ -82,8 +92,7 @@ public final class Server implements AutoCloseable {
 
   /** Completes once every replica here has caught up with its group. */
   public CompletableFuture<Void> ready() {
-    return CompletableFuture.allOf(
-        replicas.stream().map(Replica::ready).toArray(CompletableFuture<?>[]::new));
+    return ready.copy();
   }
 
   /** Asks each replica how it is doing, by group. One that is silent for a second has no answer. */

@@ -18,7 +18,8 @@ public record Network(
   NodeSettings forRole(ReplicaSettings replica, Message.Reader reader) {
     return listening(
             replica.group(),
-            Envelopes.reader(reader.or(ReplicaOrder.READER).or(ReplicaStatus.READER)),
+            Envelopes.reader(
+                reader.or(ReplicaOrder.READER).or(ReplicaStatus.READER).or(StartedGroups.READER)),
             replica.self())
         .clusterId(clusterId)
         .admitNewcomers();

@@ -44,6 +44,7 @@ final class RaftLink implements Actor {
   private final ReplicaSettings settings;
   private final NodeImpl raft;
   private final VoteFile votes;
+  private final Witness witness;
   private final Applier<?> applier;
   private final Executor background;
   private final RestartRule rule;
@@ -63,6 +64,7 @@ final class RaftLink implements Actor {
       ReplicaSettings settings,
       NodeImpl raft,
       VoteFile votes,
+      Witness witness,
       Applier<?> applier,
       Executor roleThread,
       Executor background) {
@@ -70,6 +72,7 @@ final class RaftLink implements Actor {
     this.settings = settings;
     this.raft = raft;
     this.votes = votes;
+    this.witness = witness;
     this.applier = applier;
     this.background = background;
     long now = env.clock().nanos();
@@ -181,9 +184,18 @@ final class RaftLink implements Actor {
       long term = Math.max(rule.floorTerm(), votes.getTerm());
       return RequestVoteResponse.newBuilder().setGranted(false).setTerm(term).build();
     }
+    if (request.getPreVote() && isEmpty()) {
+      // JRaft would turn down a candidate that is not on its list, and it has no list yet.
+      return RequestVoteResponse.newBuilder().setGranted(true).setTerm(votes.getTerm()).build();
+    }
     return request.getPreVote()
         ? raft.handlePreVoteRequest(request)
         : raft.handleRequestVoteRequest(request);
+  }
+
+  /** Whether this replica has no log, and has not been allowed to begin one. */
+  private boolean isEmpty() {
+    return raft.getCurrentConf().isEmpty();
   }
 
   private void inBackground(
@@ -222,6 +234,10 @@ final class RaftLink implements Actor {
   }
 
   private long catchUp() {
+    Witness.Past past = witness.pastOf(settings.group());
+    if (isEmpty() && rule.mayBeginLog(past)) {
+      raft.resetPeers(Peers.configuration(settings.replicas()));
+    }
     if (raft.isLeader(false)) {
       rule.trustDisk();
     }
@@ -238,9 +254,25 @@ final class RaftLink implements Actor {
     }
     if (now >= explainNanos) {
       explainNanos = now + EXPLAIN_NANOS;
-      LOG.info("{} is waiting for {}", settings.name(), rule.awaited());
+      explain(past);
     }
     return pollNanos;
+  }
+
+  private void explain(Witness.Past past) {
+    if (!isEmpty() || !rule.foundNoLog()) {
+      LOG.info("{} is waiting for {}", settings.name(), rule.awaited());
+    } else if (past == Witness.Past.STARTED) {
+      LOG.error(
+          "{} does not serve: the group has run before, but every replica's data folder is empty."
+              + " Start the servers on their old folders. If those are lost, restore a backup for a"
+              + " shard, or run rebuild-coordinator for a directory partition. To go on with no"
+              + " data, stop every member and run trust-disk on one of these servers",
+          settings.name());
+    } else {
+      LOG.info(
+          "{} is empty, and waits for every coordinator to say that it is new", settings.name());
+    }
   }
 
   /** Sends the answer to one call, from any thread. */

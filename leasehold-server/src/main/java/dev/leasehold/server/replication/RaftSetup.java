@@ -28,7 +28,7 @@ final class RaftSetup extends NodeOptions {
       RaftCalls calls) {
     this.raftThread = raftThread;
     this.calls = calls;
-    setInitialConf(Peers.configuration(settings.replicas()));
+    // No initial list of replicas: an empty replica stands for election only once it is given one.
     setSnapshotUri(settings.snapshotFolder().toString());
     setServiceFactory(
         new DefaultJRaftServiceFactory() {

@@ -70,11 +70,12 @@ public final class Replica<T> implements AutoCloseable {
   public static <T> Replica<T> start(
       ReplicaSettings settings,
       Network network,
+      Witness witness,
       Message.Reader reader,
       RoleFactory<T> role,
       Consumer<Throwable> onFailure)
       throws IOException {
-    Replica<T> replica = new Replica<>(settings, network, reader, onFailure);
+    Replica<T> replica = new Replica<>(settings, network, witness, reader, onFailure);
     try {
       replica.load(role);
       return replica;
@@ -87,6 +88,7 @@ public final class Replica<T> implements AutoCloseable {
   private Replica(
       ReplicaSettings settings,
       Network network,
+      Witness witness,
       Message.Reader reader,
       Consumer<Throwable> onFailure)
       throws IOException {
@@ -115,10 +117,12 @@ public final class Replica<T> implements AutoCloseable {
     ThreadPoolsFactory.registerThreadPool(name, pool);
     this.raft = new NodeImpl(name, Peers.id(settings.self()));
     this.host =
-        new RoleHost<>(roleNode.env(), settings, raft, log, votes, this::trustDisk, this::fail);
+        new RoleHost<>(
+            roleNode.env(), settings, raft, log, votes, witness, this::trustDisk, this::fail);
     Applier<T> applier =
         new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), pool, this::fail);
-    this.link = new RaftLink(raftNode.env(), settings, raft, votes, applier, host.env, pool);
+    this.link =
+        new RaftLink(raftNode.env(), settings, raft, votes, witness, applier, host.env, pool);
     this.options = new RaftSetup(settings, log, votes, this::onRaftThread, link.calls);
     options.setFsm(applier);
   }

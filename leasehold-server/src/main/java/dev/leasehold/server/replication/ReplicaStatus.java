@@ -41,6 +41,11 @@ public record ReplicaStatus(
     LEADER
   }
 
+  /** Whether the replica has seen no election since its folder was empty. */
+  public boolean isUnused() {
+    return term == 0;
+  }
+
   @Override
   public int tag() {
     return TAG;

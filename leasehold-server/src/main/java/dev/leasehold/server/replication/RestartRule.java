@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>It copies a leader of at least that term up to the leader's last index, which covers every
  *       acknowledgement that the leader may still be counting. It casts no vote in that term.
  *   <li>In between, its vote counts only in a unanimous election; see {@link Election}.
+ *   <li>If it is empty, it stands for election only in a group that is new; see {@link Witness}.
  * </ol>
  */
 final class RestartRule {
@@ -62,8 +63,8 @@ final class RestartRule {
       newestSound = report;
       replicas = report.replicas();
     }
+    reports.put(from, report);
     if (!polled) {
-      reports.put(from, report);
       floorTerm = Math.max(floorTerm, report.term());
       polled = meetsEveryQuorum();
     }
@@ -91,6 +92,20 @@ final class RestartRule {
   void trustDisk() {
     polled = true;
     caughtUp = true;
+  }
+
+  /** Whether the peers have been polled, and all that answered are empty. */
+  boolean foundNoLog() {
+    return (polled || peers().isEmpty())
+        && reports.values().stream().allMatch(report -> report.lastIndex() == 0);
+  }
+
+  /**
+   * Whether this replica, if it is empty, may stand for its group's first election. A group that
+   * had lost its disks would show its keys as absent, and overwrite a disk that came back later.
+   */
+  boolean mayBeginLog(Witness.Past past) {
+    return foundNoLog() && (past == Witness.Past.NEW || caughtUp);
   }
 
   boolean polled() {

@@ -38,6 +38,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership 
   private final NodeImpl raft;
   private final FileLog log;
   private final VoteFile votes;
+  private final Witness witness;
   private final Runnable trustDisk;
   private final Consumer<Throwable> onFailure;
   private final HandOver handOver;
@@ -65,6 +66,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership 
       NodeImpl raft,
       FileLog log,
       VoteFile votes,
+      Witness witness,
       Runnable trustDisk,
       Consumer<Throwable> onFailure) {
     this.env = env;
@@ -72,6 +74,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership 
     this.raft = raft;
     this.log = log;
     this.votes = votes;
+    this.witness = witness;
     this.trustDisk = trustDisk;
     this.onFailure = onFailure;
     this.replicas = settings.replicas();
@@ -191,6 +194,9 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership 
     }
     if (message instanceof Request request && request.body() instanceof ReplicaOrder order) {
       obey(order, () -> env.send(from, new Reply(request.call(), status())));
+    } else if (message instanceof Request request
+        && request.body() instanceof StartedGroups heard) {
+      env.send(from, new Reply(request.call(), witness.exchange(heard)));
     } else if (message instanceof Reply reply && reply.body() instanceof ReplicaStatus status) {
       handOver.answered(reply.call(), status);
     } else if ((message instanceof Request || message instanceof Probe)

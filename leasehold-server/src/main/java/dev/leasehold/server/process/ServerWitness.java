@@ -1,0 +1,162 @@
+package dev.leasehold.server.process;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Group;
+import dev.leasehold.server.disk.DiskFiles;
+import dev.leasehold.server.replication.StartedGroups;
+import dev.leasehold.server.replication.Witness;
+import dev.leasehold.server.replication.log.DamagedDiskException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the names of the groups that have started in a server's folder, and trades them with the
+ * other servers, so that the loss of a group's disks does not take the memory of it along.
+ */
+final class ServerWitness implements Witness, Actor, Closeable {
+  private static final String FILE = "started-groups";
+  private static final String FORMAT = "format=1";
+  private static final long TRADE_NANOS = 5000 * Timing.MILLISECOND_NANOS;
+  private static final long ASK_NANOS = 200 * Timing.MILLISECOND_NANOS;
+
+  /** The shards' servers know too, in case the coordinators are empty, but need not be running. */
+  private static final long WAIT_FOR_SHARDS_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+
+  private final ClusterFile cluster;
+  private final Path file;
+  private final Node node;
+  private final List<String> witnessed;
+  private final List<String> own;
+  private final Set<String> started = new ConcurrentSkipListSet<>();
+  private final Set<Address> answered = ConcurrentHashMap.newKeySet();
+  private volatile long waitEndNanos = Long.MAX_VALUE;
+  private int saved;
+  private long sendNanos;
+
+  ServerWitness(ClusterFile cluster, Address self, Path data, Consumer<Throwable> onFailure)
+      throws IOException {
+    this.cluster = cluster;
+    this.file = data.resolve(FILE);
+    // A coordinator may start again from nothing, provided that all of it does. So nobody vouches
+    // for the lease group, and only the coordinators do for the partitions.
+    boolean coordinator = cluster.coordinators().contains(self);
+    this.witnessed =
+        cluster.groups().stream()
+            .filter(
+                g ->
+                    g.kind() == Group.Kind.SHARD
+                        || (coordinator && g.kind() == Group.Kind.DIRECTORY))
+            .map(Group::name)
+            .toList();
+    this.own =
+        cluster.groupsOf(self).stream().map(Group::name).filter(witnessed::contains).toList();
+    load();
+    this.node =
+        Node.bind(
+            new NodeSettings("witness", Envelopes.reader(StartedGroups.READER))
+                .clusterId(cluster.clusterId())
+                .security(cluster.protection().load())
+                .onFailure(onFailure));
+  }
+
+  private void load() throws IOException {
+    if (Files.exists(file)) {
+      List<String> lines = Files.readAllLines(file);
+      if (lines.indexOf(FORMAT) != 0 || !witnessed.containsAll(lines.subList(1, lines.size()))) {
+        throw new DamagedDiskException(file + " is damaged, or is not of " + FORMAT);
+      }
+      started.addAll(lines.subList(1, lines.size()));
+      saved = started.size();
+    }
+  }
+
+  /** Begins to call the servers, this one among them. */
+  void start() {
+    node.start(this);
+  }
+
+  void sawStart(String group) {
+    if (witnessed.contains(group) && started.add(group)) {
+      node.env().execute(() -> sendNanos = 0);
+    }
+  }
+
+  @Override
+  public Past pastOf(String group) {
+    if (!witnessed.contains(group)) {
+      return Past.NEW;
+    }
+    // Read first, since an answer's names are taken in before it counts as an answer.
+    boolean heardAll =
+        answered.containsAll(cluster.servers()) || Clock.SYSTEM.nanos() >= waitEndNanos;
+    return started.contains(group) ? Past.STARTED : heardAll ? Past.NEW : Past.UNKNOWN;
+  }
+
+  @Override
+  public StartedGroups exchange(StartedGroups heard) {
+    heard.names().forEach(this::sawStart);
+    return new StartedGroups(List.copyOf(started));
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (message instanceof Reply reply && reply.body() instanceof StartedGroups heard) {
+      heard.names().forEach(this::sawStart);
+      if (answered.add(from) && answered.containsAll(cluster.coordinators())) {
+        waitEndNanos = Math.min(waitEndNanos, Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS);
+      }
+    }
+  }
+
+  @Override
+  public void disconnected(Address peer) {}
+
+  @Override
+  public long endTurn() {
+    long now = Clock.SYSTEM.nanos();
+    if (now >= sendNanos) {
+      StartedGroups known = new StartedGroups(List.copyOf(started));
+      save(known.names());
+      boolean asking = !started.containsAll(own);
+      for (Address server : asking ? cluster.servers() : cluster.coordinators()) {
+        node.env().send(server, new Request(0, known));
+      }
+      sendNanos = now + (asking ? ASK_NANOS : TRADE_NANOS);
+    }
+    return sendNanos;
+  }
+
+  private void save(List<String> names) {
+    if (names.size() > saved) {
+      try {
+        DiskFiles.replace(file, FORMAT + "\n" + String.join("\n", names) + "\n");
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      saved = names.size();
+    }
+  }
+
+  @Override
+  public void close() {
+    node.abort();
+  }
+}

@@ -1,0 +1,19 @@
+package dev.leasehold.server.replication;
+
+/**
+ * What the cluster's servers remember of each other. A group whose replicas are all empty cannot
+ * tell its first start from the loss of all its disks, so it asks here. Any thread may call.
+ */
+public interface Witness {
+  /** Whether a group has ever had a leader. */
+  enum Past {
+    UNKNOWN,
+    NEW,
+    STARTED
+  }
+
+  Past pastOf(String group);
+
+  /** Takes in what another server knows, and returns all that this one does. */
+  StartedGroups exchange(StartedGroups heard);
+}

@@ -1,0 +1,190 @@
+package dev.leasehold.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Table;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.process.Server;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A group that comes back with every disk empty must not pass for a new one. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LostGroupTest {
+  private static final String MEMORY = "started-groups";
+
+  @TempDir Path root;
+  private final Map<Address, Server> servers = new HashMap<>();
+  private final StringWriter output = new StringWriter();
+  private ClusterFile cluster;
+  private Address coordinator;
+  private List<Address> shard;
+
+  @AfterEach
+  void stopAll() {
+    stop(List.copyOf(servers.keySet()));
+  }
+
+  private void startCluster(int shardReplicas, int moreShards) throws Exception {
+    coordinator = TestPorts.servers(1).get(0);
+    shard = TestPorts.servers(shardReplicas);
+    List<List<Address>> shards = new ArrayList<>(List.of(shard));
+    TestPorts.servers(moreShards).forEach(other -> shards.add(List.of(other)));
+    cluster = ClusterFile.create(List.of(coordinator), 1, shards);
+    cluster.write(root.resolve("cluster"));
+    start(cluster.servers());
+    awaitRemembered();
+  }
+
+  private void awaitRemembered() throws Exception {
+    servers.values().forEach(server -> server.ready().join());
+    for (Address server : cluster.servers()) {
+      Path file = data(server).resolve(MEMORY);
+      String last = server.equals(coordinator) ? "directory-0" : "shard-0";
+      while (!Files.exists(file)
+          || !Files.readAllLines(file).containsAll(List.of(last, "shard-0"))) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  private void start(List<Address> which) throws IOException {
+    for (Address address : which) {
+      servers.put(address, Server.start(cluster, address, data(address)));
+    }
+  }
+
+  private void stop(List<Address> which) {
+    which.forEach(address -> servers.remove(address).abort());
+  }
+
+  private void wipe(List<Address> which) throws IOException {
+    stop(which);
+    for (Address address : which) {
+      Folders.delete(data(address));
+    }
+    start(which);
+  }
+
+  private Path data(Address address) {
+    return root.resolve("data-" + address.port());
+  }
+
+  private int run(String command, String... options) {
+    List<String> args = new ArrayList<>(List.of(command, "--config=" + root.resolve("cluster")));
+    args.addAll(List.of(options));
+    PrintWriter out = new PrintWriter(output, true);
+    return Main.commandLine().setOut(out).setErr(out).execute(args.toArray(String[]::new));
+  }
+
+  /** Waits for longer than a new group takes to elect its first leader. */
+  private void assertRefuses(String group) throws InterruptedException {
+    Thread.sleep(3000);
+    assertThat(run("status")).isOne();
+    assertThat(output.toString()).contains("Every replica of " + group + " is empty");
+  }
+
+  private <R> R withTable(Function<Table<String>, R> use) {
+    try (Leasehold member =
+        Leasehold.builder()
+            .coordinators(coordinator.toString())
+            .timeout(Duration.ofSeconds(60))
+            .start()) {
+      return use.apply(member.table("t", Codecs.string()));
+    }
+  }
+
+  @Test
+  void aShardStartedOnTheWrongFoldersServesNothingAndHarmsNothing() throws Exception {
+    startCluster(3, 0);
+    withTable(table -> table.update("key", absent -> "value"));
+    stop(shard);
+    for (Address address : shard) {
+      Files.move(data(address), root.resolve("old-" + address.port()));
+    }
+    start(shard);
+    assertRefuses("shard-0");
+
+    // Had the empty replicas elected a leader, it could now overwrite the true folders.
+    for (Address address : shard.subList(0, 2)) {
+      stop(List.of(address));
+      Folders.delete(data(address));
+      Files.move(root.resolve("old-" + address.port()), data(address));
+    }
+    start(shard.subList(0, 2));
+    assertThat(this.<String>withTable(table -> table.get("key"))).isEqualTo("value");
+  }
+
+  @Test
+  void aLostShardStartsEmptyOnlyWhenTheLossIsAccepted() throws Exception {
+    startCluster(1, 0);
+    withTable(table -> table.update("key", absent -> "value"));
+    wipe(shard);
+    assertThat(run("trust-disk", "--server=" + shard.get(0))).isOne();
+    assertRefuses("shard-0");
+
+    assertThat(run("trust-disk", "--server=" + shard.get(0), "--accept-loss")).isZero();
+    assertThat(this.<String>withTable(table -> table.get("key"))).isNull();
+  }
+
+  @Test
+  void anotherShardRemembersWhenTheCoordinatorIsLostToo() throws Exception {
+    startCluster(1, 1);
+    wipe(List.of(coordinator, shard.get(0)));
+    servers.get(coordinator).ready().join();
+    assertRefuses("shard-0");
+  }
+
+  @Test
+  void aPartitionThatIsLostWhileTheLeasesLiveGrantsNothing() throws Exception {
+    startCluster(1, 0);
+    stop(List.of(coordinator));
+    Folders.delete(data(coordinator).resolve("directory-0"));
+    start(List.of(coordinator));
+    assertRefuses("directory-0");
+  }
+
+  @Test
+  void foldersOfTheFirstReleaseAreGuardedFromTheirNextStart() throws Exception {
+    startCluster(1, 0);
+    stopAll();
+    for (Address address : cluster.servers()) {
+      Files.delete(data(address).resolve(MEMORY));
+    }
+    start(cluster.servers());
+    awaitRemembered();
+    wipe(shard);
+    assertRefuses("shard-0");
+  }
+
+  @Test
+  void aListOfFormatOneIsReadAndALaterOneIsRefused() throws Exception {
+    startCluster(1, 0);
+    stopAll();
+    Folders.delete(data(shard.get(0)));
+    Path file = data(coordinator).resolve(MEMORY);
+    Files.writeString(file, "format=2\nshard-0\n");
+    assertThatThrownBy(() -> start(List.of(coordinator))).hasMessageContaining(MEMORY);
+    Files.writeString(file, "format=1\ndirectory-0\nshard-0\n");
+    start(cluster.servers());
+    assertRefuses("shard-0");
+  }
+}

@@ -1,0 +1,14 @@
+package dev.leasehold.server.replication;
+
+/** Takes every empty group for a new one. */
+final class NoWitness implements Witness {
+  @Override
+  public Past pastOf(String group) {
+    return Past.NEW;
+  }
+
+  @Override
+  public StartedGroups exchange(StartedGroups heard) {
+    return heard;
+  }
+}
