@@ -37,7 +37,10 @@ final class HandOver {
    */
   static final long STEP_NANOS = 50 * MILLISECOND;
 
-  /** A leader that stops has nothing better to go back to. */
+  /**
+   * For a step with nothing better to go back to: the leader stops, or the successor has been urged
+   * and would now lose its election to a new entry, leaving the group with no leader.
+   */
   private static final long LAST_STEP_NANOS = 300 * MILLISECOND;
 
   /** Longer than Raft's heartbeat, which tells an idle group's followers what is committed. */
@@ -166,7 +169,7 @@ final class HandOver {
 
   private void enter(Step next, long now) {
     step = next;
-    stepEndNanos = now + (leaving ? LAST_STEP_NANOS : STEP_NANOS);
+    stepEndNanos = now + (leaving || next == Step.ELECTING ? LAST_STEP_NANOS : STEP_NANOS);
     pollNanos = now;
   }
 

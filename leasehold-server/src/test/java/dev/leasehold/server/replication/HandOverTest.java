@@ -100,6 +100,15 @@ class HandOverTest {
   }
 
   @Test
+  void aSuccessorThatIsSlowToAskForVotesStillFindsItsLogWhole() {
+    run(10_300);
+    assertThat(urged).containsExactly(PREFERRED);
+    assertThat(handOver.holdsProposals()).isTrue();
+    run(300);
+    assertThat(handOver.holdsCalls()).isFalse();
+  }
+
+  @Test
   void handOversThatDoNotLastGrowRare() {
     run(600_000);
     assertThat(urged).hasSize(5);
