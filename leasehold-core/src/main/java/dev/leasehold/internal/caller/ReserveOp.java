@@ -37,6 +37,12 @@ final class ReserveOp extends Op {
     router.start(reserve, write.deadlineNanos);
   }
 
+  /** The first copy would hold the key in its turn, for a caller that no longer listens. */
+  @Override
+  boolean repeatable() {
+    return false;
+  }
+
   @Override
   Ask ask(Router router, Member owner) {
     return Ask.Plain.RESERVE;

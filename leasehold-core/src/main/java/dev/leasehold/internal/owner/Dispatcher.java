@@ -16,10 +16,6 @@ import java.util.Objects;
 
 /** Takes each key's jobs in order, as far as the key's state allows. */
 final class Dispatcher {
-  /**
-   * How long other writers wait for a caller that is running a lambda. Safety does not rest on it.
-   */
-  private static final long RESERVATION_NANOS = 20 * Timing.MILLISECOND_NANOS;
 
   private static final int BACKED_UP_BORROWERS = 16;
   private static final long BACKED_UP_NANOS = 150 * Timing.MILLISECOND_NANOS;
@@ -87,6 +83,7 @@ final class Dispatcher {
       writer.run(job, swap, work);
       if (swap.endsReservation()) {
         work.reservedBy = 0;
+        work.swapCame(true);
       }
     } else if (job.held == work) {
       job.queuedNanos = context.now();
@@ -94,6 +91,9 @@ final class Dispatcher {
     } else if (job.ask() == Ask.Plain.BORROW && isBackedUp(work)) {
       jobs.answer(job, Result.Plain.OVERLOADED);
     } else {
+      if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && swap.endsReservation()) {
+        work.swapCame(false);
+      }
       // A hold that it still has is on an entry that has since been dropped.
       jobs.unhold(job);
       if (work.loan != 0 || work.borrowers > 0) {
@@ -216,11 +216,7 @@ final class Dispatcher {
       return;
     }
     switch ((Ask.Plain) job.ask()) {
-      case RESERVE -> {
-        work.reservedBy = job.forward.fromMember();
-        work.reservedUntilNanos = context.now() + RESERVATION_NANOS;
-        jobs.answer(job, new Result.Reserved(work.entry.lastWrite, work.draft().value));
-      }
+      case RESERVE -> reserve(job, work);
       case BORROW -> jobs.answer(job, new Result.Lent(lender.lend(work, job.from)));
       case TAKE -> {
         if (context.isSelf(job.from)) {
@@ -236,6 +232,18 @@ final class Dispatcher {
       }
       case READ -> throw new IllegalStateException("A read is never queued");
     }
+  }
+
+  private void reserve(Job job, Work work) {
+    long untilNanos = context.now() + work.reservationNanos;
+    if (untilNanos + work.reservationNanos > job.expiresNanos && !work.queue.isEmpty()) {
+      // A long queue's head is always about to time out, and would hold the key for nothing.
+      jobs.answer(job, Result.Plain.EXPIRED);
+      return;
+    }
+    work.reservedBy = job.forward.fromMember();
+    work.reservedUntilNanos = untilNanos;
+    jobs.answer(job, new Result.Reserved(work.entry.lastWrite, work.draft().value));
   }
 
   /** Borrows a transaction's next key. The key that it runs on goes on working meanwhile. */

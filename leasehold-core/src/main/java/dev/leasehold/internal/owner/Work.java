@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.member.Roster;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What is going on for one entry. An idle key has none, which keeps it small. */
 final class Work extends Roster.Item {
+  private static final long SHORTEST_RESERVATION_NANOS = 20 * Timing.MILLISECOND_NANOS;
+  private static final long LONGEST_RESERVATION_NANOS = 16 * SHORTEST_RESERVATION_NANOS;
+
   final Key key;
   final Entry entry;
 
@@ -53,6 +57,11 @@ final class Work extends Roster.Item {
   long reservedBy;
 
   long reservedUntilNanos;
+
+  /**
+   * How long other writers wait for a caller that is running a lambda. Safety does not rest on it.
+   */
+  long reservationNanos = SHORTEST_RESERVATION_NANOS;
 
   /** The member to hand the key to, once its commits have settled. */
   @Nullable Member heir;
@@ -94,6 +103,14 @@ final class Work extends Roster.Item {
       heirReason = reason;
       jobsBeforeHeir = queue.size() + 1;
     }
+  }
+
+  /** Learns from a lambda's result. Reservations that all lapse make every caller try again. */
+  void swapCame(boolean inTime) {
+    reservationNanos =
+        inTime
+            ? Math.max(SHORTEST_RESERVATION_NANOS, reservationNanos - reservationNanos / 32)
+            : Math.min(LONGEST_RESERVATION_NANOS, 2 * reservationNanos);
   }
 
   /** Keeps the draft, with what it has learnt from look-ups, until the returned action has run. */

@@ -1,0 +1,53 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.sim.game.Answer;
+import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** More work than can be done in time, from callers who retry at once. */
+class CrowdTest {
+  private static final int MEMBERS = 100;
+
+  private final World world = new World(1, null);
+  private final Cluster cluster = new Cluster(world, Mix.plain(MEMBERS, 1));
+  private final List<Answer> applied = new ArrayList<>();
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @Test
+  void slowMembersThatAllRunALambdaOnOneKeyTakeTurns() {
+    cluster.await(cluster.services.get(0), cluster.request(Kind.PUT, Temper.WILLING, 0), null);
+    cluster.network.delay(p -> p.body() instanceof PeerMessage, 40 * MILLISECOND, 600 * SECOND);
+    cluster.services.forEach(this::insist);
+
+    // One round trip each makes 8 s.
+    world.runFor(12 * SECOND);
+    assertThat(applied.size()).isEqualTo(MEMBERS);
+  }
+
+  private void insist(Service service) {
+    service.call(
+        cluster.request(Kind.LAMBDA, Temper.WILLING, 0),
+        null,
+        answer -> {
+          if (answer.settled()) {
+            applied.add(answer);
+          } else {
+            insist(service);
+          }
+        });
+  }
+}
