@@ -16,7 +16,6 @@ import dev.leasehold.internal.lease.LeaseMessages.AskRoster;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.server.coordinator.Waiters.Wait;
 import dev.leasehold.server.coordinator.Waiters.Waiter;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
@@ -149,6 +148,7 @@ final class DirectoryLeader {
     }
     Placement placement = table.find(release.key());
     if (placement != null && placement.epoch() == release.epoch()) {
+      waiters.released(placement.owner().id());
       propose(release.key(), caller, release);
     } else {
       caller.reply(env, DONE);
@@ -257,7 +257,7 @@ final class DirectoryLeader {
     if (!batch.isEmpty()) {
       appendBatch();
     }
-    boolean waiting = !waiters.all().isEmpty();
+    boolean waiting = !waiters.isEmpty();
     if (waiting && now >= nextRecallsNanos) {
       nextRecallsNanos = now + Recalls.ROUND_NANOS;
       // A round looks at every wait, and would hold up the keys that can be granted now.
@@ -276,12 +276,7 @@ final class DirectoryLeader {
 
   private void recall(long now) {
     waiters.prune(now, (caller, placement) -> caller.reply(env, new Placed(placement)));
-    List<Wait> stuck =
-        waiters.all().stream()
-            .filter(
-                wait ->
-                    !changing.containsKey(wait.key) && !table.expired(wait.placement.owner().id()))
-            .toList();
-    recalls += Recalls.send(env, coordinators, stuck, table.owners());
+    recalls +=
+        Recalls.send(env, coordinators, waiters.byOwner(), changing::containsKey, table.owners());
   }
 }

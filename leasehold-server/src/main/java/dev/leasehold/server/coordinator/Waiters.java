@@ -34,7 +34,7 @@ final class Waiters {
   private final Map<Key, Wait> waits = new LinkedHashMap<>();
 
   /** So that an expiry costs only its own member's waits, when many die together. */
-  private final Map<Long, Set<Wait>> byOwner = new LinkedHashMap<>();
+  private final Map<Long, Awaited> byOwner = new LinkedHashMap<>();
 
   private final Map<Long, Integer> wins = new HashMap<>();
   private int size;
@@ -45,6 +45,14 @@ final class Waiters {
     }
   }
 
+  /** The waits for one owner's keys, oldest first. */
+  static final class Awaited {
+    final Set<Wait> waits = new LinkedHashSet<>();
+
+    /** The keys that the owner has released since the first of these waits. */
+    long releases;
+  }
+
   /** All who wait for one key. */
   static final class Wait {
     final Key key;
@@ -53,7 +61,11 @@ final class Waiters {
     final List<Waiter> waiters = new ArrayList<>(2);
     long wantedNanos;
     long nextRecallNanos;
+
+    /** The recalls since the owner last released any key, and its count of releases then. */
     int recalls;
+
+    long releases;
 
     Wait(Key key, Placement placement, long sinceNanos) {
       this.key = key;
@@ -75,7 +87,7 @@ final class Waiters {
     if (wait == null) {
       wait = new Wait(acquire.key(), placement, now);
       waits.put(wait.key, wait);
-      byOwner.computeIfAbsent(placement.owner().id(), owner -> new LinkedHashSet<>()).add(wait);
+      byOwner.computeIfAbsent(placement.owner().id(), owner -> new Awaited()).waits.add(wait);
     }
     wait.wantedNanos = now;
     if (wait.waiters.stream().noneMatch(waiter -> waiter.caller.equals(caller))) {
@@ -105,14 +117,14 @@ final class Waiters {
   void orphaned(Consumer<Key> keys) {
     wins.clear();
     for (Long owner : byOwner.keySet().stream().filter(table::expired).toList()) {
-      Objects.requireNonNull(byOwner.remove(owner)).forEach(wait -> keys.accept(wait.key));
+      Objects.requireNonNull(byOwner.remove(owner)).waits.forEach(wait -> keys.accept(wait.key));
     }
   }
 
   private void forget(Wait wait) {
     long owner = wait.placement.owner().id();
-    Set<Wait> ofOwner = byOwner.get(owner);
-    if (ofOwner != null && ofOwner.remove(wait) && ofOwner.isEmpty()) {
+    Awaited ofOwner = byOwner.get(owner);
+    if (ofOwner != null && ofOwner.waits.remove(wait) && ofOwner.waits.isEmpty()) {
       byOwner.remove(owner);
     }
   }
@@ -163,9 +175,21 @@ final class Waiters {
     }
   }
 
-  /** Returns the waits, oldest first. */
-  Collection<Wait> all() {
-    return waits.values();
+  /** Notes that an owner has given a key up, which shows that it is working through its recalls. */
+  void released(long owner) {
+    Awaited ofOwner = byOwner.get(owner);
+    if (ofOwner != null) {
+      ofOwner.releases++;
+    }
+  }
+
+  /** Returns the waits for each owner that has not expired. */
+  Collection<Awaited> byOwner() {
+    return byOwner.values();
+  }
+
+  boolean isEmpty() {
+    return waits.isEmpty();
   }
 
   boolean has(Key key) {

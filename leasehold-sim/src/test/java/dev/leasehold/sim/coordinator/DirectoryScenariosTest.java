@@ -194,6 +194,22 @@ class DirectoryScenariosTest {
   }
 
   @Test
+  void anOwnerThatIsSlowToReleaseKeepsItsLease() {
+    long id = a.id();
+    a.obeysRecalls = false;
+    List<Key> keys = a.take("inventory", 10);
+    List<Long> epochs = keys.stream().map(key -> b.locate(key).epoch()).toList();
+    List<Reply> replies = keys.stream().map(key -> b.waitFor(key, a)).toList();
+    fleet.run(2000);
+    for (int i = 0; i < keys.size(); i++) {
+      fleet.throughout(1000, () -> a.holds(id));
+      a.release(keys.get(i), epochs.get(i));
+    }
+    fleet.within(500, Service.allGranted(replies));
+    assertThat(fleet.expiredNanos).isEmpty();
+  }
+
+  @Test
   void callersThatGiveUpAndAskAgainStillBringARecall() {
     a.acquire(KEY);
     for (int i = 0; i < 10 && a.recalled.isEmpty(); i++) {
