@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
 public final class Peers {
   private static final long PING_GAP_NANOS = 40 * Timing.MILLISECOND_NANOS;
   private static final long SILENT_PING_GAP_NANOS = 250 * Timing.MILLISECOND_NANOS;
+  private static final long LEAST_PATIENCE_NANOS = 300 * Timing.MILLISECOND_NANOS;
+  private static final long SLOWEST_PONG_NANOS = 400 * Timing.MILLISECOND_NANOS;
   private static final long RIDER_NANOS = 500 * Timing.MILLISECOND_NANOS;
   private static final long FORGET_NANOS = TimeUnit.HOURS.toNanos(1);
 
@@ -24,10 +26,15 @@ public final class Peers {
   private long sequences;
   private long ridersNanos;
   private long forgetNanos;
+  private long usualPongNanos;
 
   private static final class Peer {
     long heardNanos;
     long nextPingNanos;
+
+    /** When the oldest ping that has no answer was sent; 0 if none is out. */
+    long pingedNanos;
+
     long silentMember;
     long caller;
     Seen seen = new Seen();
@@ -54,12 +61,28 @@ public final class Peers {
     }
     Peer peer = peer(address);
     long quietNanos = nowNanos - Math.max(sinceNanos, peer.heardNanos);
-    if (quietNanos >= PING_GAP_NANOS && nowNanos >= peer.nextPingNanos) {
+    if (quietNanos >= PING_GAP_NANOS + usualPongNanos && nowNanos >= peer.nextPingNanos) {
       peer.nextPingNanos =
-          nowNanos + (peer.silentMember == 0 ? PING_GAP_NANOS : SILENT_PING_GAP_NANOS);
+          nowNanos
+              + usualPongNanos
+              + (peer.silentMember == 0
+                  ? Math.min(quietNanos, SILENT_PING_GAP_NANOS)
+                  : SILENT_PING_GAP_NANOS);
+      if (peer.pingedNanos == 0) {
+        peer.pingedNanos = nowNanos;
+      }
       env.send(address, new PeerMessage.Ping());
     }
     return quietNanos;
+  }
+
+  /**
+   * Returns how long an owner may be quiet before it is waited out. It is longer while all peers
+   * are slow, since waiting one out costs more than its answer would. Its lease lasts longer
+   * anyway.
+   */
+  public long patienceNanos() {
+    return LEAST_PATIENCE_NANOS + 3 * usualPongNanos;
   }
 
   /** Notes that a member does not answer, until {@link #answered} says otherwise. */
@@ -74,6 +97,11 @@ public final class Peers {
   /** Takes a pong, and returns whether that member was thought silent. */
   public boolean answered(Address address, long member) {
     Peer peer = peer(address);
+    if (peer.pingedNanos != 0) {
+      long tookNanos = Math.min(peer.heardNanos - peer.pingedNanos, SLOWEST_PONG_NANOS);
+      usualPongNanos += (tookNanos - usualPongNanos) / 8;
+      peer.pingedNanos = 0;
+    }
     boolean wasSilent = member != 0 && peer.silentMember == member;
     if (wasSilent) {
       peer.silentMember = 0;

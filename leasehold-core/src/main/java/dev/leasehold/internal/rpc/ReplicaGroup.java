@@ -24,6 +24,10 @@ final class ReplicaGroup implements Rpc.Group {
   /** The most calls that are sent again in 100 ms on the guess that they were lost. */
   static final int MOST_GUESSES = 32;
 
+  /** The most of those that may be parked calls which a lease could still be holding up. */
+  static final int MOST_EARLY_GUESSES = 1;
+
+  private static final long LONGEST_SILENCE_NANOS = 500 * Timing.MILLISECOND_NANOS;
   private static final long SILENCE_NANOS = 100 * Timing.MILLISECOND_NANOS;
   private static final long PARKED_SILENCE_NANOS = 250 * Timing.MILLISECOND_NANOS;
   private static final long SEARCH_NANOS = 50 * Timing.MILLISECOND_NANOS;
@@ -59,6 +63,10 @@ final class ReplicaGroup implements Rpc.Group {
 
   private long probedNanos = -SILENCE_NANOS;
   private long usualReplyNanos;
+
+  /** When the newest call that has been answered was sent. Older ones may have been lost. */
+  private long overtakingNanos;
+
   private int guesses;
   private long guessesSinceNanos;
 
@@ -154,6 +162,9 @@ final class ReplicaGroup implements Rpc.Group {
       }
       if (call.kind == Kind.LEADER) {
         long tookNanos = Math.min(now - call.sentNanos, LONGEST_PAUSE_NANOS / 4);
+        if (call.tries == 1) {
+          overtakingNanos = Math.max(overtakingNanos, call.sentNanos);
+        }
         // The reply to a resent call may be to its first copy, so it proves only a lower bound.
         if (call.tries == 1 || tookNanos > usualReplyNanos) {
           usualReplyNanos += (tookNanos - usualReplyNanos) / 8;
@@ -305,7 +316,11 @@ final class ReplicaGroup implements Rpc.Group {
       return probedNanos + SEARCH_NANOS;
     }
     boolean calm = active.size == 0 && heardNanos >= probedNanos;
-    return Math.max(progressNanos, probedNanos) + (calm ? PARKED_SILENCE_NANOS : SILENCE_NANOS);
+    long silenceNanos =
+        Math.max(
+            calm ? PARKED_SILENCE_NANOS : SILENCE_NANOS,
+            Math.min(2 * usualReplyNanos, LONGEST_SILENCE_NANOS));
+    return Math.max(progressNanos, probedNanos) + silenceNanos;
   }
 
   private void resend(CallList calls, long now) {
@@ -315,13 +330,23 @@ final class ReplicaGroup implements Rpc.Group {
           send(call, now);
         }
         rpc.checkBy(call.resendNanos);
-      } else if (now >= call.resendNanos
-          // A leader that has been mute since the last copy would only pile this one on top.
-          && heardNanos > call.sentNanos
-          && guesses++ < MOST_GUESSES) {
+      } else if (now >= call.resendNanos && seemsLost(call, now)) {
+        guesses++;
         send(call, now);
       }
     }
+  }
+
+  private boolean seemsLost(WaitingCall call, long now) {
+    // A leader that has been mute since the last copy would only pile this one on top.
+    if (heardNanos <= call.sentNanos || guesses >= MOST_GUESSES) {
+      return false;
+    }
+    if (call.kind == Kind.PARKED) {
+      return guesses < MOST_EARLY_GUESSES || now - call.sentNanos > LONGEST_PAUSE_NANOS;
+    }
+    // While the calls before it are being answered, it is only waiting in their queue.
+    return overtakingNanos > call.sentNanos || now - progressNanos >= LOST_NANOS;
   }
 
   private long now() {

@@ -208,6 +208,29 @@ class RpcTest implements Env, Clock {
   }
 
   @Test
+  void callsBehindABacklogThatMovesAreNotSentAgain() {
+    for (int i = 0; i < 1000; i++) {
+      a.replyMillis = i;
+      call();
+      run(1);
+    }
+    run(1100);
+    assertThat(replies).isEqualTo(1000);
+    assertThat(a.requests).isEqualTo(1000);
+  }
+
+  @Test
+  void manyParkedCallsAreHardlyRepeatedWhileALeaseRunsOut() {
+    a.replyMillis = 3000;
+    for (int i = 0; i < 1000; i++) {
+      group.callParked(BODY, reply -> replies++);
+    }
+    run(3010);
+    assertThat(replies).isEqualTo(1000);
+    assertThat(a.requests).isLessThan(1025);
+  }
+
+  @Test
   void aLostRequestIsSentAgainWhileOthersAreAnswered() {
     a.toLose = 1;
     for (int i = 0; i < 32; i++) {
