@@ -86,6 +86,10 @@
           <configuration>
             <!-- Applies to tests only, which reach into other modules' internals. -->
             <useModulePath>false</useModulePath>
+            <compilerArgs>
+              <!-- Otherwise the first text of each shape, such as a timeout's, stalls an engine. -->
+              <arg>-XDstringConcat=inline</arg>
+            </compilerArgs>
           </configuration>
         </plugin>
         <plugin>
@@ -161,7 +165,7 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <failOnWarning>true</failOnWarning>
-              <compilerArgs>
+              <compilerArgs combine.children="append">
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
               </compilerArgs>

@@ -61,6 +61,7 @@ public final class Launcher {
       archiving.add("-XX:ArchiveClassesAtExit=" + archive);
       MemberProcess first = start("class-archive", 0, 1, archiving);
       first.connected().join();
+      first.ask(Worker::rehearse).join();
       first.ask((Order.Plain) Worker::leave).join();
       MemberProcess.dismiss(List.of(first));
       options.add("-XX:SharedArchiveFile=" + archive);

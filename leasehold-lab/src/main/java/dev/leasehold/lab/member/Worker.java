@@ -102,11 +102,21 @@ public final class Worker {
     return Visitor.visit(keys, window, 0, (key, first) -> caller.readBack(key));
   }
 
+  /** Warms up before the fleet has loaded any key, so that the classes of every call are in use. */
+  public Visit rehearse() {
+    Visitor.visit(
+        warmUpKeys(), WARM_UP_KEYS, 0, (key, first) -> caller.load(key, world.firstValue(key)));
+    return warmUp();
+  }
+
+  private int[] warmUpKeys() {
+    return IntStream.range(Math.max(0, world.keys() - WARM_UP_KEYS), world.keys()).toArray();
+  }
+
   /** Makes a few calls of each kind, as a restarted server would before it takes players. */
   public Visit warmUp() {
-    int[] keys = IntStream.range(Math.max(0, world.keys() - WARM_UP_KEYS), world.keys()).toArray();
     return Visitor.visit(
-        keys,
+        warmUpKeys(),
         WARM_UP_KEYS / 10,
         0,
         (key, first) -> {
