@@ -64,7 +64,13 @@ final class Service implements Observer {
             this);
     assembly =
         new Assembly(
-            engine, keeper, cluster.servers.layout.coordinators(), settings, () -> false, () -> {});
+            engine,
+            keeper,
+            cluster.servers.layout.coordinators(),
+            settings,
+            () -> false,
+            Runnable::run,
+            () -> {});
     // An old build opens its tables as it uses them, so others' calls may find one missing.
     for (int key = 0; key < cluster.mix.keys() && !oldBuild; key++) {
       Request.open(assembly.leasehold(), key);

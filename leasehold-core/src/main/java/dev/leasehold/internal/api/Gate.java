@@ -159,7 +159,7 @@ public final class Gate {
           };
       Op op = order.op().apply(pending);
       watches.add(pending.watch);
-      context.env.execute(() -> router.start(op, deadlineNanos));
+      context.env.execute(() -> router.admit(op, deadlineNanos));
     }
     return pending;
   }
@@ -169,17 +169,26 @@ public final class Gate {
    * blocked it or it has stopped, so another thread calls this now and then.
    */
   public void abandonOverdue(long nanos) {
+    for (Pending<?, ?> late = overdue(nanos); late != null; late = overdue(nanos)) {
+      late.abandon("The member's engine did not answer in time");
+    }
+  }
+
+  public boolean hasOverdue(long nanos) {
+    return overdue(nanos) != null;
+  }
+
+  /** Returns the oldest call if it was due by {@code nanos}, and forgets those that have ended. */
+  private @Nullable Pending<?, ?> overdue(long nanos) {
     for (Iterator<Watch> oldest = watches.iterator(); oldest.hasNext(); ) {
       Watch watch = oldest.next();
       Pending<?, ?> pending = watch.pending.get();
-      if (pending != null && watch.deadlineNanos > nanos) {
-        return;
+      if (pending != null) {
+        return watch.deadlineNanos > nanos ? null : pending;
       }
       oldest.remove();
-      if (pending != null) {
-        pending.abandon("The member's engine did not answer in time");
-      }
     }
+    return null;
   }
 
   /** Returns the calls that have entered and not yet ended, by weight. */

@@ -15,6 +15,11 @@ public abstract class Op extends Roster.Item {
   Key key;
   long deadlineNanos;
 
+  /** What let it start, and when. Calls that the engine makes for other calls are not paced. */
+  @Nullable Pacer<Op> pacer;
+
+  long startedNanos;
+
   /** The forward that is waiting for its response; 0 if none is. */
   long call;
 

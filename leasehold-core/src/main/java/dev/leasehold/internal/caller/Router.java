@@ -14,6 +14,7 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   /** How often timers are looked at while anything is waiting. */
   public static final long TICK_NANOS = 10 * Timing.MILLISECOND_NANOS;
-
-  /** An owner that ignores pings for this long is waited out. Its lease lasts far longer anyway. */
-  private static final long SILENT_NANOS = 300 * Timing.MILLISECOND_NANOS;
 
   /** A call that a living owner has not answered by now was probably lost. */
   private static final long RESEND_NANOS = 1000 * Timing.MILLISECOND_NANOS;
@@ -43,8 +41,11 @@ public final class Router {
   final Map<Key, ReserveOp> reserving = new HashMap<>();
   final DirectReads directReads;
 
+  private final Pacer<Op> reads = new Pacer<>();
+  private final Pacer<Op> writes = new Pacer<>();
   private final Roster<Op> ops = new Roster<>();
   private final LongObjectHashMap<Op> calls = new LongObjectHashMap<>();
+  private long nextTickNanos;
 
   public Router(Context context, Entries entries) {
     this.context = context;
@@ -60,7 +61,47 @@ public final class Router {
     return host;
   }
 
-  public void start(Op op, long deadlineNanos) {
+  /** Takes a call of this process's, and starts it when its turn comes. */
+  public void admit(Op op, long deadlineNanos) {
+    op.deadlineNanos = deadlineNanos;
+    Pacer<Op> pacer = op instanceof ReadOp ? reads : writes;
+    long nowNanos = context.now();
+    if (deadlineNanos < nextTickNanos && isStale(op, nowNanos)) {
+      op.giveUp("The call on " + op.key + " timed out before the member's engine came to it");
+    } else if (pacer.admit(op, nowNanos - beganNanos(op), nowNanos)) {
+      startPaced(op, pacer, nowNanos);
+    }
+  }
+
+  private void startPaced(Op op, Pacer<Op> pacer, long nowNanos) {
+    op.pacer = pacer;
+    op.startedNanos = nowNanos;
+    pacer.started();
+    start(op, op.deadlineNanos);
+  }
+
+  /**
+   * Starts held calls as room allows, and turns away those that have used up half of their time.
+   */
+  private void release(Pacer<Op> pacer, long nowNanos) {
+    pacer.tick(nowNanos);
+    for (Op op = pacer.first(); op != null; op = pacer.first()) {
+      if (isStale(op, nowNanos)) {
+        op.giveUp("This process or the cluster is overloaded");
+      } else if (pacer.hasRoom()) {
+        startPaced(op, pacer, nowNanos);
+      } else {
+        return;
+      }
+      pacer.removeFirst();
+    }
+  }
+
+  private boolean isStale(Op op, long nowNanos) {
+    return op.deadlineNanos - nowNanos < context.settings.timeoutNanos() / 2;
+  }
+
+  void start(Op op, long deadlineNanos) {
     op.deadlineNanos = deadlineNanos;
     ops.add(op);
     op.attempt(this);
@@ -71,6 +112,10 @@ public final class Router {
     op.done = true;
     ops.remove(op);
     forget(op);
+    if (op.pacer != null) {
+      op.pacer.ended(op.startedNanos, context.now());
+      op.pacer = null;
+    }
     op.ended(this);
   }
 
@@ -220,10 +265,13 @@ public final class Router {
    * Runs the timers. A call that would be overdue by the next tick, {@code gapNanos} on, ends now.
    */
   public void tick(long nowNanos, long gapNanos) {
-    ops.forEach(op -> tick(op, nowNanos, nowNanos + gapNanos + TICK_NANOS));
+    nextTickNanos = nowNanos + gapNanos + TICK_NANOS;
+    ops.forEach(op -> tick(op, nowNanos));
+    release(reads, nowNanos);
+    release(writes, nowNanos);
   }
 
-  private void tick(Op op, long nowNanos, long nextTickNanos) {
+  private void tick(Op op, long nowNanos) {
     op.tick(this, nowNanos);
     if (op.done) {
       return;
@@ -234,7 +282,8 @@ public final class Router {
       op.retryNanos = 0;
       op.attempt(this);
     } else if (op.call != 0 && op.callee != null && !context.isSelf(op.callee.address())) {
-      if (context.peers.quietNanos(op.callee.address(), op.sentNanos, nowNanos) > SILENT_NANOS) {
+      if (context.peers.quietNanos(op.callee.address(), op.sentNanos, nowNanos)
+          > context.peers.patienceNanos()) {
         waitOut(op);
       } else if (nowNanos - op.sentNanos > RESEND_NANOS && op.repeatable()) {
         forget(op);
@@ -245,11 +294,17 @@ public final class Router {
 
   /** Returns how many calls are under way. */
   public int waiting() {
-    return ops.size();
+    return ops.size() + reads.held() + writes.held();
   }
 
   /** Ends every call, since the member is closing. */
   public void giveUpAll() {
     ops.forEach(op -> giveUp(op, "The member closed during the call on " + op.key));
+    for (Pacer<Op> pacer : List.of(reads, writes)) {
+      for (Op op = pacer.first(); op != null; op = pacer.first()) {
+        pacer.removeFirst();
+        op.giveUp("The member closed before the call on " + op.key + " began");
+      }
+    }
   }
 }

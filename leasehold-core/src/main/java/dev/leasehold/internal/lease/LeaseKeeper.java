@@ -46,6 +46,7 @@ public final class LeaseKeeper implements Actor {
   private @Nullable Call waiting;
   private long dueNanos;
   private boolean leaving;
+  private boolean hung;
   private @Nullable Runnable left;
 
   private record Held(Lease lease, Identity identity) {}
@@ -88,6 +89,10 @@ public final class LeaseKeeper implements Actor {
       if (leaving) {
         finishLeaving();
       } else if (!membership.working()) {
+        if (!hung) {
+          LOG.warn("This member's engine has stopped, so its lease is not being renewed");
+        }
+        hung = true;
         // Resends would go on renewing the lease.
         cancel();
         dueNanos = now + RECHECK_NANOS;
@@ -103,6 +108,7 @@ public final class LeaseKeeper implements Actor {
   }
 
   private void ask(long sentNanos, long sentWallMillis) {
+    hung = false;
     Held renewing = held;
     long nonce = renewing == null ? env.random().nextLong() : renewing.identity.nonce();
     waiting =

@@ -17,6 +17,8 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,8 @@ public final class Assembly {
   private final LeaseKeeper keeper;
   private final Gate gate;
   private final Client client;
+  private final Executor spareThread;
+  private final AtomicBoolean abandoning = new AtomicBoolean();
   private final CompletableFuture<Layout> admitted = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile @Nullable Joined joined;
@@ -44,6 +48,7 @@ public final class Assembly {
    * Builds the actors. The member works once they run and {@link #useStore} has been called.
    *
    * @param onEngineThread whether the calling thread is the engine's, which must never block
+   * @param spareThread ends the calls that a stalled engine has left overdue
    * @param closer what {@link Leasehold#close()} does
    */
   public Assembly(
@@ -52,7 +57,9 @@ public final class Assembly {
       List<Address> coordinators,
       MemberSettings settings,
       BooleanSupplier onEngineThread,
+      Executor spareThread,
       Runnable closer) {
+    this.spareThread = spareThread;
     engine = new Engine(engineEnv, settings);
     keeper = new LeaseKeeper(keeperEnv, coordinators, engineEnv.self(), new Link());
     gate = new Gate(engine.context, engine.router, onEngineThread);
@@ -169,7 +176,17 @@ public final class Assembly {
 
     @Override
     public boolean working() {
-      gate.abandonOverdue(engine.context.now());
+      // Ending calls can run their callbacks, which no renewal may wait for.
+      if (gate.hasOverdue(engine.context.now()) && abandoning.compareAndSet(false, true)) {
+        spareThread.execute(
+            () -> {
+              try {
+                gate.abandonOverdue(engine.context.now());
+              } finally {
+                abandoning.set(false);
+              }
+            });
+      }
       return engine.working();
     }
   }

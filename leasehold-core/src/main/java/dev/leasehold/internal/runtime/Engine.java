@@ -22,6 +22,7 @@ import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Store;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class Engine implements Actor {
   private static final long HUNG_NANOS = 4000 * Timing.MILLISECOND_NANOS;
   private static final long TICK_GAP_PER_CALL_NANOS = 2_000;
   private static final long MAX_TICK_GAP_NANOS = 4 * Router.TICK_NANOS;
+  private static final long STARVED_TICK_GAP_NANOS = 15 * Router.TICK_NANOS;
 
   /** Bounds a turn, so that local calls cannot keep the sockets waiting. */
   private static final int MAX_ROUNDS = 16;
@@ -58,8 +60,11 @@ public final class Engine implements Actor {
   private @Nullable DirectoryLink directory;
   private @Nullable Drain drain;
   private long tickNanos;
+  private boolean awaitsTick;
+  private long usualLatenessNanos;
 
-  private volatile long turnNanos;
+  /** When the engine last got something done. A long turn of a starved engine is no hang. */
+  private final AtomicLong progressNanos = new AtomicLong();
 
   /** One incarnation's calls to the directory, which end with it. */
   private record DirectoryLink(Rpc rpc, DirectoryClient client) {}
@@ -73,13 +78,15 @@ public final class Engine implements Actor {
     router = new Router(context, entries);
     host = router.host();
     lastingRpc = new Rpc(env);
-    turnNanos = env.clock().nanos();
+    progressNanos.set(env.clock().nanos());
   }
 
   @Override
   public void receive(Address from, Message message) {
+    long nowNanos = context.now();
+    progressNanos.lazySet(nowNanos);
     if (message instanceof PeerMessage peerMessage) {
-      context.peers.heard(from, context.now());
+      context.peers.heard(from, nowNanos);
       handle(from, peerMessage);
     } else if (message instanceof Request request) {
       host.inspector.receive(from, request);
@@ -124,7 +131,7 @@ public final class Engine implements Actor {
   public long endTurn() {
     boolean quiet = settle();
     long nowNanos = context.now();
-    turnNanos = nowNanos;
+    progressNanos.lazySet(nowNanos);
     if (nowNanos >= tickNanos) {
       tick(nowNanos);
       quiet = settle();
@@ -139,12 +146,8 @@ public final class Engine implements Actor {
     if (context.hasStore()) {
       context.store().flush();
     }
-    long nextNanos =
-        !quiet
-            ? nowNanos
-            : router.waiting() > 0 || host.busy() || drain != null
-                ? tickNanos
-                : nowNanos + IDLE_TURN_NANOS;
+    awaitsTick = router.waiting() > 0 || host.busy() || drain != null;
+    long nextNanos = !quiet ? nowNanos : awaitsTick ? tickNanos : nowNanos + IDLE_TURN_NANOS;
     nextNanos = Math.min(nextNanos, host.inspector.endTurn(nowNanos));
     return Math.min(
         Math.min(nextNanos, lastingRpc.endTurn()),
@@ -167,20 +170,27 @@ public final class Engine implements Actor {
   }
 
   private void tick(long nowNanos) {
+    if (awaitsTick) {
+      usualLatenessNanos +=
+          (Math.min(nowNanos - tickNanos, STARVED_TICK_GAP_NANOS) - usualLatenessNanos) / 16;
+    }
     // A tick looks at all that waits. Under overload that must not take the time that would end it.
-    long gapNanos =
+    long crowdedNanos = Math.min(MAX_TICK_GAP_NANOS, router.waiting() * TICK_GAP_PER_CALL_NANOS);
+    // Late ticks mean a machine short of CPU, and waking for them is much of what keeps it so.
+    long starvedNanos =
         Math.min(
-            MAX_TICK_GAP_NANOS,
-            Math.max(Router.TICK_NANOS, (long) router.waiting() * TICK_GAP_PER_CALL_NANOS));
+            context.settings.timeoutNanos() / 20,
+            Math.min(STARVED_TICK_GAP_NANOS, 4 * usualLatenessNanos));
+    long gapNanos = Math.max(Router.TICK_NANOS, Math.max(crowdedNanos, starvedNanos));
     tickNanos = nowNanos + gapNanos;
     host.tick(nowNanos);
     router.tick(nowNanos, gapNanos);
     context.peers.tick(nowNanos);
   }
 
-  /** Whether the engine has had a turn of late. Any thread may ask. */
+  /** Whether the engine has got anything done of late. Any thread may ask. */
   boolean working() {
-    return context.now() - turnNanos < HUNG_NANOS;
+    return context.now() - progressNanos.get() < HUNG_NANOS;
   }
 
   Store bundledStore(Layout layout) {

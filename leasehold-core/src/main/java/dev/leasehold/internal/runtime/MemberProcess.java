@@ -52,6 +52,7 @@ public final class MemberProcess {
             launch.coordinators(),
             launch.settings(),
             engineNode::inLoop,
+            MemberProcess::runOnNewThread,
             this::close);
   }
 
@@ -66,6 +67,12 @@ public final class MemberProcess {
     }
     launch.hooks().started(process);
     return process.assembly.leasehold();
+  }
+
+  private static void runOnNewThread(Runnable task) {
+    Thread thread = new Thread(task, "leasehold-overdue");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   private void join() {
