@@ -79,6 +79,24 @@ class LabTest {
   }
 
   @Test
+  void aSweepOfGivenRatesRunsEachForTheFullTimeAndNoOther() throws IOException {
+    JsonNode sweep =
+        passes(
+            "lab sweep tidewater --seconds 2 --rates 400,200 --folder ~/runs" + SMALL + ONE_SHARD);
+
+    assertThat(sweep.get("steps"))
+        .extracting(step -> step.get("offered_rate") + " for " + step.get("seconds"))
+        .containsExactly("200 for 2", "400 for 2");
+    long highestHeld = 0;
+    for (JsonNode step : sweep.get("steps")) {
+      if (step.get("read_p99_ms").asDouble() <= 25 && step.get("write_p99_ms").asDouble() <= 25) {
+        highestHeld = step.get("offered_rate").asLong();
+      }
+    }
+    assertThat(sweep.get("sustained_loose").asLong()).isEqualTo(highestHeld);
+  }
+
+  @Test
   void twoHostsAreCheckedTogetherAndAKilledLabLeavesNoProcess() throws Exception {
     try (Processes processes = new Processes(folder.resolve("test"), List.of())) {
       Process up = startCluster(processes);
@@ -124,11 +142,16 @@ class LabTest {
     assertThat(execute("lab run tidewater --folder ~ --members 8 --keys 10")).isOne();
     assertThat(execute("lab run tidewater --folder ~ --members 1 --faults kill-owner")).isOne();
     assertThat(execute("lab run tidewater --folder ~ --backend valkey --faults mixed")).isOne();
+    assertThat(execute("lab sweep tidewater --folder ~ --rates 100,0")).isOne();
     assertThat(execute("lab run tidewater --folder ~ --faults kill-owners")).isEqualTo(2);
 
     assertThat(errors.toString())
         .contains(
-            "--keys must be", "more --members", "only with --backend leasehold", "kill-owner,");
+            "--keys must be",
+            "more --members",
+            "only with --backend leasehold",
+            "Each of --rates",
+            "kill-owner,");
     assertThat(folder).isEmptyDirectory();
   }
 }

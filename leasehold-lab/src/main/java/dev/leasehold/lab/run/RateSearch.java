@@ -4,9 +4,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 
-/** Finds the highest rate that holds some limits: by doubling, and then by halving the gap. */
+/**
+ * Finds the highest rate that holds some limits: by growing strides, and then by halving the gap.
+ */
 final class RateSearch {
   private static final double PRECISION = 1.08;
+  private static final double FIRST_STRIDE = 1.25;
+  private static final double LONGEST_STRIDE = 2;
   private static final int LOWEST_RATE = 100;
 
   private RateSearch() {}
@@ -19,15 +23,17 @@ final class RateSearch {
    */
   static OptionalLong next(NavigableMap<Long, Boolean> held) {
     long best = best(held);
+    // The first rate is often a good guess, and one far too high leaves a backlog to clear.
+    double stride = Math.min(LONGEST_STRIDE, FIRST_STRIDE * held.lastKey() / held.firstKey());
     if (best == 0) {
-      long lower = held.firstKey() / 2;
+      long lower = rounded(held.firstKey() / stride);
       return lower < LOWEST_RATE || held.firstKey() * 8 <= held.lastKey()
           ? OptionalLong.empty()
           : OptionalLong.of(lower);
     }
     Long failed = held.higherKey(best);
     if (failed == null) {
-      return OptionalLong.of(2 * best);
+      return OptionalLong.of(rounded(best * stride));
     }
     return failed <= best * PRECISION
         ? OptionalLong.empty()

@@ -95,11 +95,12 @@ public final class SweepCommand implements Callable<Integer> {
     }
     Map<Limits, Optional<Figures>> sustained = new TreeMap<>();
     Findings findings;
-    try (LocalRun run = new LocalRun(options, false, 10L * load.rate * load.seconds, say)) {
+    try (LocalRun run = new LocalRun(options, false, expectedOperations(), say)) {
       Driver driver = run.start();
-      driver.reportEvery(Integer.MAX_VALUE);
-      // The first report runs cold code in every member, so this second does not count.
+      // Reports bring repeated writes, and the first of both make members recompile hot code. So
+      // the warm-up has them, though the steps do not.
       driver.offer(load.rate, load.warmUpSeconds, 1, FaultOptions.of());
+      driver.reportEvery(Integer.MAX_VALUE);
       if (rates.isEmpty()) {
         step(driver, Collections.min(limits), load.rate);
       }
@@ -132,6 +133,13 @@ public final class SweepCommand implements Callable<Integer> {
     fields.put("steps", steps.values().stream().map(Figures::fields).toList());
     Json.writeResult(options.json, load.world(), options.backend, findings, fields);
     return findings.passed() ? 0 : 1;
+  }
+
+  private long expectedOperations() {
+    LoadOptions load = options.load;
+    long summedRates =
+        rates.isEmpty() ? 10L * load.rate : rates.stream().mapToLong(rate -> rate).sum();
+    return (long) load.rate * load.warmUpSeconds + summedRates * (SETTLE_SECONDS + load.seconds);
   }
 
   private long search(Driver driver, Limits wanted)

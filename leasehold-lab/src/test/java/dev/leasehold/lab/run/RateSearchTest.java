@@ -9,11 +9,21 @@ import org.junit.jupiter.api.Test;
 
 class RateSearchTest {
   private static long search(long start, long capacity) {
+    return RateSearch.best(steps(start, capacity));
+  }
+
+  private static NavigableMap<Long, Boolean> steps(long start, long capacity) {
     NavigableMap<Long, Boolean> held = new TreeMap<>();
     for (var rate = OptionalLong.of(start); rate.isPresent(); rate = RateSearch.next(held)) {
       assertThat(held.put(rate.getAsLong(), rate.getAsLong() <= capacity)).isNull();
     }
-    return RateSearch.best(held);
+    return held;
+  }
+
+  @Test
+  void aGoodGuessTakesFewStepsAndNoneFarAboveIt() {
+    assertThat(steps(700_000, 730_000).keySet()).hasSize(4).allMatch(rate -> rate <= 875_000);
+    assertThat(steps(800_000, 730_000)).hasSize(4);
   }
 
   @Test
