@@ -13,14 +13,6 @@ import java.util.Set;
  * syncs every commit, and trusts every local connection. Its calls come from one thread at a time.
  */
 public final class LocalPostgres implements AutoCloseable {
-  /** Settings for a server under heavy load on a large machine. */
-  public static final List<String> TUNED =
-      List.of(
-          "shared_buffers = 8GB",
-          "wal_buffers = 256MB",
-          "max_wal_size = 16GB",
-          "checkpoint_timeout = 15min");
-
   private static final String SETTINGS =
       """
       listen_addresses = '127.0.0.1'
@@ -99,6 +91,17 @@ public final class LocalPostgres implements AutoCloseable {
   /** Returns the port of the server that is primary now. */
   public int primaryPort() {
     return primary().port;
+  }
+
+  /**
+   * Vacuums, and makes the files for that many more bytes of log. A server in long use reuses its
+   * old ones, but a new one must fill and sync each while all commits wait.
+   */
+  public void settle(long logBytes) throws IOException {
+    List<String> segments = primary().vacuumAndNameNextSegments(logBytes);
+    for (Server server : servers) {
+      server.createSegments(segments);
+    }
   }
 
   /** Crashes the primary, starts it again, and waits for its recovery. */

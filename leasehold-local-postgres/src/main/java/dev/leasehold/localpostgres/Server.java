@@ -1,6 +1,9 @@
 package dev.leasehold.localpostgres;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Server {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final long POLL_MILLIS = 25;
+  private static final int SEGMENT_BYTES = 16 << 20;
+  private static final int PAGE_BYTES = 8192;
   private static final Set<String> NOT_BACKED_UP =
       Set.of("postmaster.pid", "pg_dynshmem", "pg_replslot", "pg_wal");
 
@@ -97,6 +102,39 @@ final class Server {
     } catch (SQLException e) {
       throw new IOException("Could not back up " + data, e);
     }
+  }
+
+  List<String> vacuumAndNameNextSegments(long logBytes) throws IOException {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("vacuum analyze");
+      // The very next one is left to the server, which may be making it now.
+      String names =
+          text(
+              statement,
+              ("select string_agg(pg_walfile_name(pg_current_wal_lsn() + n * %d), ' ')"
+                      + " from generate_series(2::numeric, %d) n")
+                  .formatted(SEGMENT_BYTES, 2 + logBytes / SEGMENT_BYTES));
+      return List.of(names.split(" ", -1));
+    } catch (SQLException e) {
+      throw new IOException("Could not vacuum " + data, e);
+    }
+  }
+
+  /** Makes empty files of the log, as the server would, unless it has them already. */
+  void createSegments(List<String> names) throws IOException {
+    Path log = data.resolve("pg_wal");
+    byte[] page = new byte[PAGE_BYTES];
+    for (String name : names) {
+      if (!Files.exists(log.resolve(name))) {
+        try (OutputStream out = Files.newOutputStream(log.resolve(name), CREATE_NEW)) {
+          for (int written = 0; written < SEGMENT_BYTES; written += PAGE_BYTES) {
+            out.write(page);
+          }
+        }
+      }
+    }
+    Programs.giveAway(log);
   }
 
   /** Stops the server and deletes its data. */

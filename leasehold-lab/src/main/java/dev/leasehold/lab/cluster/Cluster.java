@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.lab.history.Audits;
 import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.lab.process.TunedPostgres;
 import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.server.Main;
 import dev.leasehold.server.config.ClusterFile;
@@ -96,7 +97,7 @@ public final class Cluster implements AutoCloseable {
       servers.put(each.getValue(), server);
       server.start();
     }
-    postgres = file.shards().isEmpty() ? startPostgres(processes, members) : null;
+    postgres = file.shards().isEmpty() ? TunedPostgres.start(processes, 2, 2 * members) : null;
     access =
         new Access(
             data.resolve(FILE).toString(), LOOPBACK, postgres == null ? null : postgres.url());
@@ -138,15 +139,11 @@ public final class Cluster implements AutoCloseable {
     IntStream.range(0, group.size()).forEach(i -> named.put(prefix + i, group.get(i)));
   }
 
-  private static LocalPostgres startPostgres(Processes processes, int members)
-      throws IOException, InterruptedException {
-    List<String> settings = new ArrayList<>(LocalPostgres.TUNED);
-    settings.add("max_connections = " + (2 * members + 50));
-    return LocalPostgres.start(
-        processes.data(),
-        List.of(processes.freePorts(1), processes.freePorts(1)),
-        settings,
-        (name, command) -> processes.start("postgres", name, command).process());
+  /** Finishes what loading the keys has left for later, before that many operations. */
+  public void settle(long comingOperations) throws IOException {
+    if (postgres != null) {
+      TunedPostgres.settle(postgres, comingOperations);
+    }
   }
 
   public ClusterFile file() {

@@ -63,6 +63,9 @@ public interface Backend extends AutoCloseable {
     Backend connect(String servers, int member, int members)
         throws IOException, InterruptedException;
 
+    /** In the lab: finishes what loading has left for later, before that many operations. */
+    default void settle(long comingOperations) throws IOException {}
+
     /** Returns the JVM options that a member needs beyond the lab's own. */
     default List<String> memberJvmOptions() {
       return List.of();

@@ -14,15 +14,22 @@ import java.util.StringJoiner;
 final class HazelcastProvider implements Backend.Provider {
   private static final String HOST = "127.0.0.1";
 
+  private final PostgresProvider database = new PostgresProvider();
+
   @Override
   public String startServers(Processes processes, int members)
       throws IOException, InterruptedException {
     var servers = new StringJoiner(" ");
-    servers.add(PostgresProvider.start(processes, members * (WriteThrough.CONNECTIONS + 1)));
+    servers.add(database.start(processes, members * (WriteThrough.CONNECTIONS + 1)));
     for (int member = 0; member < members; member++) {
       servers.add(Integer.toString(processes.freePorts(1)));
     }
     return servers.toString();
+  }
+
+  @Override
+  public void settle(long comingOperations) throws IOException {
+    database.settle(comingOperations);
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.leasehold.lab.process.Processes;
 import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -37,6 +38,7 @@ final class LocalRun implements AutoCloseable {
   private final LocalOptions options;
   private final World world;
   private final boolean faulty;
+  private final long expectedOperations;
   private final Consumer<String> say;
   private final Path folder;
   private final Path records;
@@ -50,6 +52,7 @@ final class LocalRun implements AutoCloseable {
       throws IOException {
     this.options = options;
     this.faulty = faulty;
+    this.expectedOperations = expectedOperations;
     this.say = say;
     world = options.load.world();
     String time = FOLDER_NAME.format(LocalDateTime.now(ZoneId.systemDefault()));
@@ -65,6 +68,7 @@ final class LocalRun implements AutoCloseable {
   Driver start() throws IOException, InterruptedException {
     List<String> jvmOptions = new ArrayList<>();
     Connector connector;
+    Backend.Provider peer = null;
     if (options.backend.equals(LocalOptions.LEASEHOLD)) {
       cluster =
           new Cluster(
@@ -76,7 +80,7 @@ final class LocalRun implements AutoCloseable {
       say.accept("started " + cluster.servers().size() + " servers");
       connector = options.load.connector(cluster.access());
     } else {
-      Backend.Provider peer = Peers.provider(options.backend);
+      peer = Peers.provider(options.backend);
       connector = new PeerConnector(options.backend, peer.startServers(processes, world.members()));
       say.accept("started the servers of " + options.backend);
       jvmOptions.addAll(peer.memberJvmOptions());
@@ -88,8 +92,32 @@ final class LocalRun implements AutoCloseable {
     say.accept("started " + world.members() + " members");
     Driver driver = new Driver(fleet, processes, cluster, owners, say);
     driver.load();
+    if (peer == null) {
+      Objects.requireNonNull(cluster).settle(expectedOperations);
+    } else {
+      peer.settle(expectedOperations);
+    }
+    syncFiles(processes.data());
+    say.accept("synced the servers' files");
     fleet.begin(System.nanoTime());
     return driver;
+  }
+
+  /**
+   * The system would write what loading has left in its cache later, and hold up measured syncs.
+   */
+  private static void syncFiles(Path path) throws IOException {
+    try {
+      if (Files.isDirectory(path)) {
+        for (Path each : Folders.list(path)) {
+          syncFiles(each);
+        }
+      } else if (Files.isRegularFile(path)) {
+        Folders.sync(path);
+      }
+    } catch (NoSuchFileException deleted) {
+      // The servers are running, and a file that they have deleted needs no sync.
+    }
   }
 
   /** Shows that every key serves, reads each back from the store, and checks every operation. */

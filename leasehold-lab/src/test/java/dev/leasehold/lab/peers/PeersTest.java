@@ -44,6 +44,7 @@ class PeersTest {
       assertThat(backend.read(0).join()).isNull();
       IntStream.range(0, KEYS)
           .forEach(key -> backend.load(key, new Value(State.initial(key), "pad")).join());
+      provider.settle(1000);
 
       State payer = State.initial(0);
       for (int key = 1; key < KEYS; key++) {

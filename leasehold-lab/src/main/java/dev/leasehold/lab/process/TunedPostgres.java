@@ -1,0 +1,47 @@
+package dev.leasehold.lab.process;
+
+import dev.leasehold.localpostgres.LocalPostgres;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** PostgreSQL as the lab sets it up, alike as a peer and as Leasehold's store. */
+public final class TunedPostgres {
+  private static final List<String> SETTINGS =
+      List.of(
+          "shared_buffers = 8GB",
+          "wal_buffers = 256MB",
+          "max_wal_size = 16GB",
+          "checkpoint_timeout = 15min");
+
+  private static final int SPARE_CONNECTIONS = 50;
+  private static final long LOG_BYTES_PER_OPERATION = 60;
+
+  /** By then a checkpoint is near, after which the server reuses its own files. */
+  private static final long MAX_LOG_BYTES = 6L << 30;
+
+  private TunedPostgres() {}
+
+  /** Starts a primary and, if {@code servers} is 2, a synchronous standby. */
+  public static LocalPostgres start(
+      Processes processes, int servers, int connections, String... moreSettings)
+      throws IOException, InterruptedException {
+    List<String> settings = new ArrayList<>(SETTINGS);
+    settings.add("max_connections = " + (connections + SPARE_CONNECTIONS));
+    settings.addAll(List.of(moreSettings));
+    List<Integer> ports = new ArrayList<>();
+    while (ports.size() < servers) {
+      ports.add(processes.freePorts(1));
+    }
+    return LocalPostgres.start(
+        processes.data(),
+        ports,
+        settings,
+        (name, command) -> processes.start("postgres", name, command).process());
+  }
+
+  /** Brings a database that has just been loaded to the state of one that has long been running. */
+  public static void settle(LocalPostgres postgres, long comingOperations) throws IOException {
+    postgres.settle(Math.min(MAX_LOG_BYTES, comingOperations * LOG_BYTES_PER_OPERATION));
+  }
+}
