@@ -164,6 +164,7 @@ public final class RocksStorage implements Storage {
     return directory -> {
       try {
         Folders.move(taken.join(), directory);
+        CheckpointSeal.write(directory);
       } catch (CompletionException e) {
         throw new IOException("The store could not take a checkpoint in " + folder, e.getCause());
       }
@@ -172,6 +173,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void restore(Path directory) throws IOException {
+    CheckpointSeal.check(directory);
     lastDrain.join();
     buffer = buffer.successor();
     expired = null;

@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Role;
@@ -78,6 +79,33 @@ class RocksStorageTest {
       assertThatThrownBy(() -> rocks.get(new byte[] {1})).hasMessageContaining("checksum");
       assertThatThrownBy(() -> rocks.scan(FIRST, END).join()).hasMessageContaining("checksum");
     }
+  }
+
+  /** Left to itself, RocksDB opens an older state after some of these, and hangs after others. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aDamagedListOfFilesIsNotTakenForAShorterOne() throws IOException {
+    Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
+    try (Storage rocks = new RocksStorage(folder.resolve("live"))) {
+      rocks.put(new byte[] {1}, new byte[] {1});
+      rocks.view().close();
+      rocks.put(new byte[] {1}, new byte[] {2});
+      rocks.snapshot().writeTo(snapshot);
+    }
+    Path manifest = snapshot.resolve(Files.readString(snapshot.resolve("CURRENT")).strip());
+    byte[] intact = Files.readAllBytes(manifest);
+    List<Integer> unnoticed = new ArrayList<>();
+    try (Storage rocks = new RocksStorage(folder.resolve("live"))) {
+      for (int at = 0; at < intact.length; at++) {
+        byte[] damaged = intact.clone();
+        damaged[at] ^= 4;
+        Files.write(manifest, damaged);
+        if (catchThrowable(() -> rocks.restore(snapshot)) == null) {
+          unnoticed.add(at);
+        }
+      }
+    }
+    assertThat(unnoticed).isEmpty();
   }
 
   @Test
