@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -169,32 +170,41 @@ public record ClusterFile(
 
   /** Writes a new file, and fails if there is one already. */
   public void write(Path file) throws IOException {
-    Files.writeString(file, text(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    StringBuilder text =
+        new StringBuilder("# A Leasehold cluster. Give every server the same file.\n");
+    settings().forEach((name, value) -> text.append(SettingsText.line(name, value)).append('\n'));
+    Files.writeString(file, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
   }
 
+  /** Changes the settings in which the file differs, and leaves the rest as it was typed. */
   public void overwrite(Path file) throws IOException {
-    DiskFiles.replace(file.toRealPath(), text());
+    Map<String, String> old = read(file).settings();
+    String text = Files.readString(file);
+    for (Map.Entry<String, String> setting : settings().entrySet()) {
+      if (!setting.getValue().equals(old.get(setting.getKey()))) {
+        text = SettingsText.change(text, setting.getKey(), setting.getValue());
+      }
+    }
+    DiskFiles.replace(file.toRealPath(), text);
   }
 
-  private String text() {
-    List<String> lines = new ArrayList<>();
-    lines.add("# A Leasehold cluster. Give every server the same file.");
-    lines.add("format=" + FORMAT);
-    lines.add("cluster-id=" + clusterId);
-    lines.add("generation=" + generation);
-    lines.add("coordinators=" + join(coordinators));
-    lines.add("directories=" + directories);
+  private Map<String, String> settings() {
+    Map<String, String> settings = new LinkedHashMap<>();
+    settings.put("format", FORMAT);
+    settings.put("cluster-id", clusterId);
+    settings.put("generation", Integer.toString(generation));
+    settings.put("coordinators", join(coordinators));
+    settings.put("directories", Integer.toString(directories));
     for (int i = 0; i < shards.size(); i++) {
-      lines.add("shard." + i + "=" + join(shards.get(i)));
+      settings.put("shard." + i, join(shards.get(i)));
     }
     long seconds = receiptRetention.toSeconds();
-    lines.add("receipt-retention=" + (seconds % 3600 == 0 ? seconds / 3600 + "h" : seconds + "s"));
-    lines.add("security=" + protection.mode().name().toLowerCase(Locale.ROOT));
+    settings.put("receipt-retention", seconds % 3600 == 0 ? seconds / 3600 + "h" : seconds + "s");
+    settings.put("security", protection.mode().name().toLowerCase(Locale.ROOT));
     for (int i = 0; i < protection.tlsFiles().size(); i++) {
-      String path = protection.tlsFiles().get(i).toString().replace("\\", "\\\\");
-      lines.add(Protection.TLS_SETTINGS.get(i) + "=" + path);
+      settings.put(Protection.TLS_SETTINGS.get(i), protection.tlsFiles().get(i).toString());
     }
-    return String.join("\n", lines) + "\n";
+    return settings;
   }
 
   /**

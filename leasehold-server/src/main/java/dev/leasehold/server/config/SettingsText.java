@@ -63,6 +63,20 @@ final class SettingsText {
     }
   }
 
+  static String line(String name, String value) {
+    return name + "=" + value.replace("\\", "\\\\");
+  }
+
+  /** Gives a setting another value, in place of its line and any that continue it. */
+  static String change(String text, String name, String value) {
+    String start = "(?m)^([\\s\uFEFF]*)" + Pattern.quote(name) + "(?=[\\s=:])";
+    Matcher setting = Pattern.compile(start + "(?:[^\\\\\r\n]++|\\\\\\R|\\\\.)*").matcher(text);
+    if (!setting.find()) {
+      throw new IllegalArgumentException("Write " + name + " as a plain name=value line");
+    }
+    return text.substring(0, setting.end(1)) + line(name, value) + text.substring(setting.end());
+  }
+
   static int number(String text) {
     if (!text.matches("\\d{1,9}")) {
       throw new IllegalArgumentException("write a whole number");

@@ -59,6 +59,25 @@ class ClusterFileTest {
     assertThat(read(saved)).isEqualTo(read(VERSION_1));
   }
 
+  @Test
+  void aChangeKeepsCommentsRelativePathsAndLineEnds() throws IOException {
+    String typed =
+        VERSION_1
+            .replace("generation=2", "# generation=1 until March\n\n generation : 2")
+            .replace("shard.0=a:7410,", "shard.0 = a:7410, \\\n    ")
+            .replace("\n", "\r\n");
+    ClusterFile changed =
+        read(typed).nextGeneration().replacing(Address.parse("b:7410"), Address.parse("d:7410"));
+    Path file = folder.resolve("cluster.properties");
+    changed.overwrite(file);
+    assertThat(Files.readString(file))
+        .isEqualTo(
+            VERSION_1
+                .replace("generation=2", "# generation=1 until March\n\n generation=3")
+                .replace("b:7410", "d:7410")
+                .replace("\n", "\r\n"));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
