@@ -19,6 +19,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,6 +73,21 @@ class ServerCommandsTest {
     return server;
   }
 
+  private Process startProcess(Address address) throws IOException {
+    return new ProcessBuilder(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-Djava.io.tmpdir=" + Files.createDirectories(root.resolve("temporary")),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "server",
+            "--config=" + config(),
+            "--listen=" + address,
+            "--data=" + data(address))
+        .redirectErrorStream(true)
+        .start();
+  }
+
   private Path data(Address address) {
     return root.resolve("data-" + address.port());
   }
@@ -91,22 +107,27 @@ class ServerCommandsTest {
     Address address = addresses.get(0);
     assertThatThrownBy(() -> start(address, data(address))).hasMessageContaining("in use");
 
-    String java = ProcessHandle.current().info().command().orElseThrow();
-    Process second =
-        new ProcessBuilder(
-                java,
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "server",
-                "--config=" + config(),
-                "--listen=" + address,
-                "--data=" + data(address))
-            .redirectErrorStream(true)
-            .start();
+    Process second = startProcess(address);
     assertThat(new String(second.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
         .contains("in use by another server");
     assertThat(second.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void aKilledShardServerLeavesOnlyItsOwnPrivateFolder() throws Exception {
+    addresses = TestPorts.servers(2);
+    Address shard = addresses.get(1);
+    ClusterFile.create(addresses.subList(0, 1), 1, List.of(List.of(shard))).write(config());
+    start(addresses.get(0), data(addresses.get(0)));
+    Process server = startProcess(shard);
+    try {
+      assertThat(server.inputReader().lines().anyMatch(line -> line.startsWith("ready"))).isTrue();
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+    assertThat(root.resolve("temporary")).isEmptyDirectory();
+    assertThat(Files.getPosixFilePermissions(data(shard)))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test

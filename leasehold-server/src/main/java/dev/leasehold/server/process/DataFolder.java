@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +34,12 @@ final class DataFolder implements Closeable {
     if (Files.isRegularFile(folder)) {
       throw new IOException(folder + " is a file, not a data folder");
     }
-    Path path = Folders.create(folder).toRealPath();
+    if (!Files.exists(folder)) {
+      // It will hold every value in the clear. A folder that the operator made is left as it is.
+      Files.setPosixFilePermissions(
+          Folders.create(folder), PosixFilePermissions.fromString("rwx------"));
+    }
+    Path path = folder.toRealPath();
     if (!Files.exists(path.resolve(IDENTITY))) {
       requireEmpty(path);
     }

@@ -1,8 +1,10 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.store.Storage.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -15,6 +17,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
@@ -37,6 +40,18 @@ final class Database implements AutoCloseable {
   private static final int FILES_BEFORE_COMPACTION = 6;
 
   static {
+    // RocksDB would delete its unpacked library only at a clean exit, so each crash would leave
+    // one.
+    try {
+      Path unpacked = Files.createTempDirectory("leasehold-rocksdb");
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+      } finally {
+        Folders.delete(unpacked);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     RocksDB.loadLibrary();
   }
 
