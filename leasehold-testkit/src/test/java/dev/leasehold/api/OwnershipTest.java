@@ -4,6 +4,8 @@ import static dev.leasehold.api.Game.ADD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Owner;
 import java.time.Duration;
@@ -74,6 +76,23 @@ class OwnershipTest extends ClusterTest {
     }
     assertThat(small.leasehold().stats().ownedBytes()).isLessThan(210_000);
     assertThat(small.blobs().get("cold0")).hasSize(1000);
+  }
+
+  @Test
+  void theReceiptsInAKeysRowCountAsItsMemory() {
+    Command<Long, Void, byte[]> report =
+        new Command<>(
+            "report", 1, Codecs.none(), Codecs.bytes(), (bank, unused) -> new byte[50_000]);
+    Game writer = Game.of(cluster.member(builder -> builder.register(report)));
+    writer.banks().apply("k", report, null);
+    writer.banks().release("k");
+    assertThat(writer.leasehold().stats().ownedBytes()).isZero();
+
+    // The stored row keeps the last write's receipt, with its result.
+    a.banks().prefer("k");
+    assertThat(a.leasehold().stats().ownedBytes()).isGreaterThan(50_000);
+    a.banks().release("k");
+    assertThat(a.leasehold().stats().ownedBytes()).isZero();
   }
 
   @Test

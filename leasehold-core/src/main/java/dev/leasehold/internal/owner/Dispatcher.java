@@ -125,7 +125,7 @@ final class Dispatcher {
         if (work.open != null && work.sent == null) {
           toCommit.add(work);
         } else if (work.idle()) {
-          work.retire();
+          work.retire(entries);
           agenda.remove(work);
         }
       }

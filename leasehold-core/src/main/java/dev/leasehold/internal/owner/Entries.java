@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys that this member owns or is taking, by table, and the memory that they use. */
 public final class Entries {
-  /** The map's node, the key's string, the entry, its ledger and the value's headers. */
+  /** The map's node, the key's string, the entry, and the headers of its ledger and value. */
   private static final int OVERHEAD_BYTES = 250;
 
   private final Map<String, Map<String, Entry>> tables = new ConcurrentHashMap<>();
@@ -60,9 +60,14 @@ public final class Entries {
   /** Starts serving a key that has just been claimed. */
   void load(Key key, Entry entry, Row row) {
     context.settings.observer().serving(entry.lease().member().id(), key, entry.epoch);
-    entry.ledger = row.ledger();
     account(key, entry, 1);
+    setLedger(entry, row.ledger());
     publish(entry, row.version(), Value.of(row.value()));
+  }
+
+  void setLedger(Entry entry, byte[] ledger) {
+    context.counters.add(Counters.Counter.OWNED_BYTES, ledger.length - ledgerBytes(entry));
+    entry.ledger = ledger;
   }
 
   void publish(Entry entry, long version, Value value) {
@@ -107,7 +112,15 @@ public final class Entries {
     context.counters.add(Counters.Counter.OWNED_KEYS, sign);
     context.counters.add(
         Counters.Counter.OWNED_BYTES,
-        sign * (OVERHEAD_BYTES + key.name().length() + weight(entry.committed())));
+        sign
+            * (OVERHEAD_BYTES
+                + key.name().length()
+                + weight(entry.committed())
+                + ledgerBytes(entry)));
+  }
+
+  private static int ledgerBytes(Entry entry) {
+    return entry.ledger == null ? 0 : entry.ledger.length;
   }
 
   /** A value counts twice: as bytes, and decoded. */

@@ -59,7 +59,7 @@ final class Lender {
     if (row == null) {
       work.entry.publish(work.entry.committed());
     } else {
-      work.replaceLedger(row.ledger());
+      work.replaceLedger(entries, row.ledger());
       work.entry.lastWrite = context.nextNumber();
       entries.publish(work.entry, row.version(), Value.of(row.value()));
     }

@@ -91,8 +91,8 @@ final class Work extends Roster.Item {
   }
 
   /** Takes up a ledger that a borrower committed. */
-  void replaceLedger(byte[] ledger) {
-    entry.ledger = ledger;
+  void replaceLedger(Entries entries, byte[] ledger) {
+    entries.setLedger(entry, ledger);
     draft = null;
   }
 
@@ -148,9 +148,9 @@ final class Work extends Roster.Item {
   }
 
   /** Folds what is worth keeping back into the entry. */
-  void retire() {
+  void retire(Entries entries) {
     if (draft != null) {
-      entry.ledger = draft.ledger.encode(entry.committed());
+      entries.setLedger(entry, draft.ledger.encode(entry.committed()));
     }
     entry.work = null;
   }
