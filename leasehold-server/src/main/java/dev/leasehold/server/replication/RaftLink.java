@@ -36,28 +36,23 @@ import org.slf4j.LoggerFactory;
 final class RaftLink implements Actor {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLink.class);
   private static final long APPLY_GAP_NANOS = 10 * Timing.MILLISECOND_NANOS;
-  private static final long POLL_NANOS = 40 * Timing.MILLISECOND_NANOS;
-  private static final long EXPLAIN_NANOS = 5000 * Timing.MILLISECOND_NANOS;
 
   final RaftCalls calls;
   private final Env env;
   private final ReplicaSettings settings;
   private final NodeImpl raft;
   private final VoteFile votes;
-  private final Witness witness;
   private final Applier<?> applier;
   private final Executor background;
   private final RestartRule rule;
+  private final CatchUp catchUp;
   private final RoleWatch role;
 
   /** The calls to install a snapshot that are not answered yet. The leader repeats them. */
   private final Set<Long> installs = new HashSet<>();
 
   private boolean started;
-  private boolean announced;
-  private long pollNanos;
   private long applyNanos;
-  private long explainNanos;
 
   RaftLink(
       Env env,
@@ -72,7 +67,6 @@ final class RaftLink implements Actor {
     this.settings = settings;
     this.raft = raft;
     this.votes = votes;
-    this.witness = witness;
     this.applier = applier;
     this.background = background;
     long now = env.clock().nanos();
@@ -81,7 +75,7 @@ final class RaftLink implements Actor {
             settings.self(), settings.replicas(), votes.getTerm(), env.random().nextLong(), now);
     this.role = new RoleWatch(settings.name(), roleThread);
     this.calls = new RaftCalls(env, rule, role, this::voters);
-    this.explainNanos = now + EXPLAIN_NANOS;
+    this.catchUp = new CatchUp(env, settings, raft, rule, witness, applier::caughtUp);
   }
 
   /** The JRaft node has loaded its disk, or is about to be shut down. */
@@ -184,18 +178,13 @@ final class RaftLink implements Actor {
       long term = Math.max(rule.floorTerm(), votes.getTerm());
       return RequestVoteResponse.newBuilder().setGranted(false).setTerm(term).build();
     }
-    if (request.getPreVote() && isEmpty()) {
+    if (request.getPreVote() && catchUp.isEmpty()) {
       // JRaft would turn down a candidate that is not on its list, and it has no list yet.
       return RequestVoteResponse.newBuilder().setGranted(true).setTerm(votes.getTerm()).build();
     }
     return request.getPreVote()
         ? raft.handlePreVoteRequest(request)
         : raft.handleRequestVoteRequest(request);
-  }
-
-  /** Whether this replica has no log, and has not been allowed to begin one. */
-  private boolean isEmpty() {
-    return raft.getCurrentConf().isEmpty();
   }
 
   private void inBackground(
@@ -230,49 +219,7 @@ final class RaftLink implements Actor {
   public long endTurn() {
     role.turn(env.clock().nanos());
     long callsNanos = calls.endTurn();
-    return announced || !started ? callsNanos : Math.min(callsNanos, catchUp());
-  }
-
-  private long catchUp() {
-    Witness.Past past = witness.pastOf(settings.group());
-    if (isEmpty() && rule.mayBeginLog(past)) {
-      raft.resetPeers(Peers.configuration(settings.replicas()));
-    }
-    if (raft.isLeader(false)) {
-      rule.trustDisk();
-    }
-    rule.applied(raft.getLastAppliedLogIndex());
-    if (rule.caughtUp()) {
-      announced = true;
-      applier.caughtUp();
-      return Long.MAX_VALUE;
-    }
-    long now = env.clock().nanos();
-    if (now >= pollNanos) {
-      pollNanos = now + POLL_NANOS;
-      rule.toPoll(now).forEach(peer -> env.send(Peers.raftAddress(peer), rule.poll()));
-    }
-    if (now >= explainNanos) {
-      explainNanos = now + EXPLAIN_NANOS;
-      explain(past);
-    }
-    return pollNanos;
-  }
-
-  private void explain(Witness.Past past) {
-    if (!isEmpty() || !rule.foundNoLog()) {
-      LOG.info("{} is waiting for {}", settings.name(), rule.awaited());
-    } else if (past == Witness.Past.STARTED) {
-      LOG.error(
-          "{} does not serve: the group has run before, but every replica's data folder is empty."
-              + " Start the servers on their old folders. If those are lost, restore a backup for a"
-              + " shard, or run rebuild-coordinator for a directory partition. To go on with no"
-              + " data, stop every member and run trust-disk on one of these servers",
-          settings.name());
-    } else {
-      LOG.info(
-          "{} is empty, and waits for every coordinator to say that it is new", settings.name());
-    }
+    return started ? Math.min(callsNanos, catchUp.endTurn()) : callsNanos;
   }
 
   /** Sends the answer to one call, from any thread. */

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One running replica: a {@link Role} on one thread and port, Raft's messages on another, and a log
- * on disk. An entry goes from {@link Reign} through JRaft to {@link FileLog} and {@link RaftCalls},
- * and once committed comes back through {@link Applier} to {@link RoleHost}.
+ * on disk. A call comes in through {@link Reception}. An entry goes from {@link Reign} through
+ * JRaft to {@link FileLog} and {@link RaftCalls}, and once committed comes back through {@link
+ * Applier} to {@link RoleHost}.
  */
 public final class Replica<T> implements AutoCloseable {
   /** Raft's messages use the port this far above the replica's own. */
@@ -49,6 +50,7 @@ public final class Replica<T> implements AutoCloseable {
   private final Node raftNode;
   private final FileLog log;
   private final RoleHost<T> host;
+  private final Reception reception;
   private final RaftLink link;
   private final RaftSetup options;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -116,9 +118,8 @@ public final class Replica<T> implements AutoCloseable {
     String name = settings.group() + "-" + STARTS.incrementAndGet();
     ThreadPoolsFactory.registerThreadPool(name, pool);
     this.raft = new NodeImpl(name, Peers.id(settings.self()));
-    this.host =
-        new RoleHost<>(
-            roleNode.env(), settings, raft, log, votes, witness, this::trustDisk, this::fail);
+    this.host = new RoleHost<>(roleNode.env(), settings, raft, log, votes, this::fail);
+    this.reception = new Reception(host, witness, this::trustDisk);
     Applier<T> applier =
         new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), pool, this::fail);
     this.link =
@@ -129,7 +130,7 @@ public final class Replica<T> implements AutoCloseable {
 
   private void load(RoleFactory<T> role) throws IOException {
     host.createRole(role);
-    roleNode.start(host);
+    roleNode.start(reception);
     raftNode.start(link);
     pool.sendEntriesOn(raftNode.env());
     NodeManager.getInstance().addAddress(raft.getServerId().getEndpoint());
@@ -227,7 +228,7 @@ public final class Replica<T> implements AutoCloseable {
 
   /** Stays to vote, and to name the new leader to callers. */
   private void handOver() {
-    host.env.execute(host::leave);
-    host.left.completeOnTimeout(null, HAND_OVER_MILLIS, TimeUnit.MILLISECONDS).join();
+    host.env.execute(reception::leave);
+    reception.left.completeOnTimeout(null, HAND_OVER_MILLIS, TimeUnit.MILLISECONDS).join();
   }
 }

@@ -4,14 +4,8 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
-import dev.leasehold.internal.rpc.NotLeader;
-import dev.leasehold.internal.rpc.Probe;
-import dev.leasehold.internal.rpc.Reply;
-import dev.leasehold.internal.rpc.Request;
-import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.log.FileLog;
 import dev.leasehold.server.replication.log.VoteFile;
 import java.io.IOException;
@@ -25,33 +19,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Role} on its thread, and is the log that it sees. */
-final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership {
+final class RoleHost<T> implements ReplicatedLog<T>, HandOver.Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(RoleHost.class);
 
   final Env env;
   final CompletableFuture<Void> ready = new CompletableFuture<>();
-
-  /** Completes, after {@link #leave}, once this replica does not lead and holds no call. */
-  final CompletableFuture<Void> left = new CompletableFuture<>();
+  final HandOver handOver;
 
   private final ReplicaSettings settings;
   private final NodeImpl raft;
   private final FileLog log;
   private final VoteFile votes;
-  private final Witness witness;
-  private final Runnable trustDisk;
   private final Consumer<Throwable> onFailure;
-  private final HandOver handOver;
-  private final HeldCalls held = new HeldCalls();
   private @Nullable Role<T> role;
   private @Nullable Reign<T> reign;
   private @Nullable Address leader;
   private List<Address> replicas;
   private long appliedIndex;
   private long nextTurnNanos;
-  private long electionEndNanos = Long.MIN_VALUE;
+  private long leaderChangedNanos = Long.MIN_VALUE;
   private boolean caughtUp;
-  private boolean leaving;
   private boolean stopping;
   private boolean failed;
 
@@ -66,16 +53,12 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership 
       NodeImpl raft,
       FileLog log,
       VoteFile votes,
-      Witness witness,
-      Runnable trustDisk,
       Consumer<Throwable> onFailure) {
     this.env = env;
     this.settings = settings;
     this.raft = raft;
     this.log = log;
     this.votes = votes;
-    this.witness = witness;
-    this.trustDisk = trustDisk;
     this.onFailure = onFailure;
     this.replicas = settings.replicas();
     this.handOver = new HandOver(env, settings, this);
@@ -154,12 +137,6 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership 
     }
   }
 
-  /** Hands leadership over, if this replica has it. */
-  void leave() {
-    leaving = true;
-    handOver.leave();
-  }
-
   /** Ends this replica's leading for good, so that nothing more is asked of JRaft. */
   void stop() {
     stopping = true;
@@ -180,60 +157,32 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership 
 
   void follow(@Nullable Address newLeader) {
     leader = newLeader;
-    electionEndNanos = env.clock().nanos() + HeldCalls.ELECTION_NANOS;
+    leaderChangedNanos = env.clock().nanos();
   }
 
   void setReplicas(List<Address> newReplicas) {
     replicas = newReplicas;
   }
 
-  @Override
-  public void receive(Address from, Message message) {
-    if (failed) {
-      return;
-    }
-    if (message instanceof Request request && request.body() instanceof ReplicaOrder order) {
-      obey(order, () -> env.send(from, new Reply(request.call(), status())));
-    } else if (message instanceof Request request
-        && request.body() instanceof StartedGroups heard) {
-      env.send(from, new Reply(request.call(), witness.exchange(heard)));
-    } else if (message instanceof Reply reply && reply.body() instanceof ReplicaStatus status) {
-      handOver.answered(reply.call(), status);
-    } else if ((message instanceof Request || message instanceof Probe)
-        && holdsCalls()
-        && !held.isFull()) {
-      held.add(from, message);
-    } else if (caughtUp) {
-      guard(() -> role().receive(from, message));
-    } else if (message instanceof Request request) {
-      env.send(from, new NotLeader(request.call(), leader));
-    } else if (message instanceof Probe probe) {
-      env.send(from, probe.answer(false, leader));
+  /**
+   * Changes the group's replicas if this one leads, and runs {@code done} once that is committed.
+   */
+  void changeReplicas(List<Address> wanted, Runnable done) {
+    if (reign != null) {
+      reign.setReplicas(Peers.configuration(wanted), () -> env.execute(done));
     }
   }
 
-  private boolean holdsCalls() {
-    return handOver.holdsCalls()
-        || (leader == null && caughtUp && env.clock().nanos() < electionEndNanos);
+  boolean hasFailed() {
+    return failed;
   }
 
-  private void obey(ReplicaOrder order, Runnable answer) {
-    switch (order.kind()) {
-      case STATUS -> answer.run();
-      case TRUST_DISK -> {
-        if (!caughtUp) {
-          LOG.warn(
-              "{} trusts its disk by an operator's order; writes may be lost", settings.name());
-          trustDisk.run();
-        }
-        answer.run();
-      }
-      case SET_REPLICAS -> {
-        if (reign != null && !order.replicas().isEmpty()) {
-          reign.setReplicas(Peers.configuration(order.replicas()), () -> env.execute(answer));
-        }
-      }
-    }
+  boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  long leaderChangedNanos() {
+    return leaderChangedNanos;
   }
 
   Vitals vitals() {
@@ -241,7 +190,7 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership 
     return new Vitals(status(), working && leader != null, working ? role().figures() : List.of());
   }
 
-  private ReplicaStatus status() {
+  ReplicaStatus status() {
     ReplicaStatus.State state =
         !caughtUp
             ? ReplicaStatus.State.CATCHING_UP
@@ -250,20 +199,12 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership 
         settings.group(), settings.self(), state, votes.getTerm(), appliedIndex, replicas);
   }
 
-  @Override
-  public void disconnected(Address peer) {
-    if (caughtUp) {
-      guard(() -> role().disconnected(peer));
-    }
-  }
-
-  @Override
-  public long endTurn() {
+  /** Returns when another turn is needed. */
+  long endTurn() {
     return role != null && guard(this::endRoleTurn) ? nextTurnNanos : Long.MAX_VALUE;
   }
 
   private void endRoleTurn() throws IOException {
-    releaseCalls();
     nextTurnNanos = role().endTurn();
     if (reign != null && !handOver.holdsProposals()) {
       long unsynced = Math.max(0, appliedIndex - log.getLastLogIndex());
@@ -274,17 +215,6 @@ final class RoleHost<T> implements Actor, ReplicatedLog<T>, HandOver.Leadership 
     if (wasHolding && !handOver.holdsCalls()) {
       // The hand-over has been called off, so what it held back is due.
       nextTurnNanos = env.clock().nanos();
-    } else if (leader == null && !held.isEmpty()) {
-      nextTurnNanos = Math.min(nextTurnNanos, electionEndNanos);
-    }
-  }
-
-  private void releaseCalls() {
-    if (!holdsCalls()) {
-      held.releaseTo(role());
-      if (leaving && (reign == null || replicas.size() == 1)) {
-        left.complete(null);
-      }
     }
   }
 

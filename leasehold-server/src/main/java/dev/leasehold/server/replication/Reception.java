@@ -1,0 +1,136 @@
+package dev.leasehold.server.replication;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.NotLeader;
+import dev.leasehold.internal.rpc.Probe;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Message;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sorts what arrives at a replica's own port. It answers operators and other servers itself, keeps
+ * callers away from a role that has not caught up, and holds them while leadership changes hands.
+ */
+final class Reception implements Actor {
+  private static final Logger LOG = LoggerFactory.getLogger(Reception.class);
+
+  /**
+   * A caller that is told "no leader" asks again only after a pause, so calls wait for an election.
+   * One that takes longer than this has failed, and the callers had better look elsewhere.
+   */
+  private static final long ELECTION_NANOS = 250 * Timing.MILLISECOND_NANOS;
+
+  private static final int MOST_HELD = 20_000;
+
+  /** Completes, after {@link #leave}, once this replica does not lead and holds no call. */
+  final CompletableFuture<Void> left = new CompletableFuture<>();
+
+  private final RoleHost<?> host;
+  private final Env env;
+  private final Witness witness;
+  private final Runnable trustDisk;
+  private final ArrayDeque<Runnable> held = new ArrayDeque<>();
+  private boolean leaving;
+
+  Reception(RoleHost<?> host, Witness witness, Runnable trustDisk) {
+    this.host = host;
+    this.env = host.env;
+    this.witness = witness;
+    this.trustDisk = trustDisk;
+  }
+
+  /** Hands leadership over, if this replica has it. */
+  void leave() {
+    leaving = true;
+    host.handOver.leave();
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (host.hasFailed()) {
+      return;
+    }
+    if (message instanceof Request request && request.body() instanceof ReplicaOrder order) {
+      obey(order, () -> env.send(from, new Reply(request.call(), host.status())));
+    } else if (message instanceof Request request
+        && request.body() instanceof StartedGroups heard) {
+      env.send(from, new Reply(request.call(), witness.exchange(heard)));
+    } else if (message instanceof Reply reply && reply.body() instanceof ReplicaStatus status) {
+      host.handOver.answered(reply.call(), status);
+    } else if (host.hasCaughtUp()) {
+      boolean call = message instanceof Request || message instanceof Probe;
+      if (call && holdsCalls() && held.size() < MOST_HELD) {
+        held.add(() -> pass(from, message));
+      } else {
+        pass(from, message);
+      }
+    } else if (message instanceof Request request) {
+      env.send(from, new NotLeader(request.call(), host.leader()));
+    } else if (message instanceof Probe probe) {
+      env.send(from, probe.answer(false, host.leader()));
+    }
+  }
+
+  private void pass(Address from, Message message) {
+    host.guard(() -> host.role().receive(from, message));
+  }
+
+  private void obey(ReplicaOrder order, Runnable answer) {
+    switch (order.kind()) {
+      case STATUS -> answer.run();
+      case TRUST_DISK -> {
+        if (!host.hasCaughtUp()) {
+          LOG.warn(
+              "{} trusts its disk by an operator's order; writes may be lost",
+              host.status().group());
+          trustDisk.run();
+        }
+        answer.run();
+      }
+      case SET_REPLICAS -> {
+        if (!order.replicas().isEmpty()) {
+          host.changeReplicas(order.replicas(), answer);
+        }
+      }
+    }
+  }
+
+  private boolean holdsCalls() {
+    return host.handOver.holdsCalls()
+        || (host.leader() == null && env.clock().nanos() < electionEndNanos());
+  }
+
+  private long electionEndNanos() {
+    return host.leaderChangedNanos() + ELECTION_NANOS;
+  }
+
+  @Override
+  public void disconnected(Address peer) {
+    if (host.hasCaughtUp()) {
+      host.guard(() -> host.role().disconnected(peer));
+    }
+  }
+
+  @Override
+  public long endTurn() {
+    if (!holdsCalls()) {
+      while (!held.isEmpty()) {
+        held.remove().run();
+      }
+      if (leaving && (!env.self().equals(host.leader()) || host.replicas().size() == 1)) {
+        left.complete(null);
+      }
+    }
+    long nextNanos = host.endTurn();
+    boolean waitsForElection =
+        host.leader() == null && (leaving || !held.isEmpty()) && holdsCalls();
+    return waitsForElection ? Math.min(nextNanos, electionEndNanos()) : nextNanos;
+  }
+}
