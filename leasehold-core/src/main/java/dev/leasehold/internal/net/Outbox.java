@@ -24,8 +24,8 @@ final class Outbox {
     this.allocator = allocator;
   }
 
-  /** Adds a message. If it throws, the others are unharmed. */
-  void add(Message message) {
+  /** Adds a message, and returns its size. If it throws, the others are unharmed. */
+  int add(Message message) {
     if (frames == null) {
       frames = allocator.directBuffer(usualBytes);
     }
@@ -48,6 +48,7 @@ final class Outbox {
       } else {
         end = out.setInt(start, Frame.MESSAGE.header(length)).writerIndex();
       }
+      return length;
     } finally {
       out.writerIndex(end);
     }

@@ -38,6 +38,11 @@ final class Switchboard {
   private final Map<Address, Peer> peers = new HashMap<>();
   private final Set<Link> links = new LinkedHashSet<>();
   private final ArrayDeque<Peer> toFlush = new ArrayDeque<>();
+
+  /** The memory that this process's buffers had when last asked, and what was sent since. */
+  private long bufferBytes;
+
+  private long addedBytes;
   private long sweepNanos;
   private long nextWarningNanos;
   private boolean leaving;
@@ -61,7 +66,7 @@ final class Switchboard {
     if (isFull(peer)) {
       reportLoss(peer);
     } else {
-      peer.outbox.add(message);
+      addedBytes += peer.outbox.add(message);
       flushSoon(peer);
     }
   }
@@ -69,11 +74,15 @@ final class Switchboard {
   /**
    * A bound for each peer is not enough: a server has a thousand, and one turn may answer them all.
    */
-  private static boolean isFull(Peer peer) {
-    long unsent = peer.unsentBytes();
-    long used = Sockets.ALLOCATOR.metric().usedDirectMemory();
-    return used > 2 * SHORT_OF_BUFFERS_BYTES
-        || unsent >= (used > SHORT_OF_BUFFERS_BYTES ? Outbox.PIECE_BYTES : MAX_UNSENT_BYTES);
+  private boolean isFull(Peer peer) {
+    // Asking the allocator takes its locks, which costs more than sending a small message.
+    if (addedBytes > Outbox.PIECE_BYTES || bufferBytes > SHORT_OF_BUFFERS_BYTES) {
+      addedBytes = 0;
+      bufferBytes = Sockets.ALLOCATOR.metric().usedDirectMemory();
+    }
+    return bufferBytes > 2 * SHORT_OF_BUFFERS_BYTES
+        || peer.unsentBytes()
+            >= (bufferBytes > SHORT_OF_BUFFERS_BYTES ? Outbox.PIECE_BYTES : MAX_UNSENT_BYTES);
   }
 
   private Peer peer(Address address) {
