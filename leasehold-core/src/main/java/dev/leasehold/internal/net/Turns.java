@@ -13,6 +13,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +29,9 @@ final class Turns implements IoHandler, Executor {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long AFTER_FAILURE_NANOS = 100 * Timing.MILLISECOND_NANOS;
 
+  /** Linux lets a timer run this late, to share its interrupt. */
+  private static final long OVERSLEEP_NANOS = 50_000;
+
   @SuppressWarnings("UnnecessaryLambda") // A marker, known by its identity.
   private static final Runnable END_OF_TURN = () -> {};
 
@@ -37,6 +42,8 @@ final class Turns implements IoHandler, Executor {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
   private final AtomicBoolean mayBeAsleep = new AtomicBoolean();
+  private final AtomicReference<@Nullable Thread> resting = new AtomicReference<>();
+  private final Rests rests = new Rests();
   private volatile boolean stopped;
   private @Nullable Actor actor;
   private LongSupplier flush = () -> Long.MAX_VALUE;
@@ -70,7 +77,9 @@ final class Turns implements IoHandler, Executor {
       return;
     }
     tasks.add(task);
-    if (mayBeAsleep.get() && mayBeAsleep.compareAndSet(true, false)) {
+    if (resting.get() != null) {
+      LockSupport.unpark(resting.getAndSet(null));
+    } else if (mayBeAsleep.get() && mayBeAsleep.compareAndSet(true, false)) {
       io.wakeup();
     }
   }
@@ -84,6 +93,7 @@ final class Turns implements IoHandler, Executor {
     if (actor == null) {
       return;
     }
+    rests.heard(from);
     if (!actorRan) {
       actorRan = true;
       mayBeAsleep.set(false);
@@ -103,6 +113,7 @@ final class Turns implements IoHandler, Executor {
 
   @Override
   public int run(IoHandlerContext loop) {
+    rest(loop);
     mayBeAsleep.set(true);
     int handled = io.run(new Sleep(loop));
     mayBeAsleep.set(false);
@@ -117,6 +128,20 @@ final class Turns implements IoHandler, Executor {
       flushNanos = Clock.SYSTEM.nanos() + AFTER_FAILURE_NANOS;
     }
     return handled;
+  }
+
+  /** Leaves the sockets alone if the node is crowded. A task or a deadline ends the rest. */
+  private void rest(IoHandlerContext loop) {
+    long restNanos = rests.restNanos(Clock.SYSTEM.nanos());
+    if (restNanos > OVERSLEEP_NANOS) {
+      resting.set(Thread.currentThread());
+      Sleep sleep = new Sleep(loop);
+      if (sleep.canBlock()) {
+        LockSupport.parkNanos(Math.min(restNanos - OVERSLEEP_NANOS, sleep.left()));
+      }
+      resting.set(null);
+    }
+    rests.turnBegins(Clock.SYSTEM.nanos());
   }
 
   private void runTasks() {

@@ -1,0 +1,49 @@
+package dev.leasehold.internal.net;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Timing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a node reads its sockets at intervals, and not as each message comes. Waking a
+ * thread costs it and the sender far more than the message does, and a node that rests between
+ * turns is woken by no sender.
+ *
+ * <p>That pays only if several senders come in each interval. So a node that talks to few, or whose
+ * callers wait for each answer before they ask again, is not slowed.
+ */
+final class Rests {
+  /** A forwarded read meets two of these, and a first look at a key up to four. */
+  static final long GAP_NANOS = 400_000;
+
+  private static final int SENDERS_PER_GAP = 3;
+  private static final long WINDOW_NANOS = 10 * Timing.MILLISECOND_NANOS;
+
+  private @Nullable Address lastSender;
+  private long senders;
+  private long windowNanos;
+  private long turnNanos;
+  private boolean crowded;
+
+  /** Counts a message. Those that follow each other from one sender would share a wake-up. */
+  void heard(Address sender) {
+    if (!sender.equals(lastSender)) {
+      lastSender = sender;
+      senders++;
+    }
+  }
+
+  void turnBegins(long nowNanos) {
+    turnNanos = nowNanos;
+  }
+
+  /** Returns how long to rest before the next turn. */
+  long restNanos(long nowNanos) {
+    if (nowNanos - windowNanos >= WINDOW_NANOS) {
+      crowded = senders * GAP_NANOS >= SENDERS_PER_GAP * (nowNanos - windowNanos);
+      windowNanos = nowNanos;
+      senders = 0;
+    }
+    return crowded ? Math.max(0, turnNanos + GAP_NANOS - nowNanos) : 0;
+  }
+}
