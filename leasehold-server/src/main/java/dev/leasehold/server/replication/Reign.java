@@ -32,15 +32,11 @@ final class Reign<T> {
   private static final long RETRY_NANOS = 5 * Timing.MILLISECOND_NANOS;
 
   /**
-   * A round of replication costs a dozen wake-ups and three syncs, whatever it carries. So entries
-   * wait for the round under way, but only this long, which keeps a slow network's pipeline full.
+   * A round of replication costs a dozen wake-ups and three syncs, whatever it carries, so a busy
+   * group starts them this far apart. It does not wait for one to end, which keeps a slow network's
+   * pipeline full.
    */
-  private static final long JOIN_NEXT_ROUND_NANOS = 2 * Timing.MILLISECOND_NANOS;
-
-  /**
-   * The least time between two rounds' starts. An entry that follows a quiet spell goes at once.
-   */
-  private static final long ROUND_GAP_NANOS = Timing.MILLISECOND_NANOS;
+  private static final long ROUND_GAP_NANOS = 2 * Timing.MILLISECOND_NANOS;
 
   private static final byte[] NO_CONTEXT = {};
 
@@ -52,6 +48,7 @@ final class Reign<T> {
   private final ArrayDeque<Proposal<T>> unapplied = new ArrayDeque<>();
   private List<Runnable> unconfirmed = new ArrayList<>();
   private @Nullable Configuration changingFrom;
+  private boolean sharedRound;
   private boolean confirming;
   private long confirmNanos;
   private long proposedNanos;
@@ -128,10 +125,11 @@ final class Reign<T> {
   private long propose(long appliedButUnsynced) throws IOException {
     long now = nanos.getAsLong();
     int inRaft = unapplied.size() - held.size();
-    long dueNanos = proposedNanos + (inRaft > 0 ? JOIN_NEXT_ROUND_NANOS : ROUND_GAP_NANOS);
-    if (now < dueNanos) {
-      return dueNanos;
+    // One writer that waits for each answer has nobody to share a round with.
+    if ((inRaft > 0 || sharedRound) && now < proposedNanos + ROUND_GAP_NANOS) {
+      return proposedNanos + ROUND_GAP_NANOS;
     }
+    sharedRound = held.size() > 1;
     if (appliedButUnsynced >= MAX_IN_RAFT && now - proposedNanos > HUNG_DISK_NANOS) {
       throw new IOException("This leader's disk is far behind its followers', and holds up writes");
     }
