@@ -41,13 +41,24 @@ public final class JvmOptions {
 
   /** A young collection copies every value written since the last, which takes far over 2 ms. */
   private static final List<String> CONCURRENT =
+      jvmHas("ShenandoahGCHeuristics")
+          ? List.of(
+              "-XX:+UseShenandoahGC",
+              "-XX:ConcGCThreads=1",
+              "-XX:ParallelGCThreads=2",
+              // By default it looks at the heap a thousand times a second.
+              "-XX:+UnlockExperimentalVMOptions",
+              "-XX:ShenandoahControlIntervalMin=20",
+              "-XX:ShenandoahControlIntervalMax=50")
+          : List.of("-XX:+UseZGC", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=2");
+
+  /**
+   * Each JVM compiles for most of a minute, and again when a fault first takes a rare branch. Where
+   * many share few cores, these keep compilations small and final, at some cost in the steady
+   * state.
+   */
+  private static final List<String> BRIEF_COMPILING =
       List.of(
-          jvmHas("ShenandoahGCHeuristics") ? "-XX:+UseShenandoahGC" : "-XX:+UseZGC",
-          "-XX:ConcGCThreads=1",
-          "-XX:ParallelGCThreads=2",
-          // Dozens of JVMs share the cores, and by default each compiles for most of a minute,
-          // and again when a fault first takes a rare branch. These keep compilations small and
-          // final.
           "-XX:InlineSmallCode=500",
           "-XX:FreqInlineSize=50",
           "-XX:MaxInlineLevel=6",
@@ -69,14 +80,17 @@ public final class JvmOptions {
       return with(options, List.of("-XX:+UseSerialGC"), extra);
     }
     long roomyMib = Math.max(heapMib, Math.min(320 + 3 * heapMib, MACHINE_MIB / 3 / members));
-    return with(touchedHeap(roomyMib), CONCURRENT, extra);
+    return with(roomy(roomyMib, members), CONCURRENT, extra);
   }
 
   /** A first touch of a page can stall a virtual machine for longer than a read may take. */
-  private static List<String> touchedHeap(long mib) {
+  private static List<String> roomy(long mib, int processes) {
     List<String> options =
         new ArrayList<>(List.of("-Xms" + mib + "m", "-Xmx" + mib + "m", "-XX:+AlwaysPreTouch"));
     options.addAll(hugePages());
+    if (3 * processes > 2 * CORES || CORES < 16) {
+      options.addAll(BRIEF_COMPILING);
+    }
     return options;
   }
 
@@ -102,7 +116,7 @@ public final class JvmOptions {
       options.addAll(List.of("-Xmx" + heapMib + "m", "-Xmn32m"));
       return with(options, List.of("-XX:+UseSerialGC"), extra);
     }
-    return with(touchedHeap(heapMib), CONCURRENT, extra);
+    return with(roomy(heapMib, servers), CONCURRENT, extra);
   }
 
   /** Joins the options. A JVM takes the last value of each, but refuses two collectors. */
