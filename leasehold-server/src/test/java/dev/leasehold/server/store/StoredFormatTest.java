@@ -56,6 +56,15 @@ class StoredFormatTest {
   }
 
   @Test
+  void theSealThatLaterReleasesAddToASnapshot(@TempDir Path snapshot) throws IOException {
+    Folders.share(SAMPLES.resolve("snapshot"), snapshot, file -> false);
+    Files.copy(SAMPLES.resolve("seal"), snapshot.resolve("seal"));
+    CheckpointSeal.check(snapshot);
+    Files.writeString(snapshot.resolve("CURRENT"), "MANIFEST-000004\n");
+    assertThatThrownBy(() -> CheckpointSeal.check(snapshot)).hasMessageContaining("damaged");
+  }
+
+  @Test
   void aBackup() throws IOException {
     Backups.Shards shards = requests -> Map.of(0, cluster.call(0, requests.get(0)).join());
     new Backups("new", 1, shards, cluster.env().clock()).restore(SAMPLES.resolve("backup"));
