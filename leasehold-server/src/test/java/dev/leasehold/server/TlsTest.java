@@ -3,6 +3,7 @@ package dev.leasehold.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
@@ -14,9 +15,12 @@ import dev.leasehold.internal.wire.Message;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +86,29 @@ class TlsTest {
           }
         });
     return node;
+  }
+
+  @Test
+  void aSmallMessageLeavesLessGarbageThanAWholeRecord() {
+    int messages = 2000;
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    try (Node server = node(pem(ours, ours), outcome);
+        Node client = node(pem(ours, ours), outcome)) {
+      ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+      LongSupplier sendOne =
+          () ->
+              CompletableFuture.supplyAsync(
+                      () -> {
+                        client.env().send(server.env().self(), new Probe(1));
+                        return threads.getCurrentThreadAllocatedBytes();
+                      },
+                      client.env())
+                  .join();
+      var unused = sendOne.getAsLong();
+      assertThat(outcome.join()).isEqualTo("delivered");
+      long[] allocated = LongStream.generate(sendOne).limit(messages).toArray();
+      assertThat((allocated[messages - 1] - allocated[0]) / messages).isLessThan(8192);
+    }
   }
 
   @Test

@@ -35,9 +35,12 @@ import org.jspecify.annotations.Nullable;
 /** Opens a node's sockets: listening, looking names up, dialling, and TLS. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each outcome is passed on by a listener.
 final class Sockets {
-  /** Chunks of 512 KiB, since a machine may run 1,000 processes that each keep one or two. */
+  /**
+   * Chunks of 512 KiB, since a machine may run 1,000 processes that each keep one or two. Only TLS
+   * uses the heap's arenas: it takes 16 KiB for each record, however small.
+   */
   static final PooledByteBufAllocator ALLOCATOR =
-      new PooledByteBufAllocator(true, 0, 4, 8192, 6, 16, 0, false);
+      new PooledByteBufAllocator(true, 4, 4, 8192, 6, 16, 0, false);
 
   private static final Executor RESOLVER = pool("leasehold-resolver");
 
