@@ -2,6 +2,7 @@ package dev.leasehold;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.member.Sideline;
 import dev.leasehold.internal.runtime.Hooks;
 import dev.leasehold.internal.runtime.Launch;
 import dev.leasehold.internal.runtime.MemberProcess;
@@ -177,6 +178,7 @@ public final class LeaseholdBuilder {
                 movePolicy,
                 List.copyOf(procedures),
                 executor,
+                Sideline.newThread(),
                 hooks.observer()),
             hooks));
   }

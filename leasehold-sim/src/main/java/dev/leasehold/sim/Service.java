@@ -61,6 +61,7 @@ final class Service implements Observer {
             cluster.mix.policy(),
             oldBuild ? List.of() : List.copyOf(Rules.ALL),
             Runnable::run,
+            run -> world.after(world.between(1, 30 * MILLISECOND), run),
             this);
     assembly =
         new Assembly(

@@ -160,6 +160,6 @@ final class Orders<V> {
   private <T> Order<Value, T> run(
       Key key, Stamp stamp, int bytes, Function<Value, T> decode, Logic logic) {
     return new Order<>(
-        done -> WriteOp.running(key, codec, logic, stamp, done), decode, bytes, stamp);
+        done -> WriteOp.running(key, codec, logic, bytes, stamp, done), decode, bytes, stamp);
   }
 }

@@ -65,6 +65,11 @@ final class ReserveOp extends Op {
         write.attempt(router);
         continue;
       }
+      if (write.isLargeOn(value)) {
+        write.runAsideOn(router, Objects.requireNonNull(callee), lastWrite, value);
+        chainEnded = true;
+        continue;
+      }
       bytes += value.size();
       chainEnded = i == waiting.size() - 1 || bytes > MAX_CHAIN_BYTES;
       Value after =

@@ -8,6 +8,7 @@ import dev.leasehold.Procedure;
 import dev.leasehold.RefusedException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Sideline;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
@@ -22,6 +23,7 @@ import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,9 @@ public final class WriteOp extends Op {
 
   /** The code to run in this process, if it must run here. */
   private @Nullable Logic logic;
+
+  /** The size of the values that the code brings with it. */
+  private int carriedBytes;
 
   private Ask.@Nullable Swap swap;
   private @Nullable Throwable cause;
@@ -66,9 +71,15 @@ public final class WriteOp extends Op {
   }
 
   public static WriteOp running(
-      Key key, Codec<?> codec, Logic logic, Stamp stamp, Completion<Value> completion) {
+      Key key,
+      Codec<?> codec,
+      Logic logic,
+      int carriedBytes,
+      Stamp stamp,
+      Completion<Value> completion) {
     WriteOp op = new WriteOp(key, codec, stamp, completion, null);
     op.logic = logic;
+    op.carriedBytes = carriedBytes;
     return op;
   }
 
@@ -125,11 +136,39 @@ public final class WriteOp extends Op {
         local ? logic : null);
   }
 
+  /** Whether its code is too slow on this value for the engine's thread. */
+  boolean isLargeOn(Value value) {
+    return Sideline.takes((long) value.size() + carriedBytes);
+  }
+
   /**
    * Runs the code on a reserved value, sends the outcome to the owner, and returns the new value.
    */
   Value runOn(Router router, Member owner, long lastWrite, Value value, boolean endsReservation) {
-    Effect effect = Effect.of(Objects.requireNonNull(logic), List.of(codec), List.of(value));
+    return send(router, owner, lastWrite, effectOn(value).get(), endsReservation);
+  }
+
+  /** As {@link #runOn}, but later, and as the last of its reservation. */
+  void runAsideOn(Router router, Member owner, long lastWrite, Value value) {
+    router.context.sideline.run(
+        effectOn(value),
+        () -> !done,
+        effect -> {
+          if (router.context.joined()) {
+            send(router, owner, lastWrite, effect, true);
+          } else {
+            attempt(router);
+          }
+        });
+  }
+
+  private Supplier<Effect> effectOn(Value value) {
+    Logic code = Objects.requireNonNull(logic);
+    return () -> Effect.of(code, List.of(codec), List.of(value));
+  }
+
+  private Value send(
+      Router router, Member owner, long lastWrite, Effect effect, boolean endsReservation) {
     Value after = effect.values().get(0);
     boolean applied = effect.outcome() == Receipt.Outcome.APPLIED;
     swap =
@@ -155,6 +194,7 @@ public final class WriteOp extends Op {
       attempt(router);
     } else if (result == Result.Plain.NO_PROCEDURE && invocation != null) {
       logic = Logic.of(invocation.procedure, invocation.argument);
+      carriedBytes = invocation.argument.size();
       attempt(router);
     } else if (result == Result.Plain.FORGOTTEN) {
       inDoubt = true;

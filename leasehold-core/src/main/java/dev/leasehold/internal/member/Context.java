@@ -22,6 +22,7 @@ public final class Context {
   public final Counters counters = new Counters();
   public final Peers peers;
   public final Hints hints;
+  public final Sideline sideline;
 
   private final Queue<PeerMessage> toSelf = new ArrayDeque<>();
   private @Nullable Incarnation incarnation;
@@ -33,6 +34,7 @@ public final class Context {
     this.env = env;
     this.settings = settings;
     peers = new Peers(env);
+    sideline = new Sideline(env, settings.sideline());
     hints = new Hints(settings.maxMemoryBytes() / 32);
     // A late message for an earlier process at this address must match nothing of this one's.
     lastNumber = env.random().nextLong() >>> 2;

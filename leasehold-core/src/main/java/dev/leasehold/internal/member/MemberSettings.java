@@ -13,4 +13,5 @@ public record MemberSettings(
     MovePolicy movePolicy,
     List<Procedure<?, ?>> procedures,
     Executor callbacks,
+    Executor sideline,
     Observer observer) {}

@@ -167,7 +167,7 @@ final class Dispatcher {
   }
 
   private void runQueue(Work work) {
-    while (!work.dropped && work.loan == 0 && work.reservedBy == 0) {
+    while (!work.dropped && work.loan == 0 && work.reservedBy == 0 && !work.runsAside) {
       Job job = work.queue.peek();
       if (work.heir != null && (job == null || work.jobsBeforeHeir <= 0)) {
         if (work.settled()) {

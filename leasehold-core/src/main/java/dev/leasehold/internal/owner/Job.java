@@ -6,6 +6,8 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
@@ -39,13 +41,27 @@ final class Job extends Roster.Item {
   /** The receipt that a look-up found for it. */
   @Nullable Receipt archived;
 
-  /** Cancels the look-up that it is waiting for, should it be answered first. */
+  /** Cancels the look-up or the run that it is waiting for, should it be answered first. */
   @Nullable Runnable onAnswer;
+
+  private @Nullable Value asideInput;
+  private @Nullable Effect asideEffect;
 
   Job(Address from, PeerMessage.Forward forward, long nowNanos) {
     this.from = from;
     this.forward = forward;
     expiresNanos = nowNanos + forward.budgetMillis() * Timing.MILLISECOND_NANOS;
+  }
+
+  void ranAside(Value input, Effect effect) {
+    asideInput = input;
+    asideEffect = effect;
+  }
+
+  /** Returns what its code did to this very value, if it has run on it already. */
+  @SuppressWarnings("ReferenceEquality") // Each write and each load makes a new value.
+  @Nullable Effect effectOn(Value input) {
+    return input == asideInput ? asideEffect : null;
   }
 
   Key key() {

@@ -63,6 +63,9 @@ final class Work extends Roster.Item {
    */
   long reservationNanos = SHORTEST_RESERVATION_NANOS;
 
+  /** Whether a write's code is running on the sideline, for which the other writes wait. */
+  boolean runsAside;
+
   /** The member to hand the key to, once its commits have settled. */
   @Nullable Member heir;
 
@@ -142,6 +145,7 @@ final class Work extends Roster.Item {
         && queue.isEmpty()
         && heldReads.isEmpty()
         && reservedBy == 0
+        && !runsAside
         && heir == null
         && lookups == 0
         && holds == 0;

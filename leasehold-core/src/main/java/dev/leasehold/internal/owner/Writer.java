@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.Limits;
 import dev.leasehold.Procedure;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Sideline;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +93,19 @@ final class Writer {
       codecs.add(Objects.requireNonNull(entries.codec(draft.key.table())));
       values.add(draft.value);
     }
-    Effect effect = Effect.of(Objects.requireNonNull(logic((Ask.Run) write)), codecs, values);
+    Ask.Run run = (Ask.Run) write;
+    Logic logic = Objects.requireNonNull(logic(run));
+    Effect effect = job.effectOn(values.get(0));
+    if (effect == null) {
+      // A transaction runs here whatever its size, since lenders do not wait long.
+      if (work != null
+          && values.size() == 1
+          && Sideline.takes((long) values.get(0).size() + run.argument().size())) {
+        runAside(job, work, values.get(0), () -> Effect.of(logic, codecs, values));
+        return;
+      }
+      effect = Effect.of(logic, codecs, values);
+    }
     record(
         job,
         write.stamp(),
@@ -99,6 +113,27 @@ final class Writer {
         effect,
         work,
         new Result.Done(effect.outcome(), effect.result(), effect.cause()));
+  }
+
+  /** The job comes back with its effect, which counts only if the key still has that value. */
+  private void runAside(Job job, Work work, Value input, Supplier<Effect> code) {
+    jobs.hold(job, work);
+    work.runsAside = true;
+    Runnable goOn =
+        () -> {
+          job.onAnswer = null;
+          work.runsAside = false;
+          agenda.wake(work);
+        };
+    job.onAnswer = goOn;
+    context.sideline.run(
+        code,
+        () -> !job.answered,
+        effect -> {
+          goOn.run();
+          job.ranAside(input, effect);
+          resume.accept(job);
+        });
   }
 
   private void swap(Job job, Ask.Swap swap, Work work) {

@@ -188,9 +188,12 @@ public final class Engine implements Actor {
     context.peers.tick(nowNanos);
   }
 
-  /** Whether the engine has got anything done of late. Any thread may ask. */
+  /**
+   * Whether the engine has got anything done of late, and no user code hangs. Any thread may ask.
+   */
   boolean working() {
-    return context.now() - progressNanos.get() < HUNG_NANOS;
+    return context.now() - Math.min(progressNanos.get(), context.sideline.busySinceNanos())
+        < HUNG_NANOS;
   }
 
   Store bundledStore(Layout layout) {
