@@ -12,6 +12,7 @@ import dev.leasehold.Table;
 import dev.leasehold.Transfer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,6 +36,8 @@ import picocli.CommandLine;
     description = "Times every call of the API against a running cluster.")
 public final class CallsCommand implements Callable<Integer> {
   private static final long CELL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  private static final long BESIDE_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(13);
   private static final int MIN_CALLS = 7;
   private static final int MAX_CALLS = 5000;
 
@@ -106,7 +111,32 @@ public final class CallsCommand implements Callable<Integer> {
           (name, cells) ->
               System.out.printf(
                   "| %s | %s |%n", name, String.join(" | ", cells.subList(1, cells.size()))));
+      timeBesideLarge(
+          owner.table("calls-" + kind, codec), other.table("calls-" + kind, codec), ofSize, touch);
     }
+  }
+
+  /** Times small calls from elsewhere while their owner rewrites the largest value, on and on. */
+  private <V> void timeBesideLarge(
+      Table<V> owner, Table<V> other, IntFunction<V> ofSize, Command<V, Long, Long> touch) {
+    V small = ofSize.apply(512);
+    owner.put("a", small);
+    owner.put("b", ofSize.apply(Collections.max(sizes)));
+    AtomicBoolean timing = new AtomicBoolean(true);
+    CompletableFuture<Void> large =
+        CompletableFuture.runAsync(
+            () -> {
+              while (timing.get()) {
+                owner.apply("b", touch, 7L);
+              }
+            });
+    long[] reads = sample(() -> other.get("a"), small, BESIDE_NANOS, SPACING_NANOS);
+    long[] writes = sample(() -> other.apply("a", touch, 7L), 7L, BESIDE_NANOS, SPACING_NANOS);
+    timing.set(false);
+    large.join();
+    System.out.printf(
+        "512 B from elsewhere, beside the largest applies: get p99 %s, apply p99 %s%n",
+        percentile(reads, 99), percentile(writes, 99));
   }
 
   private record Timed(
@@ -163,19 +193,31 @@ public final class CallsCommand implements Callable<Integer> {
   }
 
   private static String median(Supplier<?> call, @Nullable Object expected) {
+    return percentile(sample(call, expected, CELL_NANOS, 0), 50);
+  }
+
+  /** Returns the calls' times, sorted. With a spacing, each is timed from when it was due. */
+  private static long[] sample(
+      Supplier<?> call, @Nullable Object expected, long forNanos, long spacingNanos) {
     long[] nanos = new long[MAX_CALLS];
     int count = 0;
     for (long start = System.nanoTime();
-        count < MIN_CALLS || (count < MAX_CALLS && System.nanoTime() - start < CELL_NANOS); ) {
-      long before = System.nanoTime();
+        count < MIN_CALLS || (count < MAX_CALLS && System.nanoTime() - start < forNanos); ) {
+      long due = spacingNanos == 0 ? System.nanoTime() : start + count * spacingNanos;
+      while (System.nanoTime() < due) {
+        LockSupport.parkNanos(due - System.nanoTime());
+      }
       Object answer = call.get();
-      nanos[count++] = System.nanoTime() - before;
+      nanos[count++] = System.nanoTime() - due;
       if (!Objects.deepEquals(answer, expected)) {
         throw new IllegalStateException("A call gave a wrong answer");
       }
     }
-    Arrays.sort(nanos, 0, count);
-    double micros = nanos[count / 2] / 1000.0;
+    return Arrays.stream(nanos, 0, count).sorted().toArray();
+  }
+
+  private static String percentile(long[] sortedNanos, int percent) {
+    double micros = sortedNanos[sortedNanos.length * percent / 100] / 1000.0;
     return (micros < 10 ? "%.2f" : "%.0f").formatted(micros);
   }
 }
