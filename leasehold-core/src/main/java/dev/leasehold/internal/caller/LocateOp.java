@@ -2,7 +2,7 @@ package dev.leasehold.internal.caller;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Owner;
-import dev.leasehold.internal.lease.Directory;
+import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
@@ -25,14 +25,14 @@ public final class LocateOp extends Op {
   @Override
   void attempt(Router router) {
     Context context = router.context;
-    Directory directory = context.lookups();
-    if (directory == null) {
+    Locator locator = context.locator();
+    if (locator == null) {
       router.pause(this, Router.TICK_NANOS);
     } else if (router.host.serves(key)) {
       found(router, context.self());
     } else {
       lookup =
-          directory.locate(
+          locator.locate(
               key, placement -> found(router, placement == null ? null : placement.owner()));
     }
   }

@@ -4,7 +4,6 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The directory, as one incarnation of a member uses it, on the engine's thread. Each request is
@@ -18,9 +17,6 @@ public interface Directory {
    * reply names the owner, as a hint that may be stale. An expired member may get no reply.
    */
   Call acquire(Key key, Terms terms, Consumer<Placement> reply);
-
-  /** Asks who owns a key, without taking it. The reply is a hint; null means that nobody does. */
-  Call locate(Key key, Consumer<@Nullable Placement> reply);
 
   /** Frees a key if it is still at this epoch. The member must have stopped serving it. */
   void release(Key key, long epoch);

@@ -2,7 +2,6 @@ package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
-import dev.leasehold.internal.lease.DirectoryMessages.Locate;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.lease.DirectoryMessages.Recall;
 import dev.leasehold.internal.lease.DirectoryMessages.Release;
@@ -65,14 +64,6 @@ public final class DirectoryClient implements Directory {
         tell(partitions, key, new StopWaiting(key, self.id(), terms.silentMember()));
       }
     };
-  }
-
-  @Override
-  public Call locate(Key key, Consumer<@Nullable Placement> reply) {
-    return start(
-        partition(partitions, key)::call,
-        new Locate(key),
-        answer -> reply.accept(((Placed) answer).placement()));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Store;
@@ -26,7 +27,7 @@ public final class Context {
 
   private final Queue<PeerMessage> toSelf = new ArrayDeque<>();
   private @Nullable Incarnation incarnation;
-  private @Nullable Directory lookups;
+  private @Nullable Locator locator;
   private @Nullable Store store;
   private long lastNumber;
 
@@ -96,13 +97,13 @@ public final class Context {
     incarnation = next;
   }
 
-  /** Returns a directory for look-ups alone. They need no member id, so they outlive an expiry. */
-  public @Nullable Directory lookups() {
-    return lookups;
+  /** Returns null until the member has first joined. */
+  public @Nullable Locator locator() {
+    return locator;
   }
 
-  public void lookUpIn(Directory directory) {
-    lookups = directory;
+  public void locateWith(Locator opened) {
+    locator = opened;
   }
 
   public Store store() {

@@ -8,6 +8,7 @@ import dev.leasehold.internal.inspect.InspectMessages;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.lease.DirectoryClient;
 import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.owner.Entries;
@@ -202,8 +203,8 @@ public final class Engine implements Actor {
 
   void joined(Lease lease, Layout layout) {
     left();
-    if (context.lookups() == null) {
-      context.lookUpIn(new DirectoryClient(lastingRpc, layout, lease.member(), host::recalled));
+    if (context.locator() == null) {
+      context.locateWith(new Locator(lastingRpc, layout));
     }
     Rpc rpc = new Rpc(context.env);
     directory =

@@ -7,6 +7,7 @@ import dev.leasehold.internal.lease.Directory.Terms;
 import dev.leasehold.internal.lease.DirectoryClient;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
+import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.lease.Membership;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Rpc;
@@ -34,6 +35,7 @@ final class Service implements Membership, Actor {
   private final Node keeperNode;
   private final Node engineNode;
   private final Rpc rpc;
+  private Locator locator;
 
   /** A call's reply, once it has come. */
   static final class Reply {
@@ -136,7 +138,7 @@ final class Service implements Membership, Actor {
 
   Placement locate(Key key) {
     Reply reply = new Reply();
-    execute(() -> directory.locate(key, reply::set));
+    execute(() -> locator.locate(key, reply::set));
     fleet.within(5000, () -> reply.came);
     return reply.placement;
   }
@@ -156,6 +158,7 @@ final class Service implements Membership, Actor {
   @Override
   public void joined(Lease lease, Layout layout) {
     leases.add(lease);
+    execute(() -> locator = new Locator(rpc, layout));
     execute(() -> directory = new DirectoryClient(rpc, layout, lease.member(), this::recalled));
   }
 

@@ -1,0 +1,28 @@
+package dev.leasehold.internal.lease;
+
+import dev.leasehold.internal.lease.Directory.Placement;
+import dev.leasehold.internal.lease.DirectoryMessages.Locate;
+import dev.leasehold.internal.lease.DirectoryMessages.Placed;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the directory who owns a key. That needs no member id, so it outlives an expiry. */
+public final class Locator {
+  private final List<Rpc.Group> partitions;
+
+  public Locator(Rpc rpc, Layout layout) {
+    partitions = layout.directories().stream().map(rpc::group).toList();
+  }
+
+  /** The reply is a hint; null means that nobody owns the key. */
+  public Call locate(Key key, Consumer<@Nullable Placement> reply) {
+    return partitions
+        .get(key.slot(partitions.size()))
+        .call(new Locate(key), answer -> reply.accept(((Placed) answer).placement()));
+  }
+}
