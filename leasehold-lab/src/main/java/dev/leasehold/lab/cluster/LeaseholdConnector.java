@@ -19,9 +19,10 @@ import java.time.Duration;
  * Starts a Leasehold member.
  *
  * @param json whether values are stored as JSON, not in their binary form
+ * @param callbackPool whether futures complete on the library's default pool
  */
-public record LeaseholdConnector(Access access, MovePolicy policy, boolean json)
-    implements Connector {
+public record LeaseholdConnector(
+    Access access, MovePolicy policy, boolean json, boolean callbackPool) implements Connector {
 
   /** Enough for a restart that meets an outage of the coordinator. */
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
@@ -40,9 +41,11 @@ public record LeaseholdConnector(Access access, MovePolicy policy, boolean json)
             .startTimeout(START_TIMEOUT)
             .movePolicy(policy)
             .maxMemoryBytes(Runtime.getRuntime().maxMemory() / 2)
-            .maxInFlight(MAX_IN_FLIGHT)
-            // The lab's callbacks are short and never block, so they need no thread of their own.
-            .callbackExecutor(Runnable::run);
+            .maxInFlight(MAX_IN_FLIGHT);
+    if (!callbackPool) {
+      // The lab's callbacks are short and never block, so they need no thread of their own.
+      builder.callbackExecutor(Runnable::run);
+    }
     if (access.postgres() != null) {
       builder.store(PostgresStore.at(access.postgres()));
     }

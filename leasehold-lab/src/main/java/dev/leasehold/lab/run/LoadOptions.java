@@ -56,6 +56,12 @@ final class LoadOptions {
   Values values = Values.BINARY;
 
   @Option(
+      names = "--callback-pool",
+      description =
+          "Completes Leasehold's futures on its default pool, not on the engine's thread.")
+  boolean callbackPool;
+
+  @Option(
       names = "--member-jvm",
       paramLabel = "OPTION",
       description = "One more option for the members' JVMs. It may be repeated.")
@@ -71,6 +77,6 @@ final class LoadOptions {
   }
 
   Connector connector(Access access) {
-    return new LeaseholdConnector(access, policy, values == Values.JSON);
+    return new LeaseholdConnector(access, policy, values == Values.JSON, callbackPool);
   }
 }
