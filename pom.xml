@@ -10,6 +10,7 @@
   <description>An in-process key-value cache whose owners hold leases on their keys.</description>
 
   <modules>
+    <module>leasehold-processes</module>
     <module>leasehold-core</module>
     <module>leasehold-server</module>
     <module>leasehold-testkit</module>

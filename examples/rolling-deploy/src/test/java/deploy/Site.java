@@ -3,6 +3,7 @@ package deploy;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
 import dev.leasehold.localpostgres.LocalPostgres;
+import dev.leasehold.processes.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ final class Site implements AutoCloseable {
     String leasehold = machine.folder.resolve("bin/leasehold").toString();
 
     List<String> coordinators =
-        Stream.generate(() -> "127.0.0.1:" + machine.freePorts()).limit(3).toList();
+        Stream.generate(() -> "127.0.0.1:" + Ports.reserve()).limit(3).toList();
     machine.run("certs", leasehold, "certs", "--out", "tls");
     machine.run(
         "init",
@@ -57,7 +58,9 @@ final class Site implements AutoCloseable {
     }
 
     machine.run("database-certs", leasehold, "certs", "--out", "database-tls");
-    int port = machine.freePorts();
+    // Under root, PostgreSQL runs as another user, who must reach its folder.
+    Files.setPosixFilePermissions(machine.folder, fromString("rwxr-xr-x"));
+    postgres = LocalPostgres.start(machine.folder.resolve("postgres"), 1, List.of(), machine);
     Files.writeString(
         machine.folder.resolve("application.properties"),
         """
@@ -69,11 +72,7 @@ final class Site implements AutoCloseable {
         leasehold.postgres.username=game
         leasehold.postgres.password=a+b&c=d e
         """
-            .formatted(String.join(",", coordinators), port));
-    // Under root, PostgreSQL runs as another user, who must reach its folder.
-    Files.setPosixFilePermissions(machine.folder, fromString("rwxr-xr-x"));
-    postgres =
-        LocalPostgres.start(machine.folder.resolve("postgres"), List.of(port), List.of(), machine);
+            .formatted(String.join(",", coordinators), postgres.primaryPort()));
   }
 
   /** Makes the service's database, which admits it only over TLS and with its password. */
@@ -103,7 +102,7 @@ final class Site implements AutoCloseable {
   }
 
   Instance start(String name, Path jar) throws IOException {
-    int port = machine.freePorts();
+    int port = Ports.reserve();
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     return new Instance(
         name,

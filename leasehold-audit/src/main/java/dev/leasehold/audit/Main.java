@@ -6,6 +6,7 @@ import dev.leasehold.audit.cluster.Run;
 import dev.leasehold.audit.cluster.Trial;
 import dev.leasehold.audit.record.Records;
 import dev.leasehold.audit.record.Request;
+import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,7 +74,7 @@ public final class Main implements Callable<Integer> {
     run.note("checked\n" + verdict);
     boolean passed = verdict.broken().isEmpty();
     if (passed && !keep && earlier == null) {
-      Run.execute(List.of("rm", "-r", run.folder().toString()));
+      Commands.run(List.of("rm", "-r", run.folder().toString()));
     }
     return passed ? 0 : 1;
   }

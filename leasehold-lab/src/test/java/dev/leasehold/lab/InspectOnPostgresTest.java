@@ -6,10 +6,10 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.lab.process.Processes;
 import dev.leasehold.localpostgres.Launcher;
 import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.postgres.PostgresStore;
+import dev.leasehold.processes.Ports;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.process.Server;
 import java.io.PrintWriter;
@@ -44,11 +44,9 @@ class InspectOnPostgresTest {
   @Test
   void theStoreIsReadThroughAMember() throws Exception {
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
-    try (Processes processes = new Processes(folder, List.of());
-        LocalPostgres postgres =
-            LocalPostgres.start(
-                folder, List.of(processes.freePorts(1)), List.of(), Launcher.loggingTo(folder))) {
-      Address coordinator = new Address("127.0.0.1", processes.freePorts(10));
+    try (LocalPostgres postgres =
+        LocalPostgres.start(folder, 1, List.of(), Launcher.loggingTo(folder))) {
+      Address coordinator = new Address("127.0.0.1", Ports.reserve());
       ClusterFile cluster = ClusterFile.create(List.of(coordinator), 1, List.of());
       cluster.write(folder.resolve("cluster.properties"));
       try (Server server = Server.start(cluster, coordinator, folder.resolve("coordinator"))) {

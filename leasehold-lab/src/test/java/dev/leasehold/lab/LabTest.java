@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.processes.Commands;
+import dev.leasehold.processes.Ports;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -103,7 +105,7 @@ class LabTest {
       List<ProcessHandle> started = up.descendants().toList();
       String config = " --config ~/cluster/data/cluster.properties";
       String host = "lab host trades --seconds 3 --hosts 2" + SMALL + config + " --host-index ";
-      String address = "127.0.0.1:" + processes.freePorts(1);
+      String address = "127.0.0.1:" + Ports.reserve();
 
       CompletableFuture<Integer> second = inThread(host + "1 --out ~/there");
       assertThat(execute(host + "0 --out ~/here")).as(errors.toString()).isZero();
@@ -130,8 +132,7 @@ class LabTest {
 
   private Process startCluster(Processes processes) throws IOException {
     List<String> arguments = List.of(arguments("cluster up --port 0 --folder ~/cluster"));
-    ProcessBuilder command =
-        new ProcessBuilder(Processes.java(List.of(), Main.class.getName(), arguments));
+    ProcessBuilder command = new ProcessBuilder(Commands.java(List.of(), Main.class, arguments));
     Process up = processes.start("cluster", "up", command).process();
     assertThat(up.inputReader().readLine()).startsWith("The cluster is up");
     return up;

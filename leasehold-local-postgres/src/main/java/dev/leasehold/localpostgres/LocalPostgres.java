@@ -1,6 +1,9 @@
 package dev.leasehold.localpostgres;
 
+import dev.leasehold.processes.Commands;
+import dev.leasehold.processes.Ports;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -33,21 +36,21 @@ public final class LocalPostgres implements AutoCloseable {
    *
    * @param folder for its files, which the caller deletes. Under root the server runs as {@code
    *     nobody}, who must be able to reach it.
-   * @param ports the primary's port and then, to have a synchronous standby, the standby's
+   * @param servers 1, or 2 to have a synchronous standby
    * @param settings lines for {@code postgresql.conf}
    */
   public static LocalPostgres start(
-      Path folder, List<Integer> ports, List<String> settings, Launcher launcher)
+      Path folder, int servers, List<String> settings, Launcher launcher)
       throws IOException, InterruptedException {
     LocalPostgres postgres = new LocalPostgres(new Programs(folder));
-    for (int port : ports) {
-      Path data = folder.toAbsolutePath().resolve("postgres-" + postgres.servers.size());
-      postgres.servers.add(new Server(data, port, postgres.programs, launcher));
+    for (int i = 0; i < servers; i++) {
+      Path data = folder.toAbsolutePath().resolve("postgres-" + i);
+      postgres.servers.add(new Server(data, Ports.reserve(), postgres.programs, launcher));
     }
     try {
       postgres.create(settings);
       return postgres;
-    } catch (IOException | InterruptedException e) {
+    } catch (IOException | UncheckedIOException | InterruptedException e) {
       postgres.close();
       throw e;
     }
@@ -55,7 +58,7 @@ public final class LocalPostgres implements AutoCloseable {
 
   private void create(List<String> settings) throws IOException, InterruptedException {
     String data = primary().data.toString();
-    Programs.run(
+    Commands.run(
         programs.command(
             "initdb",
             "-D",

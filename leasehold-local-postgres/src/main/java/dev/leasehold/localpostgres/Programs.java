@@ -1,9 +1,8 @@
 package dev.leasehold.localpostgres;
 
+import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -41,11 +40,10 @@ public final class Programs {
         throw new IOException(
             "There is no " + archive + ". Set LEASEHOLD_POSTGRES_BIN to PostgreSQL's bin folder.");
       }
-      Process tar = new ProcessBuilder("tar", "-xf", "-", "-C", folder.toString()).start();
-      try (OutputStream toTar = tar.getOutputStream()) {
-        new XZInputStream(packed).transferTo(toTar);
-      }
-      awaitSuccess("tar", tar, tar.getErrorStream());
+      Path tar = folder.resolve("programs.tar");
+      Files.copy(new XZInputStream(packed), tar);
+      Commands.run(List.of("tar", "-xf", tar.toString(), "-C", folder.toString()));
+      Files.delete(tar);
     }
     return folder.resolve("bin");
   }
@@ -64,23 +62,9 @@ public final class Programs {
   }
 
   /** Makes a folder belong to the user that runs the programs. */
-  static void giveAway(Path folder) throws IOException {
+  static void giveAway(Path folder) {
     if (ROOT) {
-      run(List.of("chown", "-R", NOBODY, folder.toString()));
-    }
-  }
-
-  /** Runs a command to its end. If it fails, the error holds its output. */
-  static void run(List<String> command) throws IOException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    awaitSuccess(String.join(" ", command), process, process.getInputStream());
-  }
-
-  private static void awaitSuccess(String what, Process process, InputStream output)
-      throws IOException {
-    String said = new String(output.readAllBytes(), StandardCharsets.UTF_8);
-    if (process.onExit().join().exitValue() != 0) {
-      throw new IOException(what + " failed:\n" + said);
+      Commands.run(List.of("chown", "-R", NOBODY, folder.toString()));
     }
   }
 }

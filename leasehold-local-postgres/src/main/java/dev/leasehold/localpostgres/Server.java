@@ -2,6 +2,7 @@ package dev.leasehold.localpostgres;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
+import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -56,7 +57,7 @@ final class Server {
   /** Ends it at once with no checkpoint, so that its next start is a crash recovery. */
   void crash() throws IOException {
     if (process != null && process.isAlive()) {
-      Programs.run(programs.command("pg_ctl", "kill", "QUIT", Long.toString(process.pid())));
+      Commands.run(programs.command("pg_ctl", "kill", "QUIT", Long.toString(process.pid())));
       process.onExit().join();
     }
   }
@@ -140,7 +141,7 @@ final class Server {
   /** Stops the server and deletes its data. */
   void wipe() throws IOException {
     crash();
-    Programs.run(List.of("rm", "-rf", data.toString()));
+    Commands.run(List.of("rm", "-rf", data.toString()));
   }
 
   /** Copies a tree whose files may vanish meanwhile, as the log's replay allows. */

@@ -2,6 +2,7 @@ package dev.leasehold.postgres;
 
 import dev.leasehold.localpostgres.Launcher;
 import dev.leasehold.localpostgres.Programs;
+import dev.leasehold.processes.Ports;
 import dev.leasehold.testkit.StoreClient;
 import dev.leasehold.testkit.StoreContract;
 import java.nio.file.Files;
@@ -26,7 +27,7 @@ class PgBouncerContractTest extends StoreContract {
 
   @BeforeAll
   static void startPgBouncer() throws Exception {
-    port = TestServer.freePorts(1).get(0);
+    port = Ports.reserve();
     Path users = Files.writeString(SERVER.folder.resolve("users"), "\"postgres\" \"\"\n");
     Path settings =
         Files.writeString(

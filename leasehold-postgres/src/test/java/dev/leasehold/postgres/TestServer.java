@@ -6,8 +6,6 @@ import dev.leasehold.server.disk.Folders;
 import dev.leasehold.store.Store;
 import dev.leasehold.testkit.StoreClient;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -18,7 +16,6 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -42,7 +39,7 @@ final class TestServer
   @Override
   public void beforeAll(ExtensionContext context) throws Exception {
     folder = Files.createTempDirectory("leasehold-postgres");
-    postgres = LocalPostgres.start(folder, freePorts(2), List.of(), Launcher.loggingTo(folder));
+    postgres = LocalPostgres.start(folder, 2, List.of(), Launcher.loggingTo(folder));
   }
 
   @Override
@@ -64,26 +61,6 @@ final class TestServer
       postgres.close();
     }
     Folders.delete(folder);
-  }
-
-  /** Below the ports of outgoing connections, so that none is taken while its server restarts. */
-  static List<Integer> freePorts(int count) {
-    return new Random()
-        .ints(5500, 10_000)
-        .distinct()
-        .limit(1000)
-        .filter(TestServer::isFree)
-        .limit(count)
-        .boxed()
-        .toList();
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException taken) {
-      return false;
-    }
   }
 
   StoreClient connect(Store.Provider provider) {

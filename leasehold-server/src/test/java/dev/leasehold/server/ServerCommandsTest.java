@@ -9,6 +9,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.processes.Commands;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.process.Server;
@@ -74,16 +75,10 @@ class ServerCommandsTest {
   }
 
   private Process startProcess(Address address) throws IOException {
-    return new ProcessBuilder(
-            ProcessHandle.current().info().command().orElseThrow(),
-            "-Djava.io.tmpdir=" + Files.createDirectories(root.resolve("temporary")),
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName(),
-            "server",
-            "--config=" + config(),
-            "--listen=" + address,
-            "--data=" + data(address))
+    String temporary = "-Djava.io.tmpdir=" + Files.createDirectories(root.resolve("temporary"));
+    List<String> arguments =
+        List.of("server", "--config=" + config(), "--listen=" + address, "--data=" + data(address));
+    return new ProcessBuilder(Commands.java(List.of(temporary), Main.class, arguments))
         .redirectErrorStream(true)
         .start();
   }

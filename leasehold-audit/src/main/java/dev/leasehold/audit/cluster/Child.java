@@ -2,6 +2,7 @@ package dev.leasehold.audit.cluster;
 
 import dev.leasehold.audit.check.Rule;
 import dev.leasehold.audit.member.Member;
+import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -137,8 +138,7 @@ final class Child {
   }
 
   private void signal(String signal) {
-    // It fails only if another fault has just killed the process.
-    Run.execute(List.of("sh", "-c", "kill -" + signal + " " + pid() + " || true"));
+    Commands.signal(signal, List.of(process.toHandle()));
   }
 
   @Override

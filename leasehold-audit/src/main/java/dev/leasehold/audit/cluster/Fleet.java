@@ -3,7 +3,7 @@ package dev.leasehold.audit.cluster;
 import dev.leasehold.audit.member.Member;
 import dev.leasehold.audit.record.Records;
 import dev.leasehold.audit.record.Request;
-import java.nio.file.Path;
+import dev.leasehold.processes.Commands;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,16 +86,18 @@ final class Fleet implements AutoCloseable {
   }
 
   private Seated start(int seat, int process, double rate) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    // One seat gets the optimizing compiler, whose reorderings can show a data race.
-    command.add("-XX:TieredStopAtLevel=" + (seat == 0 ? 4 : 1));
-    command.addAll(List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx512m"));
-    command.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
-    command.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Member.class.getName()));
-    command.addAll(cluster);
-    command.addAll(List.of("" + seat, "" + process, "" + random.nextLong(), "" + rate));
+    List<String> options =
+        List.of(
+            // One seat gets the optimizing compiler, whose reorderings can show a data race.
+            "-XX:TieredStopAtLevel=" + (seat == 0 ? 4 : 1),
+            "-XX:+UseSerialGC",
+            "-Xms32m",
+            "-Xmx512m",
+            "-Dorg.slf4j.simpleLogger.showDateTime=true",
+            "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
+    List<String> arguments = new ArrayList<>(cluster);
+    arguments.addAll(List.of("" + seat, "" + process, "" + random.nextLong(), "" + rate));
+    List<String> command = Commands.java(options, Member.class, arguments);
     return new Seated(
         new Child("member-" + process, new ProcessBuilder(command), run, this::hear), process);
   }

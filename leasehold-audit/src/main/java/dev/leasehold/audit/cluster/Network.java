@@ -1,6 +1,7 @@
 package dev.leasehold.audit.cluster;
 
 import dev.leasehold.audit.record.Call;
+import dev.leasehold.processes.Commands;
 import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.util.ArrayList;
@@ -64,7 +65,7 @@ final class Network {
 
   private static List<String> ports(Child victim) {
     return SOCKET
-        .matcher(Run.execute(List.of("ss", "-Htanp")))
+        .matcher(Commands.run(List.of("ss", "-Htanp")))
         .results()
         .filter(socket -> Long.parseLong(socket.group(2)) == victim.pid())
         .map(socket -> socket.group(1))
@@ -72,6 +73,6 @@ final class Network {
   }
 
   private static void tc(List<String> commands) {
-    Run.execute(List.of("sh", "-c", "echo \"$0\" | tc -batch -", String.join("\n", commands)));
+    Commands.run(List.of("sh", "-c", "echo \"$0\" | tc -batch -", String.join("\n", commands)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.audit.cluster;
 
+import dev.leasehold.processes.Commands;
 import java.util.List;
 
 /** One server's address and folder, and the process that has them now. */
@@ -32,21 +33,21 @@ final class Replica {
   }
 
   void wipe() {
-    Run.execute(List.of("rm", "-r", data));
+    Commands.run(List.of("rm", "-r", data));
   }
 
   /** Copies the folder as a snapshot of the disk would. */
   void copyDisk() {
     child.pause();
     // A thread that is inside a system call stops only after it, so a file may still vanish.
-    Run.execute(List.of("sh", "-c", "sleep 0.3 && cp -a \"$0\" \"$0.old\"", data));
+    Commands.run(List.of("sh", "-c", "sleep 0.3 && cp -a \"$0\" \"$0.old\"", data));
     child.resume();
   }
 
   /** Puts the copy in the folder's place. */
   void rollBack() {
     wipe();
-    Run.execute(List.of("mv", data + ".old", data));
+    Commands.run(List.of("mv", data + ".old", data));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.leasehold.audit.cluster;
 
+import dev.leasehold.processes.Commands;
+import dev.leasehold.processes.Ports;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,15 +12,15 @@ final class Servers {
   private static final int REPLICAS = 3;
 
   private final List<List<Replica>> groups = new ArrayList<>();
-  private final int firstPort;
+  private final int[] ports;
 
-  Servers(Run run, int shards, int firstPort) {
-    this.firstPort = firstPort;
+  Servers(Run run, int shards) {
+    ports = IntStream.generate(Ports::reserve).limit((shards + 1L) * REPLICAS).toArray();
     List<String> init = command("init", run, "--directories=2", "--coordinators", coordinators());
     for (int group = 1; group <= shards; group++) {
       init.add("--shard=" + String.join(",", addresses(group)));
     }
-    Run.execute(init);
+    Commands.run(init);
     for (int group = 0; group <= shards; group++) {
       String name = group == 0 ? "coordinator" : "shard-" + (group - 1);
       List<String> addresses = addresses(group);
@@ -67,7 +69,7 @@ final class Servers {
 
   private List<String> addresses(int group) {
     return IntStream.range(0, REPLICAS)
-        .mapToObj(i -> "127.0.0.1:" + (firstPort + 10 * (group * REPLICAS + i)))
+        .mapToObj(i -> "127.0.0.1:" + ports[group * REPLICAS + i])
         .toList();
   }
 }

@@ -38,9 +38,6 @@ public final class Trial {
   @Option(names = "--seed", description = "Draws the faults and the traffic.")
   long seed = 1;
 
-  @Option(names = "--port", description = "The first of the ports to use, 30 for each group.")
-  int port = 12000;
-
   @Option(names = "--partitions", description = "Also drops packets. See docs/promises.md.")
   boolean partitions;
 
@@ -54,7 +51,7 @@ public final class Trial {
   public void record(Run run) throws IOException, InterruptedException, ExecutionException {
     SplittableRandom random = new SplittableRandom(seed);
     Network network = partitions ? new Network() : null;
-    Servers servers = new Servers(run, shards, port);
+    Servers servers = new Servers(run, shards);
     try (LocalPostgres postgres = shards == 0 ? startPostgres(run) : null;
         Fleet fleet =
             new Fleet(
@@ -86,7 +83,7 @@ public final class Trial {
   private LocalPostgres startPostgres(Run run) throws IOException, InterruptedException {
     return LocalPostgres.start(
         run.folder().resolve("postgres"),
-        List.of(port + 30, port + 31),
+        2,
         List.of("max_connections = " + (100 + 4 * members)),
         Launcher.loggingTo(run.folder()));
   }

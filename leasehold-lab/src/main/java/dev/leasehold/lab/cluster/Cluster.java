@@ -6,6 +6,8 @@ import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.lab.process.TunedPostgres;
 import dev.leasehold.localpostgres.LocalPostgres;
+import dev.leasehold.processes.Commands;
+import dev.leasehold.processes.Ports;
 import dev.leasehold.server.Main;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,19 +50,19 @@ public final class Cluster implements AutoCloseable {
   private final ReplicaClient replicas;
   private final @Nullable LocalPostgres postgres;
 
-  /** Hands out the first port of each server in turn. */
-  public interface Ports {
-    int next() throws IOException;
-  }
-
   /**
    * Starts the cluster whose data is in the processes' folder, or a new one, and waits for it.
    *
+   * @param ports hands out the first port of each server in turn
    * @param members how many will join at once
    * @param audits where the servers keep their records for the checker, or null for nowhere
    */
   public Cluster(
-      Processes processes, ClusterOptions options, Ports ports, int members, @Nullable Path audits)
+      Processes processes,
+      ClusterOptions options,
+      IntSupplier ports,
+      int members,
+      @Nullable Path audits)
       throws IOException, InterruptedException {
     Path data = processes.data();
     if (!Files.exists(data.resolve(FILE))) {
@@ -68,7 +71,7 @@ public final class Cluster implements AutoCloseable {
     file = ClusterFile.read(data.resolve(FILE));
 
     for (Address server : file.servers()) {
-      if (!Processes.isFree(server.port())) {
+      if (!Ports.isFree(server.port())) {
         throw new IOException(server + " is in use; is a cluster up already?");
       }
     }
@@ -92,7 +95,7 @@ public final class Cluster implements AutoCloseable {
         String suffix = coordinator ? Audits.COORDINATOR_SUFFIX : Audits.STORE_SUFFIX;
         arguments.add("--audit=" + audits.resolve(name + suffix));
       }
-      List<String> command = Processes.java(jvm, CuttableServer.class.getName(), arguments);
+      List<String> command = Commands.java(jvm, CuttableServer.class, arguments);
       Server server = new Server(processes, name, each.getValue(), data.resolve(name), command);
       servers.put(each.getValue(), server);
       server.start();
@@ -105,7 +108,7 @@ public final class Cluster implements AutoCloseable {
     awaitHealth();
   }
 
-  private static ClusterFile describe(ClusterOptions options, Ports ports, Path data)
+  private static ClusterFile describe(ClusterOptions options, IntSupplier ports, Path data)
       throws IOException {
     if (options.shards < 1 || (options.replicas != 3 && options.replicas != 5)) {
       throw new IllegalArgumentException("--shards must be at least 1, and --replicas 3 or 5");
@@ -115,7 +118,7 @@ public final class Cluster implements AutoCloseable {
     for (int group = 0; group <= shards; group++) {
       groups.add(new ArrayList<>());
       for (int replica = 0; replica < options.replicas; replica++) {
-        groups.get(group).add(new Address(LOOPBACK, ports.next()));
+        groups.get(group).add(new Address(LOOPBACK, ports.getAsInt()));
       }
     }
     return ClusterFile.create(groups.get(0), options.directories, groups.subList(1, groups.size()))

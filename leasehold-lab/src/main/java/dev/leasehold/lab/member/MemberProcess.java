@@ -3,6 +3,7 @@ package dev.leasehold.lab.member;
 import dev.leasehold.lab.process.Child;
 import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public final class MemberProcess {
     // Servers that got one thread's share among a thousand members could never keep a leader.
     List<String> command =
         new ArrayList<>(settings.members() > JvmOptions.LARGE_FLEET ? List.of("nice") : List.of());
-    command.addAll(Processes.java(jvmOptions, MemberMain.class.getName(), List.of()));
+    command.addAll(Commands.java(jvmOptions, MemberMain.class, List.of()));
     child = processes.start(KIND, name, new ProcessBuilder(command));
     pipe = new Pipe(child.process().getInputStream(), child.process().getOutputStream());
     Thread reader = new Thread(this::readReplies, name);

@@ -5,6 +5,7 @@ import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.cluster.ClusterOptions;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.lab.process.Usage;
+import dev.leasehold.processes.Ports;
 import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,13 +57,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     }
     Path folder = Files.createTempDirectory("leasehold-coordinator");
     try (Processes processes = new Processes(folder, List.of(folder));
-        Cluster servers =
-            new Cluster(
-                processes,
-                cluster,
-                () -> processes.freePorts(Cluster.PORTS_PER_SERVER),
-                members,
-                null)) {
+        Cluster servers = new Cluster(processes, cluster, Ports::reserve, members, null)) {
       for (int i = 0; i < members; i++) {
         fleet.add(
             new BareMember(servers.file().coordinators(), servers.file().protection().load()));

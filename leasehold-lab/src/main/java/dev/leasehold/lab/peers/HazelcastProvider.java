@@ -6,6 +6,7 @@ import com.hazelcast.config.SerializerConfig;
 import com.hazelcast.core.Hazelcast;
 import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.processes.Ports;
 import java.io.IOException;
 import java.util.List;
 import java.util.StringJoiner;
@@ -22,7 +23,7 @@ final class HazelcastProvider implements Backend.Provider {
     var servers = new StringJoiner(" ");
     servers.add(database.start(processes, members * (WriteThrough.CONNECTIONS + 1)));
     for (int member = 0; member < members; member++) {
-      servers.add(Integer.toString(processes.freePorts(1)));
+      servers.add(Integer.toString(Ports.reserve()));
     }
     return servers.toString();
   }

@@ -3,6 +3,7 @@ package dev.leasehold.lab.peers;
 import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.process.Child;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.processes.Ports;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +43,7 @@ final class ValkeyProvider implements Backend.Provider {
   public String startServers(Processes processes, int members)
       throws IOException, InterruptedException {
     String program = program().orElseThrow(() -> new IOException(NOT_INSTALLED)).toString();
-    int firstPort = processes.freePorts(SHARDS * REPLICAS);
+    int firstPort = Ports.reserve();
     List<Child> primaries = new ArrayList<>();
     for (int i = 0; i < SHARDS * REPLICAS; i++) {
       String name = "valkey-" + i % SHARDS + "-" + i / SHARDS;

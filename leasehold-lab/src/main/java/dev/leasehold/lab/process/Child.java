@@ -1,5 +1,6 @@
 package dev.leasehold.lab.process;
 
+import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -50,17 +51,8 @@ public final class Child {
   }
 
   /** Sends processes a signal, such as STOP or CONT, all at once. */
-  public static void signal(String signal, List<Child> children) throws IOException {
-    List<String> ids =
-        children.stream().filter(c -> c.process.isAlive()).map(c -> "" + c.process.pid()).toList();
-    if (ids.isEmpty()) {
-      return;
-    }
-    String command = "kill -" + signal + " " + String.join(" ", ids);
-    Process shell = new ProcessBuilder("sh", "-c", command).inheritIO().start();
-    if (shell.onExit().join().exitValue() != 0) {
-      throw new IOException(command + " failed");
-    }
+  public static void signal(String signal, List<Child> children) {
+    Commands.signal(signal, children.stream().map(child -> child.process.toHandle()).toList());
   }
 
   /** Adds a line to its log. */

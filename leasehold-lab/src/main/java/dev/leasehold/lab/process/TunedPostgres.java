@@ -29,13 +29,9 @@ public final class TunedPostgres {
     List<String> settings = new ArrayList<>(SETTINGS);
     settings.add("max_connections = " + (connections + SPARE_CONNECTIONS));
     settings.addAll(List.of(moreSettings));
-    List<Integer> ports = new ArrayList<>();
-    while (ports.size() < servers) {
-      ports.add(processes.freePorts(1));
-    }
     return LocalPostgres.start(
         processes.data(),
-        ports,
+        servers,
         settings,
         (name, command) -> processes.start("postgres", name, command).process());
   }

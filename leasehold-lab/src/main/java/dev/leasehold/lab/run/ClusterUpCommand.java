@@ -3,6 +3,7 @@ package dev.leasehold.lab.run;
 import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.cluster.ClusterOptions;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.processes.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (port != 0 && !Processes.isFree(port)) {
+    if (port != 0 && !Ports.isFree(port)) {
       throw new IOException(
           "Port " + port + " is in use. Is a cluster up already? --port picks others");
     }
@@ -43,7 +44,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
             new Cluster(
                 processes,
                 ClusterOptions.small(),
-                () -> port == 0 ? processes.freePorts(step) : next.getAndAdd(step),
+                () -> port == 0 ? Ports.reserve() : next.getAndAdd(step),
                 0,
                 null)) {
       System.out.printf(

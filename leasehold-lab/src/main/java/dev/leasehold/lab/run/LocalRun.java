@@ -14,6 +14,7 @@ import dev.leasehold.lab.member.Connector;
 import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.peers.Peers;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.processes.Ports;
 import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,11 +73,7 @@ final class LocalRun implements AutoCloseable {
     if (options.backend.equals(LocalOptions.LEASEHOLD)) {
       cluster =
           new Cluster(
-              processes,
-              options.cluster,
-              () -> processes.freePorts(Cluster.PORTS_PER_SERVER),
-              world.members(),
-              faulty ? records : null);
+              processes, options.cluster, Ports::reserve, world.members(), faulty ? records : null);
       say.accept("started " + cluster.servers().size() + " servers");
       connector = options.load.connector(cluster.access());
     } else {

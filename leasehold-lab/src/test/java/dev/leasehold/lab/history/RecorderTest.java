@@ -2,7 +2,7 @@ package dev.leasehold.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.lab.process.Processes;
+import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,8 +29,7 @@ class RecorderTest {
   @Test
   void writesThatAKilledProcessSentAreOnRecord() throws Exception {
     Process victim =
-        new ProcessBuilder(
-                Processes.java(List.of(), getClass().getName(), List.of(folder.toString())))
+        new ProcessBuilder(Commands.java(List.of(), getClass(), List.of(folder.toString())))
             .start();
     try {
       assertThat(victim.getInputStream().read()).isNotNegative();
