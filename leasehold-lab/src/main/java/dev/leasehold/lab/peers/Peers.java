@@ -10,17 +10,18 @@ import java.util.Objects;
 public final class Peers {
   private Peers() {}
 
-  /** Returns the peer of that name: postgres, valkey or hazelcast. */
+  /** Returns the peer of that name: postgres, valkey, valkey-replicas or hazelcast. */
   public static Backend.Provider provider(String name) {
     return switch (name) {
       case "postgres" -> new PostgresProvider();
-      case "valkey" -> new ValkeyProvider();
+      case "valkey" -> new ValkeyProvider(ValkeyProvider.Synced.PRIMARY_AND_A_REPLICA);
+      case "valkey-replicas" -> new ValkeyProvider(ValkeyProvider.Synced.BOTH_REPLICAS);
       case "hazelcast" -> new HazelcastProvider();
       default ->
           throw new IllegalArgumentException(
               "There is no backend '"
                   + name
-                  + "'; there are leasehold, postgres, valkey and hazelcast");
+                  + "'; there are leasehold, postgres, valkey, valkey-replicas and hazelcast");
     };
   }
 

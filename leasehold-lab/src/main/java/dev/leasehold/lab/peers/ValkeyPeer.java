@@ -28,8 +28,10 @@ final class ValkeyPeer extends Peer {
   private final List<Lanes<byte[], @Nullable Value>> reads = new ArrayList<>();
   private final List<Lanes<Request, byte[]>> writes = new ArrayList<>();
   private final byte[] script;
+  private final boolean primarySyncs;
 
-  ValkeyPeer(int firstPort, int shards) {
+  ValkeyPeer(int firstPort, int shards, ValkeyProvider.Synced synced) {
+    primarySyncs = synced == ValkeyProvider.Synced.PRIMARY_AND_A_REPLICA;
     byte[] digest = {};
     for (int shard = 0; shard < shards; shard++) {
       Connection reader = open(firstPort + shard);
@@ -63,15 +65,13 @@ final class ValkeyPeer extends Peer {
     return values;
   }
 
-  private static List<byte[]> writeAll(Connection connection, List<Request> requests)
-      throws IOException {
+  private List<byte[]> writeAll(Connection connection, List<Request> requests) throws IOException {
     requests.forEach(request -> connection.sendCommand(request.command, request.arguments));
-    String replicas = ValkeyProvider.PRIMARY_SYNCS ? "1" : "2";
+    String replicas = primarySyncs ? "1" : "2";
     // WAITAOF alone is slow to hear of the replicas' syncs, and pipelined behind WAIT it can hang.
     connection.sendCommand(Command.WAIT, replicas, "0");
     List<Object> replies = connection.getMany(requests.size() + 1);
-    connection.sendCommand(
-        Command.WAITAOF, ValkeyProvider.PRIMARY_SYNCS ? "1" : "0", replicas, "0");
+    connection.sendCommand(Command.WAITAOF, primarySyncs ? "1" : "0", replicas, "0");
     connection.getOne();
     for (Object reply : replies) {
       if (reply instanceof Exception e) {

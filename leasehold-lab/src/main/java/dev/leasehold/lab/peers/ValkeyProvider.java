@@ -19,13 +19,6 @@ import redis.clients.jedis.exceptions.JedisConnectionException;
 final class ValkeyProvider implements Backend.Provider {
   static final String HOST = "127.0.0.1";
 
-  /**
-   * A write is synced on the primary and a replica or, so that no read waits for a sync, on both
-   * replicas.
-   */
-  static final boolean PRIMARY_SYNCS =
-      !Boolean.parseBoolean(System.getenv("LEASEHOLD_VALKEY_SYNC_REPLICAS_ONLY"));
-
   private static final int SHARDS = 4;
   private static final int REPLICAS = 3;
   private static final int START_MILLIS = 30_000;
@@ -38,6 +31,20 @@ final class ValkeyProvider implements Backend.Provider {
           + HOST
           + " --appendonly yes --auto-aof-rewrite-min-size 2gb"
           + " --repl-diskless-sync-delay 0 --maxclients 100000";
+
+  /** Which two of a shard's three servers have synced a write before it is answered. */
+  enum Synced {
+    /** All three sync every write, and either replica may be slow or away. */
+    PRIMARY_AND_A_REPLICA,
+    /** The primary never waits for its disk, so no read does. No replica may be away. */
+    BOTH_REPLICAS
+  }
+
+  private final Synced synced;
+
+  ValkeyProvider(Synced synced) {
+    this.synced = synced;
+  }
 
   @Override
   public String startServers(Processes processes, int members)
@@ -52,7 +59,7 @@ final class ValkeyProvider implements Backend.Provider {
           new ArrayList<>(List.of(program, "--dir", folder.toString(), "--save", ""));
       String role =
           i < SHARDS
-              ? "--appendfsync " + (PRIMARY_SYNCS ? "always" : "no")
+              ? "--appendfsync " + (synced == Synced.BOTH_REPLICAS ? "no" : "always")
               : "--appendfsync always --replicaof " + HOST + " " + (firstPort + i % SHARDS);
       command.addAll(
           List.of((SETTINGS + " --port " + (firstPort + i) + " " + role).split(" ", -1)));
@@ -88,7 +95,7 @@ final class ValkeyProvider implements Backend.Provider {
 
   @Override
   public Backend connect(String servers, int member, int members) {
-    return new ValkeyPeer(Integer.parseInt(servers), SHARDS);
+    return new ValkeyPeer(Integer.parseInt(servers), SHARDS, synced);
   }
 
   static Optional<Path> program() {

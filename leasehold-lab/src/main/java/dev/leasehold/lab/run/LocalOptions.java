@@ -16,7 +16,8 @@ final class LocalOptions {
   @Option(
       names = "--backend",
       paramLabel = "NAME",
-      description = "leasehold, postgres, valkey or hazelcast. Default: leasehold.")
+      description =
+          "leasehold, postgres, valkey, valkey-replicas or hazelcast. Default: leasehold.")
   String backend = LEASEHOLD;
 
   @Option(names = "--json", paramLabel = "FILE", description = "Writes all figures to this file.")

@@ -33,10 +33,11 @@ class PeersTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"postgres", "valkey", "hazelcast"})
+  @ValueSource(strings = {"postgres", "valkey", "valkey-replicas", "hazelcast"})
   void writesApplyOnceAndRefusalsStick(String name) throws Exception {
     assumeTrue(
-        !name.equals("valkey") || ValkeyProvider.program().isPresent(), "Valkey is not installed");
+        !name.startsWith("valkey") || ValkeyProvider.program().isPresent(),
+        "Valkey is not installed");
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
     Backend.Provider provider = Peers.provider(name);
     try (var processes = new Processes(folder, List.of());
