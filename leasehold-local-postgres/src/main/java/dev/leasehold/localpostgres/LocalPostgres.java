@@ -87,7 +87,7 @@ public final class LocalPostgres implements AutoCloseable {
   /** Returns the JDBC URL of a database, on whichever server is primary. */
   public String url(String database) {
     List<String> hosts = servers.stream().map(server -> "127.0.0.1:" + server.port).toList();
-    return "jdbc:postgresql://%s/%s?user=postgres&targetServerType=primary"
+    return "jdbc:postgresql://%s/%s?user=postgres&targetServerType=primary&hostRecheckSeconds=0"
         .formatted(String.join(",", hosts), database);
   }
 

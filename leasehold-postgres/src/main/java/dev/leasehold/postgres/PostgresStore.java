@@ -1,8 +1,11 @@
 package dev.leasehold.postgres;
 
 import dev.leasehold.store.Store;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Properties;
@@ -10,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
 /**
@@ -22,8 +26,12 @@ public final class PostgresStore implements Store.Provider {
   private static final String TLS_HINT =
       " Beyond loopback, the URL needs sslrootcert=FILE, or sslmode=disable for plaintext.";
 
-  /** No connection, a cancelled wait for the standby, a restart, a lock, or a standby's refusal. */
-  private static final Pattern OUTAGES = Pattern.compile("0800[0136]|01...|57...|55P03|25006");
+  /**
+   * No connection, a cancelled wait for the standby, a restart, a lock, a standby's refusal, no
+   * connection to spare, or PgBouncer's one code for all its errors.
+   */
+  private static final Pattern OUTAGES =
+      Pattern.compile("0800[0136]|01...|57...|55P03|25006|53300|08P01");
 
   private final Session.Connector connector;
 
@@ -84,12 +92,22 @@ public final class PostgresStore implements Store.Provider {
     } catch (SQLException e) {
       String reason = Session.reason(e);
       String message = "Cannot keep data in PostgreSQL: " + reason;
-      if (reason.contains("SSL")) {
+      if (reason.contains("SSL") && !isBrokenConnection(e)) {
         throw new IllegalStateException(message + TLS_HINT, e);
       }
       throw OUTAGES.matcher(String.valueOf(e.getSQLState())).matches()
           ? new UncheckedIOException(message, new IOException(e))
           : new IllegalStateException(message, e);
     }
+  }
+
+  /**
+   * The driver reports a server that went away during the handshake as it does a bad certificate.
+   */
+  private static boolean isBrokenConnection(@Nullable Throwable failure) {
+    return failure instanceof EOFException
+        || failure instanceof SocketException
+        || failure instanceof SocketTimeoutException
+        || (failure != null && isBrokenConnection(failure.getCause()));
   }
 }

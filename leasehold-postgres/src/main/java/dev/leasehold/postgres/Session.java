@@ -7,8 +7,13 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
@@ -25,7 +30,32 @@ final class Session implements AutoCloseable {
   /** How long the server may be silent before it counts as gone. */
   static final int PATIENCE_SECONDS = 5;
 
+  /** A statement up to this size fits a socket's empty buffer, so sending it cannot block. */
+  private static final long SMALL_BYTES = 32 << 10;
+
+  private static final long SLOWEST_BYTES_PER_SECOND = 2 << 20;
+
+  /** What a batch's small columns take for each element of a column of bytes, at most. */
+  private static final int ELEMENT_BYTES = 48;
+
+  /** Runs what may block for as long as the system keeps a dead connection. */
+  private static final ExecutorService HELPERS =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "leasehold-postgres-helper");
+            thread.setDaemon(true);
+            return thread;
+          });
+
   private static final String WRITES_LOST = "LH001";
+
+  /**
+   * Checks again, since a pooler may give this statement to another server, which lacks nothing.
+   */
+  private static final String HALT_IF_BEHIND =
+      "CALL leasehold.halt(CASE WHEN NOT pg_is_in_recovery() AND leasehold.is_behind(?)"
+          + " THEN ?::uuid END, NULL)";
+
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
   private final Connector connector;
@@ -50,9 +80,9 @@ final class Session implements AutoCloseable {
   <T> T call(Class<T> answer, String procedure, @Nullable UUID lineage, Object... arguments)
       throws SQLException {
     long number = ++calls;
+    long[] ticket = progress.ticket(lane, number);
     @Nullable Object[] all =
-        Stream.concat(Stream.of(progress.ticket(lane, number), lineage), Stream.of(arguments))
-            .toArray();
+        Stream.concat(Stream.of(ticket, lineage), Stream.of(arguments)).toArray();
     try {
       T result =
           query(
@@ -64,14 +94,48 @@ final class Session implements AutoCloseable {
     } catch (SQLException e) {
       if (WRITES_LOST.equals(e.getSQLState())) {
         // Members that saw none of the lost writes cannot tell, and would build on what is left.
-        query(Boolean.class, "CALL leasehold.halt(?, NULL)", lineage);
+        query(Boolean.class, HALT_IF_BEHIND, ticket, lineage);
       }
       throw e;
     }
   }
 
   <T> T query(Class<T> answer, String sql, @Nullable Object... arguments) throws SQLException {
-    try (PreparedStatement statement = connection().prepareStatement(sql)) {
+    Connection open = connection();
+    long bytes = bytes(arguments);
+    if (bytes <= SMALL_BYTES) {
+      return answer.cast(run(open, sql, arguments));
+    }
+    // The driver's timeout covers only reading. A write to a server that has vanished would block
+    // until the system gives up, which takes a quarter of an hour.
+    Future<Object> result = HELPERS.submit(() -> run(open, sql, arguments));
+    try {
+      long seconds = 2L * PATIENCE_SECONDS + bytes / SLOWEST_BYTES_PER_SECOND;
+      return answer.cast(result.get(seconds, TimeUnit.SECONDS));
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof SQLException cause ? cause : new SQLException(e.getCause());
+    } catch (TimeoutException | InterruptedException e) {
+      connection = null;
+      HELPERS.execute(() -> discard(open));
+      throw new SQLException("The server did not take a batch in time.", e);
+    }
+  }
+
+  private static long bytes(@Nullable Object[] arguments) {
+    long bytes = 0;
+    for (Object argument : arguments) {
+      if (argument instanceof byte[][] column) {
+        for (byte[] element : column) {
+          bytes += ELEMENT_BYTES + (element == null ? 0 : element.length);
+        }
+      }
+    }
+    return bytes;
+  }
+
+  private static Object run(Connection open, String sql, @Nullable Object[] arguments)
+      throws SQLException {
+    try (PreparedStatement statement = open.prepareStatement(sql)) {
       // A named statement would be lost when a pooler changes the server connection.
       statement.unwrap(PGStatement.class).setPrepareThreshold(0);
       for (int i = 0; i < arguments.length; i++) {
@@ -80,7 +144,7 @@ final class Session implements AutoCloseable {
       try (ResultSet result = statement.executeQuery()) {
         refuseWarning(statement.getWarnings());
         result.next();
-        return answer.cast(result.getObject(1));
+        return result.getObject(1);
       }
     }
   }
@@ -123,13 +187,24 @@ final class Session implements AutoCloseable {
   /** From another thread: ends the statement that is waiting, if there is one. */
   void abort() {
     Connection open = connection;
+    if (open != null) {
+      HELPERS.execute(() -> abort(open));
+    }
+  }
+
+  /** With TLS, this waits for a write that is blocked. */
+  private static void abort(Connection open) {
     try {
-      if (open != null) {
-        open.abort(Runnable::run);
-      }
+      open.abort(Runnable::run);
     } catch (SQLException e) {
       LOG.debug("Could not abort a connection", e);
     }
+  }
+
+  /** A pool counts a connection as taken until it is closed, even if it has been aborted. */
+  private static void discard(Connection open) {
+    abort(open);
+    close(open);
   }
 
   /** Drops the connection. The next statement makes a new one. */
@@ -137,10 +212,14 @@ final class Session implements AutoCloseable {
   public void close() {
     Connection open = connection;
     connection = null;
+    if (open != null) {
+      close(open);
+    }
+  }
+
+  private static void close(Connection open) {
     try {
-      if (open != null) {
-        open.close();
-      }
+      open.close();
     } catch (SQLException e) {
       LOG.debug("Could not close a connection", e);
     }

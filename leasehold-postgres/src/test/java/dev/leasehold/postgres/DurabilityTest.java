@@ -108,6 +108,24 @@ class DurabilityTest {
   }
 
   @Test
+  void aCommitWhoseServerProcessIsEndedWhileItWaitsForTheStandbyIsNotAcknowledged()
+      throws Exception {
+    TestMember owner = SERVER.member("owner");
+    owner.create("ada", "old");
+    SERVER.postgres.stopStandby();
+    var commit = owner.commit(write("ada", 1, 2, "new"));
+    awaitCommitWaitingForStandby();
+
+    SERVER.sql("select pg_terminate_backend(pid, 60000)" + WAITING_FOR_STANDBY);
+
+    awaitCommitWaitingForStandby();
+    assertThat(SERVER.sql("select version from leasehold.rows")).containsExactly("2");
+    assertThat(commit).isNotDone();
+    SERVER.postgres.startStandby();
+    assertThat(commit.get()).isTrue();
+  }
+
+  @Test
   void resendsLeaveNoPileOfServerProcessesWhileTheStandbyIsAway() throws Exception {
     TestMember owner = SERVER.member("owner");
     SERVER.postgres.stopStandby();

@@ -1,15 +1,19 @@
 package dev.leasehold.postgres;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.leasehold.localpostgres.Launcher;
 import dev.leasehold.localpostgres.Programs;
 import dev.leasehold.processes.Ports;
 import dev.leasehold.testkit.StoreClient;
 import dev.leasehold.testkit.StoreContract;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -35,6 +39,7 @@ class PgBouncerContractTest extends StoreContract {
             """
             [databases]
             postgres = host=127.0.0.1 port=%d
+            away = host=127.0.0.1 port=%d
             [pgbouncer]
             listen_addr = 127.0.0.1
             listen_port = %d
@@ -43,10 +48,11 @@ class PgBouncerContractTest extends StoreContract {
             auth_file = %s
             pool_mode = transaction
             default_pool_size = 2
+            client_login_timeout = 3
             server_round_robin = 1
             server_reset_query_always = 1
             """
-                .formatted(SERVER.postgres.primaryPort(), port, users));
+                .formatted(SERVER.postgres.primaryPort(), Ports.reserve(), port, users));
     pgBouncer =
         Launcher.loggingTo(SERVER.folder)
             .start("pgbouncer", Programs.unprivileged(PROGRAM.toString(), settings.toString()));
@@ -57,6 +63,14 @@ class PgBouncerContractTest extends StoreContract {
   @AfterAll
   static void stopPgBouncer() throws InterruptedException {
     pgBouncer.destroyForcibly().waitFor();
+  }
+
+  @Test
+  void aDatabaseThatIsAwayBehindThePoolIsWaitedFor() {
+    String url = "jdbc:postgresql://127.0.0.1:" + port + "/away?user=postgres";
+
+    assertThatThrownBy(() -> SERVER.connect(PostgresStore.at(url)))
+        .isInstanceOf(UncheckedIOException.class);
   }
 
   @Override
