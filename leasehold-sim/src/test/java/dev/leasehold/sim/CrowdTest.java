@@ -33,8 +33,17 @@ class CrowdTest {
     cluster.network.delay(p -> p.body() instanceof PeerMessage, 40 * MILLISECOND, 600 * SECOND);
     cluster.services.forEach(this::insist);
 
+    world.runFor(2 * SECOND);
+
+    long startNanos = world.now();
+    Answer command =
+        cluster.await(
+            cluster.services.get(1), cluster.request(Kind.COMMAND, Temper.WILLING, 0), null);
+    assertThat(command.settled()).isTrue();
+    assertThat(world.now() - startNanos).as("a command's wait").isLessThan(500 * MILLISECOND);
+
     // One round trip each makes 8 s.
-    world.runFor(12 * SECOND);
+    world.runFor(10 * SECOND - (world.now() - startNanos));
     assertThat(applied.size()).isEqualTo(MEMBERS);
   }
 

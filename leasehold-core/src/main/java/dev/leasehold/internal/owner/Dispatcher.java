@@ -82,7 +82,7 @@ final class Dispatcher {
       // The others are waiting for this one, and a reserved key is never lent.
       writer.run(job, swap, work);
       if (swap.endsReservation()) {
-        work.reservedBy = 0;
+        work.endReservation();
         work.swapCame(true);
       }
     } else if (job.held == work) {
@@ -141,7 +141,7 @@ final class Dispatcher {
 
   void tick(Work work, long nowNanos) {
     if (work.reservedBy != 0 && nowNanos >= work.reservedUntilNanos) {
-      work.reservedBy = 0;
+      work.endReservation();
       agenda.wake(work);
     }
     if (!work.queue.isEmpty() || !work.heldReads.isEmpty()) {

@@ -3,6 +3,7 @@ package dev.leasehold.internal.owner;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.member.Roster;
+import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Call;
@@ -114,6 +115,14 @@ final class Work extends Roster.Item {
         inTime
             ? Math.max(SHORTEST_RESERVATION_NANOS, reservationNanos - reservationNanos / 32)
             : Math.min(LONGEST_RESERVATION_NANOS, 2 * reservationNanos);
+  }
+
+  /** Ends a reservation. Other jobs go before the next one, so that they wait for one at most. */
+  void endReservation() {
+    reservedBy = 0;
+    List<Job> reserving = queue.stream().filter(job -> job.ask() == Ask.Plain.RESERVE).toList();
+    queue.removeIf(job -> job.ask() == Ask.Plain.RESERVE);
+    queue.addAll(reserving);
   }
 
   /** Keeps the draft, with what it has learnt from look-ups, until the returned action has run. */
