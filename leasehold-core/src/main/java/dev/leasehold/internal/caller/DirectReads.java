@@ -4,9 +4,12 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,7 @@ final class DirectReads {
   /** One read of the store. Its value is null until the store has answered. */
   static final class Flight {
     private final long sentNanos;
+    private @Nullable Call call;
     private @Nullable Value value;
     private long showsNanos;
 
@@ -33,7 +37,7 @@ final class DirectReads {
   }
 
   private final Context context;
-  private final Map<Key, Flight> flights = new HashMap<>();
+  private final Map<Key, Flight> flights = new LinkedHashMap<>();
 
   DirectReads(Context context) {
     this.context = context;
@@ -41,10 +45,11 @@ final class DirectReads {
 
   /**
    * Returns a read for a call to wait for, or null if it must ask again later. One that was sent
-   * before the call began could miss a write that the caller has seen. None is cancelled, since the
-   * store would answer it all the same.
+   * before the call began could miss a write that the caller has seen. None is cancelled when its
+   * callers leave, since the store would answer it all the same.
    */
   @Nullable Flight join(Key key, long callBeganNanos) {
+    dropOverdue();
     Flight sent = flights.get(key);
     if (sent != null) {
       return sent.sentNanos > callBeganNanos ? sent : null;
@@ -55,15 +60,29 @@ final class DirectReads {
     Flight flight = new Flight(context.now());
     flights.put(key, flight);
     context.count(Counters.Counter.DIRECT_READS);
-    context
-        .store()
-        .read(
-            key,
-            reading -> {
-              flights.remove(key);
-              flight.value = Value.of(reading.row().value());
-              flight.showsNanos = context.now() + Timing.surelyAfter(reading.waitNanos());
-            });
+    flight.call =
+        context
+            .store()
+            .read(
+                key,
+                reading -> {
+                  flights.remove(key);
+                  flight.value = Value.of(reading.row().value());
+                  flight.showsNanos = context.now() + Timing.surelyAfter(reading.waitNanos());
+                });
     return flight;
+  }
+
+  /** Cancels the reads whose callers have all timed out. These may not even have been sent yet. */
+  private void dropOverdue() {
+    long limitNanos = context.now() - context.settings.timeoutNanos();
+    for (Iterator<Flight> all = flights.values().iterator(); all.hasNext(); ) {
+      Flight oldest = all.next();
+      if (oldest.sentNanos >= limitNanos) {
+        return;
+      }
+      all.remove();
+      Objects.requireNonNull(oldest.call).cancel();
+    }
   }
 }

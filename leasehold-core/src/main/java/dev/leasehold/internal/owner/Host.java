@@ -162,6 +162,11 @@ public final class Host {
     return entry != null && entry.work != null && entry.work.silentOwner != null;
   }
 
+  public boolean isClaiming(Key key) {
+    Entry entry = entries.get(key);
+    return entry != null && entry.epoch != 0 && !entry.loaded();
+  }
+
   public boolean serves(Key key) {
     Entry entry = entries.get(key);
     return entry != null && entry.loaded();

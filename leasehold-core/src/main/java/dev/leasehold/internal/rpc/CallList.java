@@ -1,5 +1,6 @@
 package dev.leasehold.internal.rpc;
 
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,26 @@ final class CallList {
       newest.newer = call;
     }
     newest = call;
+    size++;
+  }
+
+  /** Moves the newest call of another list to the head of this one. */
+  WaitingCall takeBack(CallList from) {
+    WaitingCall call = Objects.requireNonNull(from.newest);
+    from.remove(call);
+    addFirst(call);
+    return call;
+  }
+
+  void addFirst(WaitingCall call) {
+    call.list = this;
+    call.newer = oldest;
+    if (oldest == null) {
+      newest = call;
+    } else {
+      oldest.older = call;
+    }
+    oldest = call;
     size++;
   }
 

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * replica claims to lead. So an overloaded leader gets each request about once.
  */
 final class ReplicaGroup implements Rpc.Group {
-  /** The most calls that the leader is asked to work on at once. The rest wait their turn. */
-  static final int WINDOW = 4096;
 
   /** The most calls that are sent again in 100 ms on the guess that they were lost. */
   static final int MOST_GUESSES = 32;
@@ -44,6 +42,7 @@ final class ReplicaGroup implements Rpc.Group {
   private final List<Address> replicas;
   private final int givenReplicas;
   private final Probe probe;
+  private final Window window;
   private final CallList active = new CallList();
   private final CallList queued = new CallList();
   private final CallList parked = new CallList();
@@ -77,6 +76,7 @@ final class ReplicaGroup implements Rpc.Group {
     this.rpc = rpc;
     this.replicas = new ArrayList<>(replicas);
     this.givenReplicas = replicas.size();
+    this.window = new Window(rpc.leastWindow);
     this.probe = new Probe(rpc.nextId());
     this.leader = replicas.get(0);
     this.anyReplica = replicas.get(rpc.env.random().nextInt(replicas.size()));
@@ -84,7 +84,11 @@ final class ReplicaGroup implements Rpc.Group {
 
   @Override
   public Call call(Message body, Consumer<Message> reply) {
-    return start(Kind.LEADER, active.size < WINDOW ? active : queued, body, reply);
+    return start(
+        Kind.LEADER,
+        queued.size == 0 && active.size < window.size() ? active : queued,
+        body,
+        reply);
   }
 
   @Override
@@ -95,6 +99,13 @@ final class ReplicaGroup implements Rpc.Group {
   @Override
   public Call callParked(Message body, Consumer<Message> reply) {
     return start(Kind.PARKED, parked, body, reply);
+  }
+
+  @Override
+  public void heardFromLeader(Address replica) {
+    if (!replica.equals(leader) && replicas.contains(replica)) {
+      follow(replica, now());
+    }
   }
 
   private Call start(Kind kind, CallList list, Message body, Consumer<Message> reply) {
@@ -121,8 +132,9 @@ final class ReplicaGroup implements Rpc.Group {
     }
     call.list.remove(call);
     rpc.waiting.remove(call.request.call());
-    WaitingCall next = queued.oldest;
-    if (next != null && active.size < WINDOW) {
+    for (WaitingCall next = queued.oldest;
+        next != null && active.size < window.size();
+        next = queued.oldest) {
       queued.remove(next);
       active.add(next);
       send(next, now());
@@ -154,6 +166,9 @@ final class ReplicaGroup implements Rpc.Group {
   void answered(WaitingCall call, Address from, Answer answer) {
     long now = now();
     if (answer instanceof Reply reply) {
+      if (call.kind == Kind.LEADER) {
+        window.answered();
+      }
       end(call);
       if (call.kind != Kind.ANY) {
         progressNanos = now;
@@ -179,7 +194,19 @@ final class ReplicaGroup implements Rpc.Group {
         deposed(from, notLeader.leader(), now);
       } else {
         heardNanos = now;
-        pause(call, now);
+        refused(call, now);
+      }
+    }
+  }
+
+  /** A call for which the narrower window has no room waits for one of the others to end. */
+  private void refused(WaitingCall call, long now) {
+    pause(call, now);
+    if (call.list == active) {
+      window.refused(active.size, call.sentNanos, now);
+      if (active.size > window.size()) {
+        active.remove(call);
+        queued.addFirst(call);
       }
     }
   }
@@ -215,6 +242,12 @@ final class ReplicaGroup implements Rpc.Group {
     leader = newLeader;
     progressNanos = now;
     heardNanos = now;
+    window.restart();
+    while (active.size > window.size()) {
+      WaitingCall later = queued.takeBack(active);
+      later.sentTo = null;
+      later.tries = 0;
+    }
     forEachAtLeader(
         call -> {
           call.tries = 0;

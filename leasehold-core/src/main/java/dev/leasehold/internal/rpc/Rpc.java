@@ -19,12 +19,23 @@ public final class Rpc {
   private static final long ID_STEP = 0x9E3779B97F4A7C15L;
 
   final Env env;
+  final int leastWindow;
   final LongObjectHashMap<WaitingCall> waiting = new LongObjectHashMap<>();
   private final List<ReplicaGroup> groups = new ArrayList<>();
   private long lastId;
   private long checkNanos = Long.MAX_VALUE;
 
   public Rpc(Env env) {
+    this(env, Window.MOST);
+  }
+
+  /** Makes the calls of one member among many, which asks less of a group that is busy. */
+  public static Rpc yielding(Env env) {
+    return new Rpc(env, Window.LEAST);
+  }
+
+  private Rpc(Env env, int leastWindow) {
+    this.leastWindow = leastWindow;
     this.env = env;
     // A random start, or a late reply to an earlier process on this address could end a call.
     this.lastId = env.random().nextLong();
@@ -114,6 +125,9 @@ public final class Rpc {
   public interface Group {
     /** Calls the leader. */
     Call call(Message body, Consumer<Message> reply);
+
+    /** Hears that a replica has just acted as the leader, which saves looking for it. */
+    void heardFromLeader(Address replica);
 
     /** Calls whichever replica answers. */
     Call callAny(Message body, Consumer<Message> reply);

@@ -78,7 +78,7 @@ public final class Engine implements Actor {
     entries = new Entries(context);
     router = new Router(context, entries);
     host = router.host();
-    lastingRpc = new Rpc(env);
+    lastingRpc = Rpc.yielding(env);
     progressNanos.set(env.clock().nanos());
   }
 
@@ -206,7 +206,7 @@ public final class Engine implements Actor {
     if (context.locator() == null) {
       context.locateWith(new Locator(lastingRpc, layout));
     }
-    Rpc rpc = new Rpc(context.env);
+    Rpc rpc = Rpc.yielding(context.env);
     directory =
         new DirectoryLink(rpc, new DirectoryClient(rpc, layout, lease.member(), host::recalled));
     context.become(new Context.Incarnation(lease, directory.client));

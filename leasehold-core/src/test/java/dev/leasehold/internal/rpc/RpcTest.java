@@ -85,8 +85,8 @@ class RpcTest implements Env, Clock {
   private final Replica a = new Replica();
   private final Replica b = new Replica();
   private final Replica c = new Replica();
-  private final Rpc rpc = new Rpc(this);
-  private final Rpc.Group group = rpc.group(List.copyOf(replicas.keySet()));
+  private Rpc rpc = new Rpc(this);
+  private Rpc.Group group = rpc.group(List.copyOf(replicas.keySet()));
   private long millis;
   private int replies;
 
@@ -196,12 +196,12 @@ class RpcTest implements Env, Clock {
   @Test
   void aSlowLeaderGetsAWindowOfCallsAndFewResends() {
     a.replyMillis = 1000;
-    int calls = 3 * ReplicaGroup.WINDOW;
+    int calls = 3 * Window.MOST;
     for (int i = 0; i < calls; i++) {
       call();
     }
     run(100);
-    assertThat(a.requests).isEqualTo(ReplicaGroup.WINDOW);
+    assertThat(a.requests).isEqualTo(Window.MOST);
     run(3000);
     assertThat(replies).isEqualTo(calls);
     assertThat(a.requests - calls).isLessThanOrEqualTo(10 * ReplicaGroup.MOST_GUESSES);
@@ -249,6 +249,41 @@ class RpcTest implements Env, Clock {
     a.busy = false;
     run(400);
     assertThat(replies).isOne();
+  }
+
+  @Test
+  void aMemberOffersABusyLeaderFewCallsAndAllOfThemOnceItHasRoom() {
+    rpc = Rpc.yielding(this);
+    group = rpc.group(List.copyOf(replicas.keySet()));
+    a.busy = true;
+    for (int i = 0; i < 4000; i++) {
+      call();
+    }
+    run(2000);
+    a.requests = 0;
+    run(2000);
+    assertThat(a.requests).isBetween(1, 10 * Window.LEAST);
+    a.busy = false;
+    run(500);
+    assertThat(replies).isEqualTo(4000);
+  }
+
+  @Test
+  void aMemberDoesNotGreetANewLeaderWithItsWholeBacklog() {
+    rpc = Rpc.yielding(this);
+    group = rpc.group(List.copyOf(replicas.keySet()));
+    a.killed = true;
+    for (int i = 0; i < 4000; i++) {
+      call();
+    }
+    run(100);
+    elect(b);
+    b.replyMillis = 100;
+    run(100);
+    assertThat(b.requests).isBetween(1, 100);
+    b.replyMillis = 0;
+    run(150);
+    assertThat(replies).isEqualTo(4000);
   }
 
   @Test
