@@ -78,6 +78,8 @@ public final class DirectoryClient implements Directory {
     }
     // An earlier member may have had this address.
     if (recall.member() == self.id() && !closed) {
+      // A slow member must not spend the time that it has for its release on finding the leader.
+      partition(noticePartitions, recall.key()).heardFromLeader(from);
       listener.recalled(recall.key(), recall.epoch());
     }
     return true;

@@ -20,7 +20,6 @@ import dev.leasehold.server.coordinator.Waiters.Waiter;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.store.Key;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +43,7 @@ final class DirectoryLeader {
   private static final long ROSTER_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
   private static final long ROSTER_WHILE_WAITING_NANOS = 100 * Timing.MILLISECOND_NANOS;
+
   private static final Done DONE = new Done();
 
   private final Env env;
@@ -52,8 +52,9 @@ final class DirectoryLeader {
   private final Generation generation;
   private final DirectoryTable table;
   private final Waiters waiters;
+  private final Recalls recaller = new Recalls();
   private final Map<Key, Change> changing = new HashMap<>();
-  private final ArrayDeque<Key> orphaned = new ArrayDeque<>();
+
   private List<Change> batch = new ArrayList<>();
   private int unanswered;
   private long[] appliedEpochs = {};
@@ -148,7 +149,8 @@ final class DirectoryLeader {
     }
     Placement placement = table.find(release.key());
     if (placement != null && placement.epoch() == release.epoch()) {
-      waiters.released(placement.owner().id());
+      recaller.released(
+          waiters.released(placement.owner().id(), release.key()), env.clock().nanos());
       propose(release.key(), caller, release);
     } else {
       caller.reply(env, DONE);
@@ -194,7 +196,7 @@ final class DirectoryLeader {
   void learn(Roster roster) {
     if (roster.version() > proposedRosterVersion) {
       proposedRosterVersion = roster.version();
-      append(List.of(roster), () -> waiters.orphaned(orphaned::add));
+      append(List.of(roster), waiters::findOrphans);
     }
   }
 
@@ -251,8 +253,8 @@ final class DirectoryLeader {
   long endTurn() {
     long now = env.clock().nanos();
     // A share at a time, to leave room for all other keys. Each applied entry brings another turn.
-    while (!orphaned.isEmpty() && unanswered < MAX_UNANSWERED / 4) {
-      wake(orphaned.remove(), null);
+    while (waiters.hasOrphans() && unanswered < MAX_UNANSWERED / 4) {
+      wake(waiters.nextOrphan(), null);
     }
     if (!batch.isEmpty()) {
       appendBatch();
@@ -261,7 +263,7 @@ final class DirectoryLeader {
     if (waiting && now >= nextRecallsNanos) {
       nextRecallsNanos = now + Recalls.ROUND_NANOS;
       // A round looks at every wait, and would hold up the keys that can be granted now.
-      if (orphaned.isEmpty()) {
+      if (!waiters.hasOrphans()) {
         recall(now);
       }
     }
@@ -277,6 +279,6 @@ final class DirectoryLeader {
   private void recall(long now) {
     waiters.prune(now, (caller, placement) -> caller.reply(env, new Placed(placement)));
     recalls +=
-        Recalls.send(env, coordinators, waiters.byOwner(), changing::containsKey, table.owners());
+        recaller.send(env, coordinators, waiters.byOwner(), changing::containsKey, table.owners());
   }
 }

@@ -38,12 +38,31 @@ final class Recalls {
    */
   private static final int IGNORED_BEFORE_REVOKING = 5;
 
+  private static final int MOST_IGNORED = 14;
+  private static final long SLOWNESS_KEPT_NANOS = 30 * Timing.SECOND_NANOS;
+
   private static final int FEWEST_OWNERS_TO_BE_CUT_OFF_FROM = 3;
 
-  private Recalls() {}
+  /** The most recalls that a release has needed of late, and when that was. */
+  private int slowestRelease;
+
+  private long slowestNanos;
+
+  /** Hears of a release that took this many recalls. While owners are slow, all get more time. */
+  void released(int recalls, long nowNanos) {
+    if (recalls >= slowestRelease || nowNanos - slowestNanos > SLOWNESS_KEPT_NANOS) {
+      slowestRelease = recalls;
+      slowestNanos = nowNanos;
+    }
+  }
+
+  private int ignoredBeforeRevoking(long nowNanos) {
+    int slowest = nowNanos - slowestNanos > SLOWNESS_KEPT_NANOS ? 0 : slowestRelease;
+    return Math.min(Math.max(IGNORED_BEFORE_REVOKING, 4 * slowest), MOST_IGNORED);
+  }
 
   /** Sends one round of recalls, but none for a key that is changing, and returns how many. */
-  static int send(
+  int send(
       Env env,
       List<Address> coordinators,
       Collection<Awaited> awaited,
@@ -61,8 +80,7 @@ final class Recalls {
     return sent;
   }
 
-  private static int send(
-      Env env, List<Address> coordinators, Awaited ofOwner, Predicate<Wait> wanted) {
+  private int send(Env env, List<Address> coordinators, Awaited ofOwner, Predicate<Wait> wanted) {
     long now = env.clock().nanos();
     List<Wait> due =
         ofOwner.waits.stream()
@@ -81,7 +99,7 @@ final class Recalls {
         wait.releases = ofOwner.releases;
         wait.recalls = 0;
       }
-      if (wait.recalls++ >= IGNORED_BEFORE_REVOKING && !reported) {
+      if (wait.recalls++ >= ignoredBeforeRevoking(now) && !reported) {
         reported = true;
         coordinators.forEach(replica -> env.send(replica, new Revoke(owner.id())));
       }

@@ -5,6 +5,7 @@ import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.lease.DirectoryMessages.StopWaiting;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,9 +17,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /** The acquires that wait, at a partition's leader, for a silent owner to lose its key. */
 final class Waiters {
@@ -36,6 +37,7 @@ final class Waiters {
   /** So that an expiry costs only its own member's waits, when many die together. */
   private final Map<Long, Awaited> byOwner = new LinkedHashMap<>();
 
+  private final Map<Long, Queue<Key>> orphans = new LinkedHashMap<>();
   private final Map<Long, Integer> wins = new HashMap<>();
   private int size;
 
@@ -107,18 +109,41 @@ final class Waiters {
       if (wait.waiters.get(i).member() == stop.member()) {
         wait.waiters.remove(i);
         wait.wantedNanos = now;
+        // A waiter withdraws when the owner answers it, so that owner is only slow.
+        wait.recalls = wait.waiters.isEmpty() ? 0 : wait.recalls;
         size--;
         return;
       }
     }
   }
 
-  /** Names, once, each key whose owner has expired, and starts a new count of who wins them. */
-  void orphaned(Consumer<Key> keys) {
+  /** Lines up the keys whose owner has expired, and starts a new count of who wins them. */
+  void findOrphans() {
     wins.clear();
     for (Long owner : byOwner.keySet().stream().filter(table::expired).toList()) {
-      Objects.requireNonNull(byOwner.remove(owner)).waits.forEach(wait -> keys.accept(wait.key));
+      for (Wait wait : Objects.requireNonNull(byOwner.remove(owner)).waits) {
+        long first = wait.waiters.isEmpty() ? 0 : wait.waiters.get(0).member();
+        orphans.computeIfAbsent(first, member -> new ArrayDeque<>()).add(wait.key);
+      }
     }
+  }
+
+  boolean hasOrphans() {
+    return !orphans.isEmpty();
+  }
+
+  /**
+   * Takes the next orphaned key. One waiter's keys come together, so that its grants share a
+   * packet, and then its claims and its commits do too.
+   */
+  Key nextOrphan() {
+    Iterator<Queue<Key>> waiters = orphans.values().iterator();
+    Queue<Key> keys = waiters.next();
+    Key key = keys.remove();
+    if (keys.isEmpty()) {
+      waiters.remove();
+    }
+    return key;
   }
 
   private void forget(Wait wait) {
@@ -175,12 +200,18 @@ final class Waiters {
     }
   }
 
-  /** Notes that an owner has given a key up, which shows that it is working through its recalls. */
-  void released(long owner) {
+  /**
+   * Notes that an owner has given a key up, which shows that it is working through its recalls.
+   *
+   * @return how many recalls that took
+   */
+  int released(long owner, Key key) {
     Awaited ofOwner = byOwner.get(owner);
     if (ofOwner != null) {
       ofOwner.releases++;
     }
+    Wait wait = waits.get(key);
+    return wait == null ? 0 : wait.recalls;
   }
 
   /** Returns the waits for each owner that has not expired. */

@@ -210,6 +210,26 @@ class DirectoryScenariosTest {
   }
 
   @Test
+  void whileOwnersAreSlowToReleaseEachGetsMoreTime() {
+    List<Service> owners = fleet.join(2);
+    List<Long> epochs = new ArrayList<>();
+    List<Reply> replies = new ArrayList<>();
+    for (Service owner : owners) {
+      owner.obeysRecalls = false;
+      Key key = owner.take("of-" + owner.id(), 1).get(0);
+      epochs.add(b.locate(key).epoch());
+      replies.add(fleet.join(1).get(0).waitFor(key, owner));
+    }
+    for (int i = 0; i < owners.size(); i++) {
+      fleet.run(3500);
+      owners.get(i).release(new Key("of-" + owners.get(i).id(), "key-0"), epochs.get(i));
+    }
+    fleet.within(500, Service.allGranted(replies));
+    fleet.run(5000);
+    assertThat(fleet.expiredNanos).isEmpty();
+  }
+
+  @Test
   void callersThatGiveUpAndAskAgainStillBringARecall() {
     a.acquire(KEY);
     for (int i = 0; i < 10 && a.recalled.isEmpty(); i++) {
