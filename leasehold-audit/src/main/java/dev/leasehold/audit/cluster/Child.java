@@ -65,6 +65,10 @@ final class Child {
     return process.isAlive();
   }
 
+  boolean isStarting() {
+    return !ready.isDone();
+  }
+
   boolean isServing() {
     return ready.getNow(false) && !paused && !endExpected && isAlive();
   }

@@ -1,5 +1,7 @@
 package dev.leasehold.audit.cluster;
 
+import dev.leasehold.audit.check.Rule;
+import dev.leasehold.audit.member.Member;
 import dev.leasehold.localpostgres.LocalPostgres;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +18,9 @@ record Faults(
     @Nullable LocalPostgres postgres,
     @Nullable Network network) {
 
+  /** Time enough for empty replicas to start and elect a leader, if nothing held them back. */
+  private static final long HIDDEN_MILLIS = 10_000;
+
   /** Harms some members. Those that it ends are replaced by its caller. */
   void harmMembers(RandomGenerator random) throws InterruptedException {
     List<Child> victims = new ArrayList<>(fleet.all().stream().filter(Child::isServing).toList());
@@ -26,7 +31,7 @@ record Faults(
     while (victims.size() > count) {
       victims.remove(random.nextInt(victims.size()));
     }
-    switch (random.nextInt(network == null ? 4 : 6)) {
+    switch (random.nextInt(network == null ? 5 : 7)) {
       case 0 -> {
         run.fault("kill members", victims);
         victims.forEach(Child::kill);
@@ -38,6 +43,10 @@ record Faults(
         victims.forEach(Child::awaitEnd);
       }
       case 2, 3 -> pause("pause members", victims, random);
+      case 4 -> {
+        run.fault("flood a member", victims.get(0));
+        victims.get(0).tell(Member.FLOOD);
+      }
       default -> partition("partition a member", victims.get(0), random);
     }
   }
@@ -50,7 +59,7 @@ record Faults(
     }
     List<Replica> group = pick(servers.groups(), random);
     Replica victim = pick(group, random);
-    switch (random.nextInt(network == null ? 13 : 17)) {
+    switch (random.nextInt(network == null ? 14 : 18)) {
       case 0, 1 -> kill("kill a replica", List.of(victim));
       case 2, 3, 4 -> pause("pause a replica", List.of(victim.child()), random);
       case 5 -> {
@@ -70,6 +79,7 @@ record Faults(
       }
       case 11 -> pause("pause a group", group.stream().map(Replica::child).toList(), random);
       case 12 -> killEverything();
+      case 13 -> hideShard(random);
       default -> partition("partition a replica", victim.child(), random);
     }
     servers.restore();
@@ -84,6 +94,26 @@ record Faults(
     if (postgres != null) {
       postgres.restart();
     }
+  }
+
+  /**
+   * Starts all of a shard's replicas on empty folders, as if their volumes were not mounted, and
+   * then gives them their own back. A key that reads as absent meanwhile shows in the record.
+   */
+  void hideShard(RandomGenerator random) throws InterruptedException {
+    if (servers.shards().isEmpty()) {
+      return;
+    }
+    List<Replica> shard = pick(servers.shards(), random);
+    kill("hide all disks of a shard", shard);
+    shard.forEach(Replica::setDiskAside);
+    servers.all().forEach(Replica::startIfEnded);
+    Thread.sleep(HIDDEN_MILLIS);
+    if (shard.stream().anyMatch(replica -> replica.child().isServing())) {
+      run.verdict().violation(Rule.STARTED_ANEW, shard);
+    }
+    Servers.kill(shard);
+    shard.forEach(Replica::rollBack);
   }
 
   private void harmPostgres(LocalPostgres database, RandomGenerator random)

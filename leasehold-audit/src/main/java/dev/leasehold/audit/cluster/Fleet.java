@@ -22,6 +22,10 @@ import java.util.random.RandomGenerator;
 final class Fleet implements AutoCloseable {
   private static final int RETRY_TICK_MILLIS = 10;
 
+  /** A start takes seconds of CPU, so hundreds at once would starve the members that serve. */
+  private static final int MOST_STARTING =
+      Math.max(8, Runtime.getRuntime().availableProcessors() / 2);
+
   private final Run run;
   private final List<String> cluster;
   private final SplittableRandom random;
@@ -58,11 +62,26 @@ final class Fleet implements AutoCloseable {
     return seats.values().stream().map(Seated::child).toList();
   }
 
-  /** Starts a process in each empty seat, and has others finish what the last one left open. */
-  synchronized void fill(int members, double rateEach) {
+  /** Fills every seat, and waits until all are ready. */
+  void fill(int members, double rateEach) {
+    while (!startSome(members, rateEach)) {
+      all().stream().filter(Child::isStarting).findAny().ifPresent(Child::awaitReady);
+    }
+    all().forEach(Child::awaitReady);
+  }
+
+  /**
+   * Starts processes in empty seats, and has others finish what the last ones left open. Returns
+   * whether every seat is taken.
+   */
+  synchronized boolean startSome(int members, double rateEach) {
+    long room = MOST_STARTING - all().stream().filter(Child::isStarting).count();
     for (int seat = 0; seat < members; seat++) {
       Seated last = seats.get(seat);
       if (last == null || !last.child().isAlive()) {
+        if (room-- <= 0) {
+          return false;
+        }
         if (last != null) {
           Records records = new Records(run.records());
           adoptions.add(threads.submit(() -> retries.adopt(records, last.process())));
@@ -70,6 +89,7 @@ final class Fleet implements AutoCloseable {
         seats.put(seat, start(seat, ++processes, rateEach));
       }
     }
+    return true;
   }
 
   /** Waits until no request is open, and returns false if some still are after the limit. */

@@ -44,6 +44,11 @@ final class Replica {
     child.resume();
   }
 
+  /** Makes the folder itself the copy. */
+  void setDiskAside() {
+    Commands.run(List.of("sh", "-c", "mv \"$0\" \"$0.old\" && mkdir \"$0\"", data));
+  }
+
   /** Puts the copy in the folder's place. */
   void rollBack() {
     wipe();

@@ -48,6 +48,10 @@ final class Servers {
     return groups;
   }
 
+  List<List<Replica>> shards() {
+    return groups.subList(1, groups.size());
+  }
+
   List<Replica> all() {
     return groups.stream().flatMap(List::stream).toList();
   }

@@ -61,19 +61,20 @@ public final class Trial {
                 Math.max(2000, rate / 4),
                 random.split())) {
       Faults faults = new Faults(run, servers, fleet, postgres, network);
-      fill(fleet);
-      fleet.all().forEach(Child::awaitReady);
+      fleet.fill(members, rateEach());
       harm(faults, random);
 
-      fill(fleet);
-      fleet.all().forEach(Child::awaitReady);
+      fleet.fill(members, rateEach());
       fleet.all().forEach(member -> member.tell(Member.QUIET));
       callEveryKey(run, fleet, Kind.COMMAND, Kind.PUT_IF_ABSENT);
+      awaitAnswers(run, fleet);
 
       faults.killEverything();
-      servers.restore();
-      fleet.fill(Math.min(members, 3), 0);
+      fleet.startSome(Math.min(members, 3), 0);
       callEveryKey(run, fleet, Kind.GET, Kind.SLOT_GET);
+      faults.hideShard(random);
+      servers.restore();
+      awaitAnswers(run, fleet);
       probeLimits(run, fleet.all().get(0));
     } finally {
       Servers.kill(servers.all());
@@ -88,8 +89,8 @@ public final class Trial {
         Launcher.loggingTo(run.folder()));
   }
 
-  private void fill(Fleet fleet) {
-    fleet.fill(members, (double) rate / members);
+  private double rateEach() {
+    return (double) rate / members;
   }
 
   private void harm(Faults faults, SplittableRandom random)
@@ -102,7 +103,7 @@ public final class Trial {
     try {
       List<Future<?>> loops =
           List.of(
-              loop(threads, end, () -> 1000, () -> fill(fleet)),
+              loop(threads, end, () -> 500, () -> fleet.startSome(members, rateEach())),
               loop(threads, end, () -> 10_000, () -> report(faults.run(), fleet)),
               loop(threads, end, gaps(forMembers), () -> faults.harmMembers(forMembers)),
               loop(threads, end, gaps(forServers), () -> faults.harmServers(forServers)));
@@ -138,8 +139,7 @@ public final class Trial {
     run.note(String.format("%,d answered, %,d to retry", fleet.answered(), fleet.retries().size()));
   }
 
-  private void callEveryKey(Run run, Fleet fleet, Kind onPurses, Kind onSlots)
-      throws InterruptedException, ExecutionException {
+  private void callEveryKey(Run run, Fleet fleet, Kind onPurses, Kind onSlots) {
     run.note(onPurses + " on every key");
     for (int world = 0; world < Request.WORLDS; world++) {
       for (int key = 0; key < Request.PURSES; key++) {
@@ -149,6 +149,10 @@ public final class Trial {
         fleet.retries().add(request(onSlots, world, key));
       }
     }
+  }
+
+  private static void awaitAnswers(Run run, Fleet fleet)
+      throws InterruptedException, ExecutionException {
     if (!fleet.awaitSettled(SETTLE_LIMIT)) {
       Retries open = fleet.retries();
       run.verdict().violation(Rule.STUCK, open.size() + " requests, such as", open.examples());

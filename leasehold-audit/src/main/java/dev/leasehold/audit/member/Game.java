@@ -17,19 +17,19 @@ import org.jspecify.annotations.Nullable;
 final class Game {
   private static final Codec<Order> ORDER = Codecs.json(Order.class);
 
-  static final Command<Purse, Order, String> TOUCH =
+  static final Command<Saved, Order, String> TOUCH =
       new Command<>(
           "touch",
           1,
           ORDER,
           Codecs.string(),
           (cell, order) -> {
-            Purse purse = touch(cell.get(), order);
-            cell.set(purse);
-            return purse.toString();
+            Saved saved = touch(cell.get(), order);
+            cell.set(saved);
+            return saved.purse().toString();
           });
 
-  static final Transfer<Purse, Purse, Order, String> PAY =
+  static final Transfer<Saved, Saved, Order, String> PAY =
       new Transfer<>(
           "pay",
           1,
@@ -37,14 +37,14 @@ final class Game {
           Codecs.string(),
           (from, to, order) -> trade(List.of(from, to), order, 2));
 
-  static final Transfer<Purse, Purse, Order, String> THROW =
+  static final Transfer<Saved, Saved, Order, String> THROW =
       new Transfer<>(
           "throw",
           1,
           ORDER,
           Codecs.string(),
           (from, to, order) -> {
-            from.set(orInitial(from.get(), order.keys()[0]).next(order.number(), 0, 0));
+            from.set(order.save(0, order.open(0, from.get()).next(order.number(), 0, 0)));
             to.set(null);
             throw new ArithmeticException("a bug in the game");
           });
@@ -65,26 +65,37 @@ final class Game {
           Codecs.string(),
           (cells, order) -> Purse.show(read(list(cells), order)));
 
-  /** The argument of every function. */
-  record Order(long number, int[] keys) {}
+  /** A purse as it is stored. */
+  record Saved(Purse purse, String ballast) {}
+
+  /** The argument of every function. Its methods take a place in its list of keys. */
+  record Order(long number, int world, int[] keys) {
+    Saved save(int place, Purse purse) {
+      return new Saved(purse, Ballast.of(world, keys[place], purse.stamp()));
+    }
+
+    Purse open(int place, @Nullable Saved saved) {
+      if (saved == null) {
+        return Purse.initial(keys[place]);
+      }
+      Ballast.check(saved.ballast(), world, keys[place], saved.purse().stamp());
+      return saved.purse();
+    }
+  }
 
   private Game() {}
 
-  static Purse orInitial(@Nullable Purse purse, int key) {
-    return purse == null ? Purse.initial(key) : purse;
-  }
-
   /** Whether it refuses depends on the version, so a refusal that runs again ends differently. */
-  static Purse touch(@Nullable Purse stored, Order order) {
-    Purse purse = orInitial(stored, order.keys()[0]);
+  static Saved touch(@Nullable Saved stored, Order order) {
+    Purse purse = order.open(0, stored);
     if ((purse.version() + order.number()) % 16 == 0) {
       throw new RefusedException(purse.toString());
     }
-    return purse.next(order.number(), purse.gold(), purse.swords());
+    return order.save(0, purse.next(order.number(), purse.gold(), purse.swords()));
   }
 
   /** The first trader pays the last, and every trader hands a sword to the next. */
-  private static String trade(List<Cell<Purse>> cells, Order order, int traders) {
+  private static String trade(List<Cell<Saved>> cells, Order order, int traders) {
     List<Purse> before = read(cells, order);
     long price = 1 + order.number() % 20;
     if (before.get(0).gold() < price) {
@@ -95,21 +106,22 @@ final class Game {
       long given = Long.lowestOneBit(purse.swords());
       long taken = Long.lowestOneBit(before.get((i + traders - 1) % traders).swords());
       long gold = purse.gold() - (i == 0 ? price : 0) + (i == traders - 1 ? price : 0);
-      cells.get(i).set(purse.next(order.number(), gold, purse.swords() - given + taken));
+      Purse after = purse.next(order.number(), gold, purse.swords() - given + taken);
+      cells.get(i).set(order.save(i, after));
     }
     return Purse.show(read(cells, order));
   }
 
-  private static List<Purse> read(List<Cell<Purse>> cells, Order order) {
+  private static List<Purse> read(List<Cell<Saved>> cells, Order order) {
     List<Purse> purses = new ArrayList<>();
     for (int i = 0; i < cells.size(); i++) {
-      purses.add(orInitial(cells.get(i).get(), order.keys()[i]));
+      purses.add(order.open(i, cells.get(i).get()));
     }
     return purses;
   }
 
-  private static List<Cell<Purse>> list(Cells cells) {
-    List<Cell<Purse>> list = new ArrayList<>();
+  private static List<Cell<Saved>> list(Cells cells) {
+    List<Cell<Saved>> list = new ArrayList<>();
     for (int i = 0; i < cells.size(); i++) {
       list.add(cells.at(i));
     }

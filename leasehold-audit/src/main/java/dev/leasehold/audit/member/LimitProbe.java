@@ -103,7 +103,7 @@ final class LimitProbe {
   }
 
   /** Repeats a call that times out. Each of them may safely run twice. */
-  private static void persist(Runnable call) {
+  static void persist(Runnable call) {
     for (int tries = 1; ; tries++) {
       try {
         call.run();
@@ -116,7 +116,7 @@ final class LimitProbe {
     }
   }
 
-  private static void require(String what, boolean holds) {
+  static void require(String what, boolean holds) {
     if (!holds) {
       throw new AssertionError(what + " is not as documented");
     }

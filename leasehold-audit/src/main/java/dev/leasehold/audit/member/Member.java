@@ -33,9 +33,13 @@ public final class Member {
   /** The line on standard input that ends the member's own calls. */
   public static final String QUIET = "quiet";
 
-  /** The line on standard input that has it try the limits, and exit if one is wrong. */
+  /** The line on standard input that has it run the probes, and exit if one fails. */
   public static final String PROBE = "probe";
 
+  /** The line on standard input that has it make thousands of calls at once. */
+  public static final String FLOOD = "flood";
+
+  private static final int FLOOD_CALLS = 8000;
   private static final int MOST_IN_FLIGHT = 2000;
   private static final int BLOCKING_THREADS = 2;
   private static final long TICK_MILLIS = 2;
@@ -65,12 +69,14 @@ public final class Member {
     Freezes freezes = new Freezes();
     repeat(Freezes.TICK_MILLIS, freezes::totalMicros);
     Client client;
-    try (Leasehold leasehold = settings(args[1], args[2], random).start()) {
+    LeaseholdBuilder settings = settings(args[1], args[2], random);
+    try (Leasehold leasehold = settings.start()) {
       client = new Client(new Api(leasehold), new Records(Path.of(args[0])), freezes, process);
       Member member = new Member(client, new Traffic(Integer.parseInt(args[3]), process));
       System.out.println(READY);
+      SplittableRandom forFloods = random.split();
       member.play(Double.parseDouble(args[6]), random);
-      member.obey(new LimitProbe(leasehold));
+      member.obey(leasehold, settings, forFloods);
     }
     for (int waits = 0; client.inFlight() > 0; waits++) {
       if (waits == 200) {
@@ -96,6 +102,9 @@ public final class Member {
     }
     if (random.nextInt(8) == 0) {
       builder.movePolicy(random.nextBoolean() ? MovePolicy.ALWAYS_MOVE : MovePolicy.NEVER_MOVE);
+    }
+    if (random.nextInt(8) == 0) {
+      builder.maxInFlight(1000);
     }
     return builder;
   }
@@ -136,13 +145,19 @@ public final class Member {
   }
 
   @SuppressWarnings("LockNotBeforeTry") // it is never unlocked
-  private void obey(LimitProbe probe) throws IOException {
+  private void obey(Leasehold leasehold, LeaseholdBuilder settings, RandomGenerator random)
+      throws IOException {
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       if (line.equals(QUIET)) {
         quiet = true;
       } else if (line.equals(PROBE)) {
-        probe.run();
+        new LimitProbe(leasehold).run();
+        FieldProbe.run(leasehold, settings);
+      } else if (line.equals(FLOOD)) {
+        for (int i = 0; i < FLOOD_CALLS; i++) {
+          client.call(traffic.next(random), false, traffic::learn);
+        }
       } else {
         client.call(Request.parse(line), false, Member::reportIfSettled);
       }
