@@ -61,7 +61,6 @@ everything. Two seeds of 60 faults, each on three and on five replicas, lost no 
 
 Its crashes keep the page cache, so it says nothing about syncs. `FileLogTest` covers torn and damaged files.
 
-## Still open
+## Every disk at once
 
-If every disk of a group is emptied, the group looks new. For the coordinator that is made harmless, and for a store shard
-it is not; see [silent-losses.md](silent-losses.md).
+The rule needs one disk that remembers. For a group that has none, see [silent-losses.md](silent-losses.md).

@@ -32,8 +32,8 @@ Huge pages were expected to matter and did not. The compiler did, but see the ro
 Several things changed between rows, so they do not say which helped most. The disk was not the limit: a sync took 0.3
 to 0.9 ms at the median and at most 4.3 ms at p99, beside the running store. A leader's machine had its single tunnel
 thread 45 to 70% busy, and a follower's 8 to 21%. Left alone, elections put four shards' leaders on two of six
-machines, and all of the coordinator's groups on one. We moved the shards' leaders by pausing the wrong ones. A
-preferred leader for each group is the obvious next step, and was not built.
+machines, and all of the coordinator's groups on one. We moved the shards' leaders by pausing the wrong ones. Each
+group now has a [preferred leader](preferred-leaders.md).
 
 ## Forty owners at once
 

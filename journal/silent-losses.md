@@ -1,4 +1,4 @@
-# Three mistakes that went unnoticed
+# Mistakes that went unnoticed
 
 Each lies outside the promises' assumptions, and each is an easy mistake to make. All were found by reading, and the
 options were weighed by argument; only the chosen ones were built.
@@ -48,7 +48,46 @@ lost cannot stand in for a later one. A member that finds the database behind ma
 cannot tell. The row's update replaces the empty log message that made each transaction wait for the standby; the
 difference in cost was not measured. Others can still read or write the older data until that member's next call, 5 s at most.
 
+## A shard or a partition loses all of its disks
+
+An empty shard looked new and showed its keys as absent. An empty partition, under a lease group that had survived, would
+have granted keys that still had owners. The likeliest cause is not three dead disks but three volumes that were not
+mounted, and that case was worse than it looked: the empty replicas elect a leader, and when the true folders come back
+one at a time, that leader's log can overwrite them.
+
+| Option | Verdict |
+|---|---|
+| The lease group logs each shard's first life, and the shard asks before its first claim | The plan at first. It changes the lease log and snapshot, which a replica of 0.1.0 cannot read, and it stops the shard too late: Raft has already elected. |
+| A flag for the first start | It stays in the service file. |
+| A mark in the cluster file | Servers read copies of it, often read-only. |
+| **Every server keeps a list of the groups that have had a leader, and an empty replica asks before it stands for election** | Chosen. |
+
+The lists only grow, so they need no agreement: servers trade them with the coordinators every five seconds, and at once
+on news. A folder of 0.1.0 is covered from its next start, since its group has a leader again. An empty replica needs an
+answer from every coordinator, and gives the other shards' servers a second, in case the coordinators are empty too.
+Shards do not vouch for partitions, because a coordinator that comes back wholly empty is safe, as above.
+
+JRaft never stands for election while it has no list of replicas, so that list is now withheld until the answer is in.
+The one mechanism covers a group of one, which otherwise elects itself inside `init`. It has a side effect that only the
+source showed: such a node refuses every pre-vote, and so would have blocked the unanimous election that a wiped replica
+must join. `RaftLink` grants those itself.
+
+No new command was needed, since `trust-disk --accept-loss` already means "vote with what you have". The price is that a
+new shard cannot start before the coordinators.
+
+Besides `LostGroupTest`, six servers of 0.1.0 were upgraded one at a time, with a write from a member of 0.1.0 after each.
+All three of the shard's folders were then deleted, and it refused.
+
+## Other caveats that excused a default
+
+| The docs said, or left unsaid | Now |
+|---|---|
+| A key's receipts do not count against the memory cap | They do. A row can hold 128 KiB of them beside an 8-byte value. |
+| `replace` drops the cluster file's comments | It changes one line. It had also made relative TLS paths absolute, in a file that is then copied to other hosts. |
+| Data on the disks is not encrypted, and the folder took the default mode | A folder that the server creates is its user's alone. |
+
 ## Still open
 
-A store shard that has lost all of its disks looks new, and shows its keys as absent. The remedy would be for the lease
-group to record each shard's first life, and for an empty shard to ask it before the first claim.
+- A cluster in which every server is empty cannot be told from a new one, and neither can a group whose disks were all
+  rolled back together. Terms in the lists would catch some of the second kind.
+- A group is listed a few milliseconds after its first election, not before it.
