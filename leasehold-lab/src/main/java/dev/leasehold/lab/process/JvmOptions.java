@@ -53,17 +53,15 @@ public final class JvmOptions {
           : List.of("-XX:+UseZGC", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=2");
 
   /**
-   * Each JVM compiles for most of a minute, and again when a fault first takes a rare branch. Where
-   * many share few cores, these keep compilations small and final, at some cost in the steady
-   * state.
+   * By default a branch that was never taken is compiled as a trap. The first closed connection or
+   * fault then sends every JVM's hottest code back to the interpreter, all at the same moment.
    */
-  private static final List<String> BRIEF_COMPILING =
-      List.of(
-          "-XX:InlineSmallCode=500",
-          "-XX:FreqInlineSize=50",
-          "-XX:MaxInlineLevel=6",
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0");
+  private static final List<String> NO_TRAPS =
+      List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+
+  /** Where many JVMs share few cores, these end the compiling sooner, and cost some speed. */
+  private static final List<String> LESS_INLINING =
+      List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=50", "-XX:MaxInlineLevel=6");
 
   private JvmOptions() {}
 
@@ -88,8 +86,9 @@ public final class JvmOptions {
     List<String> options =
         new ArrayList<>(List.of("-Xms" + mib + "m", "-Xmx" + mib + "m", "-XX:+AlwaysPreTouch"));
     options.addAll(hugePages());
+    options.addAll(NO_TRAPS);
     if (3 * processes > 2 * CORES || CORES < 16) {
-      options.addAll(BRIEF_COMPILING);
+      options.addAll(LESS_INLINING);
     }
     return options;
   }
