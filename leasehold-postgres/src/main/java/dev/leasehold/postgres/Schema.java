@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.UUID;
 
-/** Creates the tables and procedures of {@code schema.sql}, and names a row in them. */
+/** Creates the tables and procedures of the scripts beside it, and names a row in them. */
 final class Schema {
   private static final int FORMAT = 1;
 
@@ -21,17 +21,18 @@ final class Schema {
 
   /** Makes sure that this cluster may use the database, and returns its lineage. */
   static UUID open(Session session, String clusterId) throws SQLException {
-    session.execute(script());
+    session.execute(script("schema.sql"));
     int format = session.query(Integer.class, "SELECT format FROM leasehold.store");
     if (format != FORMAT) {
       throw new SQLException(
           "The data has format " + format + ", but this build knows only format " + FORMAT + ".");
     }
+    session.execute(script("purge.sql"));
     return session.call(UUID.class, "open", null, clusterId);
   }
 
-  private static String script() {
-    try (InputStream in = Objects.requireNonNull(Schema.class.getResourceAsStream("schema.sql"))) {
+  private static String script(String name) {
+    try (InputStream in = Objects.requireNonNull(Schema.class.getResourceAsStream(name))) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

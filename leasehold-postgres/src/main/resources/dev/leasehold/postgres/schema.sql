@@ -1,4 +1,4 @@
--- Format 1 of the store's tables, and all that members do to them.
+-- Format 1 of the store's tables, and all that members do to them but purge.sql.
 --
 -- A member calls one procedure for each batch. The procedure commits before it returns, so no
 -- lock is held while the server waits for a member, however slowly that sends or reads.
@@ -293,52 +293,6 @@ BEGIN
   -- Read last, so that it covers every receipt that was found missing.
   SELECT int8send(horizon_millis) || (SELECT string_agg(p, '') FROM unnest(parts) p) INTO answer
     FROM leasehold.store WHERE only_row;
-  COMMIT;
-END $$;
-
--- Moves the horizon, drops some of the receipts and empty rows behind it, and answers whether
--- more are left. The horizon never goes back, so it follows the slower of two clocks.
-CREATE PROCEDURE leasehold.purge(
-  ticket bigint[], known_lineage uuid, member_now_millis bigint, retention_millis bigint,
-  max_rows integer, INOUT answer boolean) LANGUAGE plpgsql
-AS $$
-DECLARE
-  horizon bigint;
-  dropped bigint;
-BEGIN
-  COMMIT;
-  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter(ticket, known_lineage);
-  answer := false;
-  IF pg_try_advisory_xact_lock(1818583411, 3) THEN
-    UPDATE leasehold.store SET horizon_millis = greatest(
-        horizon_millis, least(member_now_millis, leasehold.now_millis()) - retention_millis)
-      WHERE only_row RETURNING horizon_millis INTO horizon;
-    DELETE FROM leasehold.receipts WHERE ctid = ANY (ARRAY(
-      SELECT ctid FROM leasehold.receipts WHERE issued_millis <= horizon
-      ORDER BY issued_millis LIMIT max_rows));
-    GET DIAGNOSTICS dropped = ROW_COUNT;
-    answer := dropped = max_rows;
-  END IF;
-  -- A commit may be waiting for a dropped receipt, and a claim for that commit.
-  COMMIT;
-  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  IF EXISTS (SELECT FROM leasehold.rows WHERE empty_since_millis <= horizon) THEN
-    PERFORM leasehold.enter(ticket, known_lineage);
-    IF pg_try_advisory_xact_lock(1818583411, 3) THEN
-      PERFORM pg_advisory_xact_lock(1818583411, 2);
-      WITH gone AS (
-        DELETE FROM leasehold.rows WHERE key = ANY (ARRAY(
-          SELECT key FROM leasehold.rows WHERE empty_since_millis <= horizon
-          LIMIT max_rows FOR UPDATE SKIP LOCKED))
-        RETURNING epoch, version)
-      UPDATE leasehold.store SET
-        purged_epoch = greatest(purged_epoch, (SELECT max(epoch) FROM gone)),
-        purged_version = greatest(purged_version, (SELECT max(version) FROM gone))
-      WHERE only_row RETURNING (SELECT count(*) FROM gone) INTO dropped;
-      answer := answer OR dropped = max_rows;
-    END IF;
-  END IF;
   COMMIT;
 END $$;
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.RequestId;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.Driver;
 import org.postgresql.ds.PGSimpleDataSource;
 
@@ -26,6 +28,8 @@ import org.postgresql.ds.PGSimpleDataSource;
 @Timeout(180)
 class OpeningTest {
   @RegisterExtension static final TestServer SERVER = new TestServer();
+
+  private static final Path FORMAT_ONE = Path.of("src/test/resources/postgres-v1.sql");
 
   @ParameterizedTest
   @CsvSource({
@@ -138,9 +142,46 @@ class OpeningTest {
     assertThat(member.read("ada").get()).isEqualTo("sword");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgingReadsNoRowThatHasAValue(boolean madeByTheFirstRelease) throws Exception {
+    if (madeByTheFirstRelease) {
+      SERVER.sql(Files.readString(FORMAT_ONE));
+    }
+    String url = SERVER.postgres.url();
+    try (Session session = new Session(() -> DriverManager.getConnection(url), new Progress())) {
+      Loads loads = new Loads(Schema.open(session, TestServer.CLUSTER), TestServer.RETENTION);
+      SERVER.sql(
+          "insert into leasehold.rows (key, epoch, version, value)"
+              + " select int4send(n), 1, 1, 'sword' from generate_series(1, 20000) n;"
+              + " analyze leasehold.rows");
+
+      // The server may change its plan from the sixth call on.
+      for (int i = 0; i < 10; i++) {
+        loads.tidy(session);
+      }
+
+      session.execute("select pg_stat_force_next_flush()");
+      String scanned = "select seq_tup_read from pg_stat_user_tables where relname = 'rows'";
+      // Making the stored sample scans its few rows.
+      assertThat(session.query(Long.class, scanned)).isLessThan(100);
+    }
+  }
+
+  @Test
+  void aUserWhoMayNotReplaceAnOldProcedureUsesItAsItIs() throws Exception {
+    SERVER.sql(Files.readString(FORMAT_ONE));
+    SERVER.sql("create user guest in role pg_read_all_data, pg_write_all_data");
+    String url = SERVER.postgres.url().replace("user=postgres", "user=guest");
+
+    TestMember member = new TestMember(SERVER.connect(PostgresStore.at(url)));
+
+    assertThat(member.read("ada").get()).isEqualTo("sword");
+  }
+
   @Test
   void aStoredDatabaseOfFormatOneIsOpened() throws Exception {
-    SERVER.sql(Files.readString(Path.of("src/test/resources/postgres-v1.sql")));
+    SERVER.sql(Files.readString(FORMAT_ONE));
     TestMember member = SERVER.member("member");
     RequestId order = RequestId.of("order", Instant.parse("2100-01-01T00:00:00Z"));
 
