@@ -24,4 +24,7 @@ public interface Env extends Executor {
   /** Runs a task in one of the actor's turns, in order, and never inside this call. */
   @Override
   void execute(Runnable task);
+
+  /** Asks that the next message be delivered as soon as it comes, since much waits behind it. */
+  default void hurry() {}
 }

@@ -190,6 +190,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public void hurry() {
+      turns.rests.skipNext();
+    }
+
+    @Override
     public void execute(Runnable task) {
       turns.execute(task);
     }

@@ -37,6 +37,10 @@ final class Rests {
     turnNanos = nowNanos;
   }
 
+  void skipNext() {
+    turnNanos -= GAP_NANOS;
+  }
+
   /** Returns how long to rest before the next turn. */
   long restNanos(long nowNanos) {
     if (nowNanos - windowNanos >= WINDOW_NANOS) {

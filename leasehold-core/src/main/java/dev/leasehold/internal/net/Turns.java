@@ -43,7 +43,7 @@ final class Turns implements IoHandler, Executor {
 
   private final AtomicBoolean mayBeAsleep = new AtomicBoolean();
   private final AtomicReference<@Nullable Thread> resting = new AtomicReference<>();
-  private final Rests rests = new Rests();
+  final Rests rests = new Rests();
   private volatile boolean stopped;
   private @Nullable Actor actor;
   private LongSupplier flush = () -> Long.MAX_VALUE;

@@ -122,6 +122,9 @@ final class Dispatcher {
         if (work.dropped) {
           continue;
         }
+        if (work.reservedBy != 0 && work.queue.size() > 1) {
+          context.env.hurry();
+        }
         if (work.open != null && work.sent == null) {
           toCommit.add(work);
         } else if (work.idle()) {
