@@ -37,26 +37,27 @@ again at the worst time.
 | Less inlining | 12 / 51 ms; compiling over in 20 s |
 | **Less inlining, no uncommon traps** | 3.1 / 14 ms |
 
-The lab gives every backend the last set. A service that has a machine to itself needs none of this.
+That choice was made on `trades` and 8 cores, and it cost the headline. On 32 cores, with 16 members and one commit
+(3e35302), in steps of 10 to 14 s after a warm-up of 40 s or more:
 
-That choice was made on `trades` and 8 cores, and probably costs the headline. On 32 cores at 600,000/s, the baseline with no
-tiers used 19.5 and 19.9 cores, against 19.6 to 21.6 for a later commit with these options, and in steps of a few seconds
-it held the loose limits at 1,410,000/s, where the later one missed them at 1,000,000/s for 30 s. The two were not
-compared on one commit, which is the next thing to measure.
-
-## Wake-ups
-
-With 16 members on 32 cores, all processes together use about 14 cores at 150,000/s, 15 at 300,000/s and 18 at 750,000/s.
-The cost is nearly all in waking a thread whose caches are cold, about 60 µs here, and load makes turns longer rather than
-more frequent. That is why the sustained rate is high and the CPU at a low rate is poor. Tried against it, switching every
-6 s within one run on a machine that had other work:
-
-| Change | Result | Kept |
+| Options | 600,000/s | 1,200,000/s |
 |---|---|---|
-| At least 250 µs between the engine's turns (814362b) | Members' CPU 13.7 → 12.9 cores at 900,000/s, with the same p99. At 750,000/s the quietest stretch's read p99 stepped from 1.2 to 2 ms, apparently as it came on; that run's phases were not logged | no |
-| RocksDB's, the compiler's and the collector's threads at idle priority | No difference in p99 | no |
-| Replication rounds 0 or 1 ms apart, joining the next for 1, 2 or 4 ms | Write p99 8.6 to 11.4 ms, but read p99 varied as much, which it cannot affect | no |
-| `Settled` rides with the next call (90dfb93) | One message in three fewer for a remote write. Members' CPU 3.32 → 3.28 cores, the mean of four alternating runs each: within the noise | yes |
+| Less inlining, no traps | 2.0 / 8.8 ms, 18.6 cores | 10.4 / 38 ms, 21.6 cores |
+| Default | 1.5 / 7.1 ms, 17.5 cores | 6.9 / 24 ms, 20.5 cores |
+| No tiers, while nothing else ran on the machine | 1.4 / 6.2 ms, 18.6 cores | 2.5 / 10.7 ms, 22.7 cores |
 
-What would help is fewer hops, not cheaper ones: the caller's thread writing to the socket itself, and a Raft library that
-runs on the role's thread.
+The first two rows shared the machine with builds on six cores, so only they compare. The default has a fault of its own:
+when the first idle connection closes, a minute after the start, every member throws away its hottest code at once. So the
+two halves of the choice were timed apart, by giving half of the members of one run each setting. At 1,200,000/s, eight
+engines used 3.78 and 3.77 cores by default, and 3.87 and 3.86 without traps.
+
+The lab therefore compiles no traps, for 2%, and limits inlining only where the JVMs outnumber two thirds of the cores. It
+does the same for every backend. A service that has a machine to itself needs none of this.
+
+## The collector, again
+
+- Shenandoah's control thread looks at the heap every millisecond. In 25 JVMs that was 0.45 cores; at 20 ms it is gone.
+- A 2 GiB heap that is allocated from end to end seemed sure to cost cache misses, so we tried a serial collector with a 3 MiB
+  young space. At 900,000/s the engines' user time fell only from 5.6 to 5.1 cores, and the pauses added 1.2.
+
+What the engines spend their time on is in [wake-ups.md](wake-ups.md).

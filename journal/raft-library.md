@@ -47,7 +47,8 @@ commits every 10 ms.
 | **the same, and rounds at least 1 ms apart** | 3.18 | 2.4 / 5.5 |
 | the same, 2 ms apart | 2.40 | 3.6 / 7.6 |
 
-The last row is the cheapest, but leaves too little of a 10 ms limit. It is `ROUND_GAP_NANOS` in `Reign`.
+The last row is the cheapest, but leaves too little of a 10 ms limit. `Reign` now keeps only the gap; see
+[wake-ups.md](wake-ups.md#rounds-of-replication).
 
 Two hops were avoided from the start, and not measured apart. Answers to appends run on the Raft thread instead of a pool,
 and so does the sending of new entries (`RaftPool`). Raft has a thread and a port apart from the role's: sharing them would

@@ -1,0 +1,83 @@
+# Fewer wake-ups
+
+## The problem
+
+With 16 members, the engines used 7.7 cores at 300,000 operations a second and 10.2 at 1,200,000. So nearly all of their
+cost did not depend on the operations. It depended on messages: each member wrote to a socket about 25 times a
+millisecond, and most writes woke a sleeping thread. The profile was flat, with half of it in the kernel. Once about 70% of
+the cores are busy, woken threads start to queue behind running ones, and that is where the tight limits are lost.
+
+All figures are `tidewater` with 16 members and 2 million keys, on 26 cores of a 32-core virtual machine. **The same build
+used 13.6 cores at 300,000/s in one run and 7.8 in another**, 20 minutes apart, presumably by what else the host was
+doing. So settings were switched between the steps of one run, of 6 or 8 s each, and only those compare. Even then a
+compaction or a collection moves a step by a core. These steps' records were not checked.
+
+## Resting between turns
+
+A thread that is parked on a timer, and not waiting on its sockets, is woken by no sender. What has arrived meanwhile
+shares one turn, and its answers share writes.
+
+| At 900,000/s | Cores | Members' writes a second | Read / write p99 |
+|---|---|---|---|
+| No rest, four steps | 13.5 to 15.1 | 405,000 | 0.6 to 0.9 / 5.4 to 7.3 ms |
+| 150 µs after each turn | 13.7 | 316,000 | 1.3 / 6.0 ms |
+| 300 µs after each turn | 11.0 | 285,000 | 1.8 / 6.1 ms |
+| 500 µs turns at every node, commits 0.9 ms and rounds 2 ms apart | 8.9 | 268,000 | 1.7 / 7.6 ms |
+
+A fixed rest costs most where there is least to spare: at 1,500,000/s, 200 µs put the read p99 at 1.9 ms. A rest that lasts
+until 400 µs after the turn *began* fades out by itself as turns grow longer. Letting a local call end the rest takes one
+wait of three off a forwarded read: at 300,000/s its p99 fell from 1.4 to 1.1 ms, for the same CPU.
+
+| The chosen rule, alternately at 1,200,000/s | Cores | Read p99 |
+|---|---|---|
+| Without | 17.1, 17.6, 17.0 | 1.3, 1.8, 1.2 ms |
+| **With** | 14.7, 15.1, 14.9, 15.0 | 1.6, 1.4, 1.3, 1.3 ms |
+
+At 300,000/s it raises the read p99 from 0.4 to 1.0 ms. That is the price: CPU is bought with latency that the limits leave
+unused. The last row of the first table is cheaper still, and was not taken because it leaves no room under 2 ms.
+
+### Who must not rest
+
+- **A caller that waits for each answer** would get one for each rest. Counting messages in a turn cannot tell it from a
+  crowd, since four such threads also bring four. `Rests` counts changes of sender instead, and rests only at three or more
+  for each gap. So resting never holds a node below 7,500 arrivals a second. Blocking callers in a busy fleet do wait for it.
+- **A hot key with lambdas** was the surprise. Its reservations come one after another, each a round trip, and each waited
+  out a rest: the write p99 of `hotkey` at 100,000/s went from 4.1 to 9.0 ms. An engine now skips the rest while writes queue
+  behind a reservation.
+
+## Rounds of replication
+
+Rounds 2 ms apart, against 1 ms, alternately: 0.3 cores less at 300,000/s and nothing at 1,200,000/s, for 0.8 to 1.7 ms more of
+write p99. The 2 ms version is commit 93c9128; 1 ms was kept. A lone writer's round now starts at once.
+
+## A lock that we had added
+
+The bound on send buffers asked Netty's allocator for its size before every message, and that takes each arena's lock. It was
+5% of an engine and 8% of a shard's thread. It now asks once in 64 KiB.
+
+## No gain
+
+| Change | Result |
+|---|---|
+| Writing to the sockets before the turn's commits are built, as well as after | The same p99 and CPU |
+| RocksDB compacting after 12 files, not 6 | 0.66 against 0.72 cores, in different runs |
+
+An earlier attempt, on a machine that had other work, had missed the gain from resting:
+
+| Change | Result | Kept |
+|---|---|---|
+| At least 250 µs between the engine's turns (814362b) | Members' CPU 13.7 → 12.9 cores at 900,000/s, with the same p99. At 750,000/s the quietest stretch's read p99 stepped from 1.2 to 2 ms, apparently as it came on; that run's phases were not logged | no |
+| RocksDB's, the compiler's and the collector's threads at idle priority | No difference in p99 | no |
+| Replication rounds 0 or 1 ms apart, joining the next for 1, 2 or 4 ms | Write p99 8.6 to 11.4 ms, but read p99 varied as much, which it cannot affect | no |
+| `Settled` rides with the next call (90dfb93) | One message in three fewer for a remote write. Members' CPU 3.32 → 3.28 cores, the mean of four alternating runs each: within the noise | yes |
+
+At 250 µs most turns were already that long, so few rested.
+
+## Not built
+
+- **Read copies of hot keys that last one commit.** They would be free, since a write takes that long anyway. But even at
+  1,200,000/s a member reads only its three hottest banks twice within 2 ms.
+- **A computed home for unsticky keys.** It would save a look-up at the directory, but the directory's threads were 0.9 of 19
+  cores on `unsticky`, and that workload already beats the peers. It would also be a second way to find an owner.
+- **Several commits in flight for one key.** It would shorten the write p99, which hot banks set by waiting for two commits.
+  The read limit is lost at about the same rate, so the sustained rate would not move.
