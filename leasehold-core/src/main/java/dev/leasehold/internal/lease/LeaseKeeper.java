@@ -90,7 +90,8 @@ public final class LeaseKeeper implements Actor {
         finishLeaving();
       } else if (!membership.working()) {
         if (!hung) {
-          LOG.warn("This member's engine has stopped, so its lease is not being renewed");
+          LOG.warn(
+              "This member's engine has not run for seconds, so its lease is not being renewed");
         }
         hung = true;
         // Resends would go on renewing the lease.

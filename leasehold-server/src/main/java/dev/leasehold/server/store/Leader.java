@@ -21,9 +21,14 @@ import dev.leasehold.server.store.SpanMessages.Resolve;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -34,6 +39,12 @@ final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final long CHORES_NANOS = 200 * Timing.MILLISECOND_NANOS;
   private static final int MOST_QUERIES = 20_000;
+
+  /** A mass takeover is taken a share at a time, so that the other keys' commits pass it. */
+  private static final int QUERIES_PER_TURN = 256;
+
+  private static final int MOST_CLAIMS_IN_LOG = 2048;
+  private static final int MOST_WAITING_CLAIMS = 50_000;
   private static final int LARGE_BYTES = 64 << 10;
 
   final Rpc rpc;
@@ -51,6 +62,12 @@ final class Leader {
   /** A large commit is slow enough to be sent again, and its copies would make it slower still. */
   private final Set<Caller> largeInLog = new HashSet<>();
 
+  private final Queue<Runnable> confirmed = new ArrayDeque<>();
+
+  /** By caller, since one that is passed by its own commits takes its claim for lost. */
+  private final Map<Caller, ClaimKey> waitingClaims = new LinkedHashMap<>();
+
+  private int claimsInLog;
   private List<Runnable> unconfirmed = new ArrayList<>();
   private int queries;
   private long appliedIndex;
@@ -116,7 +133,12 @@ final class Leader {
       commit(caller, commit);
     } else if (request instanceof ClaimKey claim) {
       claims++;
-      claim(caller, claim);
+      if (waitingClaims.size() < MOST_WAITING_CLAIMS) {
+        waitingClaims.put(caller, claim);
+      } else {
+        turnedAway++;
+        caller.busy();
+      }
     } else if (request instanceof Prepare prepare) {
       if (prepare.attempt().home() >= 0 && prepare.attempt().home() < shardCount) {
         write(caller, prepare, prepare.part());
@@ -132,9 +154,11 @@ final class Leader {
     if (isMisrouted(caller, claim.key())) {
       return;
     }
+    claimsInLog++;
     proposals.propose(
         claim,
         outcome -> {
+          claimsInLog--;
           Attempt blocker = outcome.blocker();
           if (blocker != null) {
             retryAfter(blocker, caller, claim, 0);
@@ -242,17 +266,21 @@ final class Leader {
       backups.closeIdleView(now);
       upkeep.run(now);
     }
+    while (claimsInLog < MOST_CLAIMS_IN_LOG && !waitingClaims.isEmpty()) {
+      Caller first = waitingClaims.keySet().iterator().next();
+      claim(first, Objects.requireNonNull(waitingClaims.remove(first)));
+    }
+    for (int left = QUERIES_PER_TURN; left > 0 && !confirmed.isEmpty(); left--) {
+      queries--;
+      confirmed.remove().run();
+    }
     proposals.endTurn();
     if (!unconfirmed.isEmpty()) {
       List<Runnable> batch = unconfirmed;
       unconfirmed = new ArrayList<>();
-      log.confirm(
-          () -> {
-            queries -= batch.size();
-            batch.forEach(Runnable::run);
-          });
+      log.confirm(() -> confirmed.addAll(batch));
     }
-    return Math.min(choresNanos, rpc.endTurn());
+    return Math.min(confirmed.isEmpty() ? choresNanos : now, rpc.endTurn());
   }
 
   void resign() {
