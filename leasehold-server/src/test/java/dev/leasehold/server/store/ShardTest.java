@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -43,6 +44,20 @@ class ShardTest {
     assertThat(Arrays.<Object>asList(claim.reply, commit.reply, read.reply)).containsOnlyNulls();
     shard.resume();
     assertThat(commit.reply).isTrue();
+  }
+
+  @Test
+  void aCommitPassesThousandsOfClaims() {
+    List<Object> replies = new ArrayList<>();
+    shard.pause();
+    for (int i = 0; i < 4000; i++) {
+      cluster.store.claim(new Key("orphans", "k" + i), 1, replies::add);
+    }
+    cluster.store.commit(cluster.commitOf(1, key), replies::add);
+    cluster.settle();
+    shard.resume();
+    assertThat(replies).hasSize(4001);
+    assertThat(replies.indexOf(true)).isBetween(0, 2048);
   }
 
   @Test
