@@ -115,6 +115,9 @@ final class Session implements AutoCloseable {
     } catch (ExecutionException e) {
       throw e.getCause() instanceof SQLException cause ? cause : new SQLException(e.getCause());
     } catch (TimeoutException | InterruptedException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
       connection = null;
       HELPERS.execute(() -> discard(open));
       throw new SQLException("The server did not take a batch in time.", e);
