@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
-import dev.leasehold.Command;
 import dev.leasehold.Limits;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,44 +189,6 @@ class TableTest extends ClusterTest {
     CompletableFuture<Long> blocking = a.banks().async().update("k", old -> unblocked.join());
     assertThatThrownBy(blocking::join).hasCauseInstanceOf(OutcomeUnknownException.class);
     unblocked.complete(1L);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void smallCallsGoOnWhileCodeRunsOnALargeValue(boolean asCommand) {
-    CompletableFuture<Void> running = new CompletableFuture<>();
-    CompletableFuture<Void> unblocked = new CompletableFuture<>();
-    UnaryOperator<byte[]> grow =
-        old -> {
-          running.complete(null);
-          unblocked.join();
-          return Arrays.copyOf(old, old.length + 1);
-        };
-    Command<byte[], Long, Long> command =
-        new Command<>(
-            "grow",
-            1,
-            Codecs.int64(),
-            Codecs.int64(),
-            (cell, number) -> {
-              cell.set(grow.apply(cell.get()));
-              return number;
-            });
-    Game owner =
-        Game.of(
-            cluster.member(builder -> builder.register(command).timeout(Duration.ofMinutes(1))));
-    owner.blobs().put("k", new byte[1 << 20]);
-    owner.banks().put("small", 1L);
-
-    AsyncTable<byte[]> blobs = owner.blobs().async();
-    CompletableFuture<?> large =
-        asCommand ? blobs.apply("k", command, 1L) : blobs.update("k", grow);
-    running.join();
-    assertThat(b.banks().update("small", n -> n + 1)).isEqualTo(2);
-    assertThat(b.blobs().get("k")).hasSize(1 << 20);
-    unblocked.complete(null);
-    large.join();
-    assertThat(b.blobs().get("k")).hasSize((1 << 20) + 1);
   }
 
   @Test

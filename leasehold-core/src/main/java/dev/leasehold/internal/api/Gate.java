@@ -48,7 +48,7 @@ public final class Gate {
 
   private final Context context;
   private final Router router;
-  private final BooleanSupplier onEngineThread;
+  private final BooleanSupplier mustNotBlock;
   private final Throttle reads = new Throttle();
   private final Throttle writes = new Throttle();
   private final Queue<Watch> watches = new ConcurrentLinkedQueue<>();
@@ -59,10 +59,10 @@ public final class Gate {
   private final LongAdder unknown = new LongAdder();
   private volatile long member;
 
-  public Gate(Context context, Router router, BooleanSupplier onEngineThread) {
+  public Gate(Context context, Router router, BooleanSupplier mustNotBlock) {
     this.context = context;
     this.router = router;
-    this.onEngineThread = onEngineThread;
+    this.mustNotBlock = mustNotBlock;
     clock = context.env.clock();
   }
 
@@ -111,7 +111,7 @@ public final class Gate {
   }
 
   <A> Pending<A, A> begin(Order<A, ?> order) {
-    if (onEngineThread.getAsBoolean()) {
+    if (mustNotBlock.getAsBoolean()) {
       throw new IllegalStateException(
           "An update, a command or a callback on the engine's thread must not make a blocking call");
     }

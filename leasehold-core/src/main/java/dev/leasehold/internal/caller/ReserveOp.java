@@ -37,6 +37,15 @@ final class ReserveOp extends Op {
     router.start(reserve, write.deadlineNanos);
   }
 
+  private void startIfWanted() {
+    waiting.removeIf(write -> write.done);
+    if (waiting.isEmpty()) {
+      router.reserving.remove(key);
+    } else {
+      router.start(this, waiting.get(0).deadlineNanos);
+    }
+  }
+
   /** The first copy would hold the key in its turn, for a caller that no longer listens. */
   @Override
   boolean repeatable() {
@@ -66,7 +75,11 @@ final class ReserveOp extends Op {
         continue;
       }
       if (write.isLargeOn(value)) {
-        write.runAsideOn(router, Objects.requireNonNull(callee), lastWrite, value);
+        // Until that write is through, another reservation would get the value from before it.
+        ReserveOp next = new ReserveOp(key, router);
+        router.reserving.put(key, next);
+        write.runAsideOn(
+            router, Objects.requireNonNull(callee), lastWrite, value, next::startIfWanted);
         chainEnded = true;
         continue;
       }

@@ -49,6 +49,7 @@ public final class WriteOp extends Op {
 
   private Ask.@Nullable Swap swap;
   private @Nullable Throwable cause;
+  private @Nullable Runnable afterAttempt;
 
   private WriteOp(
       Key key,
@@ -92,6 +93,7 @@ public final class WriteOp extends Op {
 
   @Override
   void attempt(Router router) {
+    endAttempt();
     if (!router.context.joined()) {
       router.pause(this, Router.TICK_NANOS);
     } else if (invocation != null && invocation.keys.size() > 1) {
@@ -105,6 +107,19 @@ public final class WriteOp extends Op {
       ReserveOp.join(router, this);
     } else {
       router.route(this);
+    }
+  }
+
+  @Override
+  void ended(Router router) {
+    endAttempt();
+  }
+
+  private void endAttempt() {
+    Runnable then = afterAttempt;
+    afterAttempt = null;
+    if (then != null) {
+      then.run();
     }
   }
 
@@ -148,8 +163,12 @@ public final class WriteOp extends Op {
     return send(router, owner, lastWrite, effectOn(value).get(), endsReservation);
   }
 
-  /** As {@link #runOn}, but later, and as the last of its reservation. */
-  void runAsideOn(Router router, Member owner, long lastWrite, Value value) {
+  /**
+   * As {@link #runOn}, but later, and as the last of its reservation. {@code then} runs once this
+   * attempt is over.
+   */
+  void runAsideOn(Router router, Member owner, long lastWrite, Value value, Runnable then) {
+    afterAttempt = then;
     router.context.sideline.run(
         effectOn(value),
         () -> !done,

@@ -2,7 +2,6 @@ package dev.leasehold.internal.member;
 
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.value.Effect;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -23,6 +22,13 @@ public final class Sideline {
 
   private record Run(Supplier<Effect> code, BooleanSupplier wanted, Consumer<Effect> then) {}
 
+  private static final class Worker extends Thread {
+    Worker(Runnable work) {
+      super(work, "leasehold-sideline");
+      setDaemon(true);
+    }
+  }
+
   private static final long IDLE = Long.MAX_VALUE;
 
   private final Env env;
@@ -41,12 +47,12 @@ public final class Sideline {
   /** Returns a thread for one member, which exists only while it has work. */
   public static Executor newThread() {
     return new ThreadPoolExecutor(
-        0,
-        1,
-        10,
-        TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(),
-        new DefaultThreadFactory("leasehold-sideline", true));
+        0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Worker::new);
+  }
+
+  /** Whether the caller is code that a sideline runs, which must not block. */
+  public static boolean isCurrentThread() {
+    return Thread.currentThread() instanceof Worker;
   }
 
   public static boolean takes(long inputBytes) {

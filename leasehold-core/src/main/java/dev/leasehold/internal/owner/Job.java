@@ -44,6 +44,9 @@ final class Job extends Roster.Item {
   /** Cancels the look-up or the run that it is waiting for, should it be answered first. */
   @Nullable Runnable onAnswer;
 
+  /** While its code is on the sideline it keeps its place, or the next write would void the run. */
+  boolean runsAside;
+
   private @Nullable Value asideInput;
   private @Nullable Effect asideEffect;
 

@@ -119,10 +119,12 @@ final class Writer {
   private void runAside(Job job, Work work, Value input, Supplier<Effect> code) {
     jobs.hold(job, work);
     work.runsAside = true;
+    job.runsAside = true;
     Runnable goOn =
         () -> {
           job.onAnswer = null;
           work.runsAside = false;
+          job.runsAside = false;
           agenda.wake(work);
         };
     job.onAnswer = goOn;

@@ -47,7 +47,7 @@ public final class Assembly {
   /**
    * Builds the actors. The member works once they run and {@link #useStore} has been called.
    *
-   * @param onEngineThread whether the calling thread is the engine's, which must never block
+   * @param mustNotBlock whether the calling thread is the engine's, or runs user code for it
    * @param spareThread ends the calls that a stalled engine has left overdue
    * @param closer what {@link Leasehold#close()} does
    */
@@ -56,13 +56,13 @@ public final class Assembly {
       Env keeperEnv,
       List<Address> coordinators,
       MemberSettings settings,
-      BooleanSupplier onEngineThread,
+      BooleanSupplier mustNotBlock,
       Executor spareThread,
       Runnable closer) {
     this.spareThread = spareThread;
     engine = new Engine(engineEnv, settings);
     keeper = new LeaseKeeper(keeperEnv, coordinators, engineEnv.self(), new Link());
-    gate = new Gate(engine.context, engine.router, onEngineThread);
+    gate = new Gate(engine.context, engine.router, mustNotBlock);
     client = new Client(gate, engine.entries, this::holdsLease, closer);
   }
 

@@ -3,6 +3,7 @@ package dev.leasehold.internal.runtime;
 import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.member.Sideline;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Layout;
@@ -51,7 +52,7 @@ public final class MemberProcess {
             hooks.wrap(keeperNode.env()),
             launch.coordinators(),
             launch.settings(),
-            engineNode::inLoop,
+            this::mustNotBlock,
             MemberProcess::runOnNewThread,
             this::close);
   }
@@ -128,8 +129,12 @@ public final class MemberProcess {
     assembly.failed(cause);
   }
 
+  private boolean mustNotBlock() {
+    return engineNode.inLoop() || Sideline.isCurrentThread();
+  }
+
   private void close() {
-    if (engineNode.inLoop()) {
+    if (mustNotBlock()) {
       throw new IllegalStateException("close() must not be called from an update or a command");
     }
     if (await(
