@@ -31,7 +31,7 @@ class CrowdTest {
   void slowMembersThatAllRunALambdaOnOneKeyTakeTurns() {
     cluster.await(cluster.services.get(0), cluster.request(Kind.PUT, Temper.WILLING, 0), null);
     cluster.network.delay(p -> p.body() instanceof PeerMessage, 40 * MILLISECOND, 600 * SECOND);
-    cluster.services.forEach(this::insist);
+    cluster.services.forEach(each -> insist(each, Kind.LAMBDA));
 
     world.runFor(2 * SECOND);
 
@@ -47,15 +47,35 @@ class CrowdTest {
     assertThat(applied.size()).isEqualTo(MEMBERS);
   }
 
-  private void insist(Service service) {
+  @Test
+  void aMemberWhosePeersHaveBeenSlowStillWaitsOutAHungOwner() {
+    Service owner = cluster.services.get(0);
+    Service caller = cluster.services.get(1);
+    cluster.await(owner, cluster.request(Kind.PUT, Temper.WILLING, 0), null);
+    cluster.network.delay(p -> p.body() instanceof PeerMessage, 300 * MILLISECOND, 40 * SECOND);
+    long untilNanos = world.now() + 38 * SECOND;
+    while (world.now() < untilNanos) {
+      cluster.await(owner, cluster.request(Kind.PUT, Temper.WILLING, 0), null);
+      cluster.await(caller, cluster.request(Kind.PUT, Temper.WILLING, 0), null);
+      world.runFor(SECOND);
+    }
+
+    assertThat(cluster.ownerOf(0)).isSameAs(owner);
+    owner.machine().pause(60 * SECOND);
+    insist(caller, Kind.COMMAND);
+    world.runFor(4 * SECOND);
+    assertThat(applied).hasSize(1);
+  }
+
+  private void insist(Service service, Kind kind) {
     service.call(
-        cluster.request(Kind.LAMBDA, Temper.WILLING, 0),
+        cluster.request(kind, Temper.WILLING, 0),
         null,
         answer -> {
           if (answer.settled()) {
             applied.add(answer);
           } else {
-            insist(service);
+            insist(service, kind);
           }
         });
   }

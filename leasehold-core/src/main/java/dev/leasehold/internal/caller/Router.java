@@ -27,8 +27,8 @@ public final class Router {
   /** How often timers are looked at while anything is waiting. */
   public static final long TICK_NANOS = 10 * Timing.MILLISECOND_NANOS;
 
-  /** A call that a living owner has not answered by now was probably lost. */
-  private static final long RESEND_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+  /** A call that a living owner has not answered this long after its patience was probably lost. */
+  private static final long RESEND_NANOS = 700 * Timing.MILLISECOND_NANOS;
 
   /** The owner drops a call this long before its deadline, so the caller hears "not applied". */
   private static final long ANSWER_NANOS = 60 * Timing.MILLISECOND_NANOS;
@@ -285,7 +285,8 @@ public final class Router {
       if (context.peers.quietNanos(op.callee.address(), op.sentNanos, nowNanos)
           > context.peers.patienceNanos()) {
         waitOut(op);
-      } else if (nowNanos - op.sentNanos > RESEND_NANOS && op.repeatable()) {
+      } else if (nowNanos - op.sentNanos > context.peers.patienceNanos() + RESEND_NANOS
+          && op.repeatable()) {
         forget(op);
         op.attempt(this);
       }
