@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A client of PostgreSQL alone. Waiting reads share a query, and waiting writes a transaction. */
 final class PostgresPeer extends Peer {
   static final int READ_CONNECTIONS = 2;
-  static final int WRITE_CONNECTIONS = 8;
+  static final int WRITE_CONNECTIONS = 4;
 
   private record Item(int key, Value value) {}
 
