@@ -66,13 +66,56 @@ planner's choice of join, and it serves commits of several keys as well.
 `trades` with 4 members ran through owners killed and paused, a promotion, crashes of the database, everything killed at
 once, and `mixed`: 1.6 million operations checked in three runs, and no violation.
 
+## Why it missed twice PostgreSQL alone
+
+`tidewater`, 16 members, 2 million keys. I expected the procedures or the single commit lane to be the cost. But the profile was flat,
+99% of updates stayed on their page, and a commit wrote 320 B of log. Write p99 second by second showed two kinds of stall instead.
+
+| Set-up | Rate | Held for | Read / write p99, ms | Write p99 by second |
+|---|---|---|---|---|
+| Release 0.1.0 | 480,000 | 8 s | 104 / 227 | 200 to 260, evenly |
+| `wal_init_zero = off`, and two commit lanes | 480,000 | 8 s | 326 / 635 | It then collapsed |
+| Log files made beforehand (calm host) | 480,000 | 8 s | 16 / 39 | 16, with spikes to 67 |
+| The same | 480,000 | 30 s | 76 / 190 | 40 to 90, and up to 426 about every 6 s |
+| **And the purge mended** | 480,000 | 30 s | 8.1 / 33 | 17 to 56, with no spikes |
+| | 600,000 | 30 s | 4.2 / 23.8 | 14 to 36 |
+
+The host was busy in all but one of these, so the shape of the stalls says more than their size.
+
+- **New log files.** Both servers stop all commits to fill and sync each one. That was the lab's new database, and
+  [held back the peer too](peers.md#a-new-server-is-a-slow-one).
+- **The purge scanned the whole table.** The spikes had its period. One `EXISTS` ran between two transactions, and so without the
+  settings that forbid a scan. From the sixth call on the planner took its generic plan, which expects a third of the rows to match.
+  So every member read 2 million rows every 5 s, on the lane that carries its claims. A test now counts the rows scanned: 100,000
+  before, none after. I had first blamed autovacuum, and switching it off did not help.
+
+The mended procedure takes the same calls, so a member replaces it in place, and the format stays 1.
+
+600,000/s held the loose limits on 18.9 cores, with no violation in 49 million operations. That is 2.2 times the 270,000 that
+PostgreSQL alone held, with no standby. It is one run, whose lower rate missed, and the peer's figure is a lower bound.
+
+## Read against the sources
+
+PostgreSQL's `syncrep.c` and `xact.c` at e2c812f1475, and the driver at 3a699d57d.
+
+| Assumed | Found |
+|---|---|
+| A transaction that wrote waits for the standby, before others see it | Yes, if it has an id and wrote to the log. The row in `lanes` gives it both |
+| A cancelled wait warns, and `client_min_messages` still applies then | Yes: settings are undone after the wait |
+| A server process that is ended while it waits acknowledges nothing | Its warning has code 57P01, which a member would pass over, but it then sends nothing more. Now tested |
+| The wait holds from the server's first moment | **Only since 2e57790836c** of April 2025. The manual now says so; members do not check |
+| A silent server is dropped after 5 s | **Only while reading.** A large batch to a server that had stopped reading blocked its lane until the test's two minutes were up |
+| `abort` returns at once | It only closes the socket, which with TLS should wait for a blocked write. It now runs on another thread. Not tested with TLS |
+| The statement that halts a database reaches the server that was behind | **Not through a pooler.** It could halt the new primary, so it now checks again |
+| An outage at the start is told from a refusal | **Not three of them:** too many connections, a broken TLS handshake, and any behind PgBouncer |
+
+Each of the three faults in the member has a test. For the blocked write, a watchdog that aborts the connection would itself block
+with TLS, and a socket factory cannot be put into a user's `DataSource`. So a statement over 32 KiB, which may not fit the socket's
+buffer, runs on a helper thread that the lane can give up on. Smaller ones pay nothing.
+
 ## Not settled
 
-- **Twice PostgreSQL alone is not shown.** Two runs of `tidewater` at 400,000/s with 16 members and 2 million keys, at a
-  load average of 40 to 80, collapsed when the full rate met cold JVMs, and were still recovering when they ended, with no
-  wrong answer. The bundled store did the same that hour, but the cause was not confirmed here. On six shared cores with 4
-  members, Leasehold on PostgreSQL with a standby served 60,000/s on 3.1 cores (p99 66 / 147 ms for reads / writes), and
-  PostgreSQL alone, with none, 30,000/s on 2.7 (13 / 18 ms).
+- Any warning counts as no answer, so the warnings before a wraparound of transaction ids stop the store sooner than PostgreSQL would.
 - Since batches are the cost, 3 ms between the starts of a busy member's batches should save much CPU at middling rates.
   The one attempt to measure it was starved of CPU, so it is not in.
-- `wal_init_zero = off` gave p50 / p99 of 6.2 / 19 and 6.5 / 15 ms at 150,000. It needs more runs, on the peer too.
+- No measured run has included a checkpoint.
