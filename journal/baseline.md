@@ -38,4 +38,4 @@ sustained rate needs, so they are upper estimates.
   unchecked. `roaming` at 700,000/s did the same on 90dfb93. Commit fa7f04d bounds the send buffers.
 - Short steps are noisy: 595,000/s gave 2.6 / 17.7 ms just after 707,000/s gave 2.0 / 10.2.
 - The first step after the warm-up was the worst for every backend, even after 60 s: 10.7 / 45 ms at 500,000/s, and
-  2.0 / 9.9 at once afterwards. The cause was not found.
+  2.0 / 9.9 at once afterwards. The cause was [deoptimization](peers.md#a-sweeps-first-step), as far as the logs show.
