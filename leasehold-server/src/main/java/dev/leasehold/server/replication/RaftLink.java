@@ -139,8 +139,8 @@ final class RaftLink implements Actor {
       if (installs.add(answerer.id)) {
         inBackground(done, () -> raft.handleInstallSnapshot(install, done));
       }
-    } else if (request instanceof TimeoutNowRequest handOver && rule.caughtUp()) {
-      answer = raft.handleTimeoutNowRequest(handOver, done);
+    } else if (request instanceof TimeoutNowRequest succession && rule.caughtUp()) {
+      answer = raft.handleTimeoutNowRequest(succession, done);
     } else {
       answer = busy("catching up");
     }

@@ -49,7 +49,7 @@ final class Reception implements Actor {
   /** Hands leadership over, if this replica has it. */
   void leave() {
     leaving = true;
-    host.handOver.leave();
+    host.succession.leave();
   }
 
   @Override
@@ -63,7 +63,7 @@ final class Reception implements Actor {
         && request.body() instanceof StartedGroups heard) {
       env.send(from, new Reply(request.call(), witness.exchange(heard)));
     } else if (message instanceof Reply reply && reply.body() instanceof ReplicaStatus status) {
-      host.handOver.answered(reply.call(), status);
+      host.succession.answered(reply.call(), status);
     } else if (host.hasCaughtUp()) {
       boolean call = message instanceof Request || message instanceof Probe;
       if (call && holdsCalls() && held.size() < MOST_HELD) {
@@ -103,7 +103,7 @@ final class Reception implements Actor {
   }
 
   private boolean holdsCalls() {
-    return host.handOver.holdsCalls()
+    return host.succession.holdsCalls()
         || (host.leader() == null && env.clock().nanos() < electionEndNanos());
   }
 
@@ -120,7 +120,8 @@ final class Reception implements Actor {
 
   @Override
   public long endTurn() {
-    if (!holdsCalls()) {
+    boolean holding = holdsCalls();
+    if (!holding) {
       while (!held.isEmpty()) {
         held.remove().run();
       }
@@ -129,8 +130,7 @@ final class Reception implements Actor {
       }
     }
     long nextNanos = host.endTurn();
-    boolean waitsForElection =
-        host.leader() == null && (leaving || !held.isEmpty()) && holdsCalls();
+    boolean waitsForElection = host.leader() == null && (leaving || !held.isEmpty()) && holding;
     return waitsForElection ? Math.min(nextNanos, electionEndNanos()) : nextNanos;
   }
 }

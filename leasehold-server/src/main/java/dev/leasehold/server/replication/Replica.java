@@ -200,12 +200,12 @@ public final class Replica<T> implements AutoCloseable {
     stop(false);
   }
 
-  private void stop(boolean handOver) {
+  private void stop(boolean succession) {
     if (closed.getAndSet(true)) {
       return;
     }
     try {
-      if (running && handOver) {
+      if (running && succession) {
         handOver();
       }
       raftNode.abort();

@@ -19,12 +19,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Role} on its thread, and is the log that it sees. */
-final class RoleHost<T> implements ReplicatedLog<T>, HandOver.Leadership {
+final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(RoleHost.class);
 
   final Env env;
   final CompletableFuture<Void> ready = new CompletableFuture<>();
-  final HandOver handOver;
+  final Succession succession;
 
   private final ReplicaSettings settings;
   private final NodeImpl raft;
@@ -61,7 +61,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, HandOver.Leadership {
     this.votes = votes;
     this.onFailure = onFailure;
     this.replicas = settings.replicas();
-    this.handOver = new HandOver(env, settings, this);
+    this.succession = new Succession(env, settings, this);
   }
 
   void createRole(Replica.RoleFactory<T> factory) throws IOException {
@@ -113,7 +113,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, HandOver.Leadership {
     LOG.info("{} leads in term {}", settings.name(), term);
     leader = settings.self();
     reign = new Reign<>(term, raft, env.clock()::nanos, task -> whileLeading(term, task));
-    handOver.startedLeading(term);
+    succession.startedLeading(term);
     role().startedLeading();
     caughtUp();
   }
@@ -132,7 +132,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, HandOver.Leadership {
       LOG.info("{} stopped leading", settings.name());
       reign = null;
       follow(null);
-      handOver.stoppedLeading();
+      succession.stoppedLeading();
       role().stoppedLeading();
     }
   }
@@ -206,13 +206,13 @@ final class RoleHost<T> implements ReplicatedLog<T>, HandOver.Leadership {
 
   private void endRoleTurn() throws IOException {
     nextTurnNanos = role().endTurn();
-    if (reign != null && !handOver.holdsProposals()) {
+    if (reign != null && !succession.holdsProposals()) {
       long unsynced = Math.max(0, appliedIndex - log.getLastLogIndex());
       nextTurnNanos = Math.min(nextTurnNanos, reign.endTurn(unsynced));
     }
-    boolean wasHolding = handOver.holdsCalls();
-    nextTurnNanos = Math.min(nextTurnNanos, handOver.endTurn());
-    if (wasHolding && !handOver.holdsCalls()) {
+    boolean wasHolding = succession.holdsCalls();
+    nextTurnNanos = Math.min(nextTurnNanos, succession.endTurn());
+    if (wasHolding && !succession.holdsCalls()) {
       // The hand-over has been called off, so what it held back is due.
       nextTurnNanos = env.clock().nanos();
     }

@@ -43,7 +43,10 @@ final class Database implements AutoCloseable {
     // RocksDB would delete its unpacked library only at a clean exit, so each crash would leave
     // one.
     try {
-      Path unpacked = Files.createTempDirectory("leasehold-rocksdb");
+      String parent =
+          System.getenv()
+              .getOrDefault("ROCKSDB_SHAREDLIB_DIR", System.getProperty("java.io.tmpdir"));
+      Path unpacked = Files.createTempDirectory(Path.of(parent), "leasehold-rocksdb");
       try {
         NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
       } finally {

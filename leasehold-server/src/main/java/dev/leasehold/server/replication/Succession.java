@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * long it simply goes on. JRaft's own transfer would end its leading first, drop the calls under
  * way, and after a failure start the same term a second time.
  */
-final class HandOver {
-  private static final Logger LOG = LoggerFactory.getLogger(HandOver.class);
+final class Succession {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
   private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
 
   /** How long every follower must have kept up before a leader makes way for the preferred one. */
@@ -96,7 +96,7 @@ final class HandOver {
     void urgeElection(Address follower, long term);
   }
 
-  HandOver(Env env, ReplicaSettings settings, Leadership leadership) {
+  Succession(Env env, ReplicaSettings settings, Leadership leadership) {
     this.env = env;
     this.settings = settings;
     this.leadership = leadership;

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A leader whose followers answer only as each scenario says. */
-class HandOverTest {
+class SuccessionTest {
   private static final Address LEADER = new Address("leader", 1);
   private static final Address PREFERRED = new Address("preferred", 1);
   private static final Address OTHER = new Address("other", 1);
@@ -29,8 +29,8 @@ class HandOverTest {
   private static final long TERM = 7;
 
   private final World world = new World();
-  private final HandOver handOver =
-      new HandOver(
+  private final Succession succession =
+      new Succession(
           world, new ReplicaSettings("group", LEADER, GROUP, PREFERRED, Path.of("unused")), world);
   private final Set<Address> silent = new HashSet<>();
   private final Set<Address> catchingUp = new HashSet<>();
@@ -44,7 +44,7 @@ class HandOverTest {
 
   @BeforeEach
   void lead() {
-    handOver.startedLeading(TERM);
+    succession.startedLeading(TERM);
   }
 
   private void run(long forMillis) {
@@ -52,9 +52,9 @@ class HandOverTest {
       while (!answers.isEmpty()) {
         answers.remove().run();
       }
-      applied += handOver.holdsCalls() ? 0 : 1;
-      handOver.endTurn();
-      heldMillis += handOver.holdsCalls() ? 1 : 0;
+      applied += succession.holdsCalls() ? 0 : 1;
+      succession.endTurn();
+      heldMillis += succession.holdsCalls() ? 1 : 0;
     }
   }
 
@@ -103,9 +103,9 @@ class HandOverTest {
   void aSuccessorThatIsSlowToAskForVotesStillFindsItsLogWhole() {
     run(10_300);
     assertThat(urged).containsExactly(PREFERRED);
-    assertThat(handOver.holdsProposals()).isTrue();
+    assertThat(succession.holdsProposals()).isTrue();
     run(300);
-    assertThat(handOver.holdsCalls()).isFalse();
+    assertThat(succession.holdsCalls()).isFalse();
   }
 
   @Test
@@ -117,10 +117,10 @@ class HandOverTest {
   @Test
   void oldAttemptsAreForgiven() {
     run(40_000);
-    handOver.stoppedLeading();
+    succession.stoppedLeading();
     run(3_600_000);
     urged.clear();
-    handOver.startedLeading(TERM);
+    succession.startedLeading(TERM);
     run(10_500);
     assertThat(urged).containsExactly(PREFERRED);
   }
@@ -128,12 +128,12 @@ class HandOverTest {
   @Test
   void aLeaderThatStopsTakesAnyFollowerThatKeepsUp() {
     catchingUp.add(PREFERRED);
-    handOver.leave();
+    succession.leave();
     run(200);
     assertThat(urged).containsExactly(OTHER);
   }
 
-  private final class World implements Env, Clock, HandOver.Leadership {
+  private final class World implements Env, Clock, Succession.Leadership {
     @Override
     public void send(Address to, Message message) {
       var state =
@@ -141,7 +141,7 @@ class HandOverTest {
       long index = applied - entriesBehind.getOrDefault(to, 0L);
       ReplicaStatus status = new ReplicaStatus("group", to, state, TERM, index, GROUP);
       if (!silent.contains(to)) {
-        answers.add(() -> handOver.answered(((Request) message).call(), status));
+        answers.add(() -> succession.answered(((Request) message).call(), status));
       }
     }
 
