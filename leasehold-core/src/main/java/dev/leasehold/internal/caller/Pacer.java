@@ -6,19 +6,15 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a process's calls back while it is short of CPU, or while none of them is answered in good
- * time. A call that has started costs pings, probes and resends for as long as it is late; one that
- * is held costs nothing. It is held and not refused, since a caller that retries at once would use
- * up the CPU that the refusal was to free.
+ * Holds a process's calls back while it is short of CPU. A call that has started costs pings,
+ * probes and resends for as long as it is late; one that is held costs nothing. It is held and not
+ * refused, since a caller that retries at once would use up the CPU that the refusal was to free.
+ *
+ * <p>Late answers alone hold nothing back: they may all be a dead shard's, and the line is shared.
  */
 final class Pacer<T> {
   private static final long INTERVAL_NANOS = 500 * Timing.MILLISECOND_NANOS;
   private static final long QUICK_NANOS = 100 * Timing.MILLISECOND_NANOS;
-  private static final long SLOW_NANOS = Timing.SECOND_NANOS;
-
-  /** Fewer slow calls in a row may all have been for one dead owner or shard. */
-  private static final int SLOW_CALLS = 16;
-
   private static final int LEAST_WINDOW = 8;
   private static final int NO_WINDOW = 1 << 20;
 
@@ -33,8 +29,7 @@ final class Pacer<T> {
   private long lastIntervalNanos;
   private long lagNanos;
   private int arrivals;
-  private int slowInARow;
-  private boolean slowOfLate;
+
   private boolean troubled;
 
   /**
@@ -80,10 +75,7 @@ final class Pacer<T> {
     } else if (startedNanos >= lastIntervalNanos) {
       old--;
     }
-    long tookNanos = nowNanos - startedNanos;
-    slowInARow = tookNanos > SLOW_NANOS ? Math.min(slowInARow + 1, SLOW_CALLS) : 0;
-    slowOfLate = slowInARow == SLOW_CALLS;
-    if (tookNanos < QUICK_NANOS && window < NO_WINDOW) {
+    if (nowNanos - startedNanos < QUICK_NANOS && window < NO_WINDOW) {
       window++;
     }
   }
@@ -93,7 +85,7 @@ final class Pacer<T> {
     if (nowNanos - intervalNanos < INTERVAL_NANOS) {
       return;
     }
-    boolean bad = slowOfLate || lagNanos > arrivals * QUICK_NANOS;
+    boolean bad = lagNanos > arrivals * QUICK_NANOS;
     if (bad && (troubled || !line.isEmpty())) {
       window = Math.max(LEAST_WINDOW, Math.min(window, young + old) / 2);
     } else if (!bad) {
@@ -106,6 +98,5 @@ final class Pacer<T> {
     intervalNanos = nowNanos;
     lagNanos = 0;
     arrivals = 0;
-    slowOfLate = false;
   }
 }

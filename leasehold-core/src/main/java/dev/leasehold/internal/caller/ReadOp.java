@@ -52,10 +52,9 @@ public final class ReadOp extends Op {
 
   @Override
   void tick(Router router, long nowNanos) {
-    // A claim of this member's is in the same store's queue already, and brings the value.
     if (direct == null
         && nowNanos - router.beganNanos(this) >= patienceNanos
-        && !router.host.isClaiming(key)) {
+        && !router.host.hasJustClaimed(key, nowNanos)) {
       direct = router.directReads.join(key, router.beganNanos(this));
     }
     Value stored = direct == null ? null : direct.value(nowNanos);

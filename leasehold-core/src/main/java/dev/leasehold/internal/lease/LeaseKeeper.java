@@ -91,7 +91,8 @@ public final class LeaseKeeper implements Actor {
       } else if (!membership.working()) {
         if (!hung) {
           LOG.warn(
-              "This member's engine has not run for seconds, so its lease is not being renewed");
+              "This member's lease is not being renewed: an update or a command has run for seconds,"
+                  + " or its engine has had no CPU");
         }
         hung = true;
         // Resends would go on renewing the lease.

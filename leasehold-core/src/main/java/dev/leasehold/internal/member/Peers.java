@@ -77,9 +77,8 @@ public final class Peers {
   }
 
   /**
-   * Returns how long an owner may be quiet before it is waited out. It is longer while all peers
-   * are slow, since waiting one out costs more than its answer would. Its lease lasts longer
-   * anyway.
+   * Returns how long an owner may be quiet before it is waited out. It is longer while pongs are
+   * slow, since waiting one out costs more than its answer would. Its lease lasts longer anyway.
    */
   public long patienceNanos() {
     return LEAST_PATIENCE_NANOS + 3 * usualPongNanos;
@@ -132,6 +131,8 @@ public final class Peers {
   public void tick(long nowNanos) {
     if (nowNanos >= ridersNanos) {
       ridersNanos = nowNanos + RIDER_NANOS;
+      // Quick peers are never pinged, so no pong would say that a slow spell is over.
+      usualPongNanos -= usualPongNanos / 16;
       for (Address address : withRiders) {
         sendRiders(address);
         peer(address).listed = false;

@@ -9,6 +9,7 @@ import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
   /** A larger value is not lent ahead, since it is sent again with each redirect. */
   private static final int MAX_LENT_AHEAD_BYTES = 64 << 10;
+
+  /** A shard holds claims back in a mass takeover, and goes on answering reads. */
+  private static final long CLAIM_PATIENCE_NANOS = 150 * Timing.MILLISECOND_NANOS;
 
   public final Inspector inspector;
 
@@ -162,9 +166,14 @@ public final class Host {
     return entry != null && entry.work != null && entry.work.silentOwner != null;
   }
 
-  public boolean isClaiming(Key key) {
+  /** Whether this member has lately sent a claim for the key, which will bring its value. */
+  public boolean hasJustClaimed(Key key, long nowNanos) {
     Entry entry = entries.get(key);
-    return entry != null && entry.epoch != 0 && !entry.loaded();
+    return entry != null
+        && entry.epoch != 0
+        && !entry.loaded()
+        && entry.work != null
+        && nowNanos - entry.work.takingSinceNanos < CLAIM_PATIENCE_NANOS;
   }
 
   public boolean serves(Key key) {

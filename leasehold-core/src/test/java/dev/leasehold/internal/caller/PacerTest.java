@@ -51,9 +51,9 @@ class PacerTest {
   }
 
   @Test
-  void whenEveryCallIsLateFewStart() {
+  void callersThatOnlyRetryADeadShardLeaveRoomForOthers() {
     run(8, 0, call -> 3000);
-    assertThat(startsInLastSecond).isBetween(8, 32);
+    assertThat(mostHeld).isZero();
   }
 
   @Test
