@@ -58,6 +58,18 @@ A commit of 28 MiB passed. One of 32 MiB filled the link to each follower, so he
 sent the entry again and fell in turn. The member's resends also went into the log as further copies. Batches now go in
 pieces of 1 MiB, and a large commit is logged once (cc486c6). 32 MiB then took 0.27 s, with no election.
 
+## Thirty minutes showed no leak, and did not show the disk's plateau
+
+[docs/store.md](../docs/store.md#thirty-minutes-of-load) has the run. An earlier one, on 0.1.0, gave the same picture, but its
+members' heaps seemed to jump by 4 MiB. That was dead space that the serial collector leaves in place as arrays, so the
+second run forbids it. Two classes grew from sample to sample. One is `Traffic`, of which a key has one at most: 18,500 for
+25,000 keys by the end, and slowing. The other is `long[]`, about 1,600 in all, which we took for the lab's figures for each
+second and did not trace. The ledgers in the rows went from 4.2 to 5.4 MB as keys got their first steady write.
+
+The followers' folders were still growing at the end, at five times the live data beside the log: six files had not yet
+gathered for a compaction. It took a faster run to see them fall. Compacting sooner was not tried, since it would cost a
+large shard more writing to save a small one 270 MiB.
+
 ## The whole store
 
 Two shards of three replicas, as processes with 2 GiB Shenandoah heaps, open loop, 12 to 15 s for each run:
