@@ -25,3 +25,5 @@ since it carries the most bytes.
 
 After the fix, one shard offered 2.6 million operations a second answered 2.37 million, with no replica lost, no lease
 expired and no violation in 75 million.
+
+A fleet in which each member makes few calls needs more than this: see [a fleet that is short of CPU](starved-fleet.md).

@@ -4,8 +4,8 @@
 
 Everything had run on one machine, where a round trip is tens of microseconds and all clocks are one. The goals were
 400 members at 300,000 operations a second and 1,000 at a million, with read p99 10 ms and write p99 25 ms, and recovery
-from 40 failed owners within 3.3 s. [docs/scale.md](../docs/scale.md) has the machines and the final figures. Several
-goals were missed. All figures here are single runs.
+from 40 failed owners within 3.3 s. [docs/scale.md](../docs/scale.md) has the machines and the present figures. These are the first runs,
+all single, and several missed their goals. [mass-takeover.md](mass-takeover.md) and [starved-fleet.md](starved-fleet.md) go on from here.
 
 ## An operation costs 200 µs when members are many
 
@@ -59,8 +59,7 @@ the rate, from 14 and 44 ms at about 300,000 a second to 35 and 176 ms at a mill
 
 Two of the 41 machines fell seconds behind, and 24 of their members lost their leases. The coordinator's log blames
 ignored recalls. A member that is only slow looks silent to its callers, the directory recalls its keys, and its releases
-presumably come too late. Expiry then adds its 10,000 keys to the load. This is not fixed. Recalls could count as ignored
-only if the member has released nothing at all meanwhile.
+presumably come too late. Expiry then adds its 10,000 keys to the load. It was [fixed later](starved-fleet.md#slow-is-not-deaf).
 
 ## Hosts that exchange no messages drift
 
@@ -97,3 +96,4 @@ It did not survive `kill-all`. A thousand JVMs came back cold, at the full rate,
 shard leaders were reported stuck for over 4 s. Most failures said that the member's engine had not answered in time. The
 cause is not established. The suspects are the members' starved engines, and claims that read a restarted store's rows on
 the role's thread. `Throttle` cannot help there: it always admits 1,024 calls, which in a fleet this size is a million.
+Both suspects were [partly wrong](starved-fleet.md).

@@ -1,0 +1,60 @@
+# Many owners at once, and a rolling restart
+
+## The problem
+
+With 40 of 400 owners dead, their 200,000 keys took 5.1 to 5.5 s to become writable against a goal of 3.3 s, reads took up to
+1.8 s, and all other keys queued behind them. [scale-out.md](scale-out.md) has those runs.
+
+The comparisons below use 224 members on 14 machines, 168,000 operations a second and 22 victims. That leaves 37,000 orphans on each
+of 3 shards, about as in the full case. They are single runs. The machines' clocks were stepped to agree within 2 ms first. They
+had differed by 122 ms before, which is more than the 10 ms by which a single owner had missed its goal.
+
+## Where the time went
+
+We expected the directory, and sampled every server's threads and counters five times a second. By then a recall round no longer
+looked at every wait or sent thousands of recalls to the dead (f2eac2f), parked calls were no longer resent by the hundred thousand
+(e0d43dd), and one waiter's grants went out together (f0009f0). The directory had granted every key 3.2 s after the kill, with no
+thread over 65% busy. Those three changes were not measured apart.
+
+The limit was each shard's one thread. It was full for 0.9 s with the direct reads, and then for 1 to 1.5 s with claims and commits.
+The profile was flat: RocksDB's reads were a fifth to a third, and about as much went to touching new memory for huge batches.
+
+## Options
+
+| At the shard's leader | Writable after, killed and paused | Other keys' write p99 | Longest read |
+|---|---|---|---|
+| Everything as it comes | 4.8 and 3.6 s; again 4.6 and 3.9 s | 260 to 758 ms | 0.5 to 1.2 s |
+| 128 reads a turn, 512 claims in the log | 4.8 s, killed only | not taken | not taken |
+| 256 and 1,024 | 3.8 and 4.3 s | 95 to 103 ms | 0.9 to 1.1 s |
+| **256 and 2,048, and a waiting claim's resend is dropped** (da353e4) | 3.8 and 3.6 s | 105 to 142 ms | 0.6 to 0.9 s |
+
+The resends were new: once commits pass claims, a member takes the claims for lost. They were a third of all claims in the third row.
+With 7 victims, 12,000 keys a shard, the last row gave 3.09 s and reads of 266 ms. So the goal is a matter of keys for each shard.
+
+RocksDB's row cache would let the direct read do the claim's costly part before the lease ends. In a benchmark of 333,000 rows a
+second look-up fell from 4.5 to 1.2 µs, and a first rose from 4.9 to 5.6. It cannot be had: RocksDB refuses to delete a range
+while that cache is on, which is how receipts expire, and the first full run died of it.
+
+A claim and a commit in one step was not built. It changes the store's interface and the wire, and saves a third of the steps.
+
+At 400 members and the same 8 server machines, 10 shards on 5 with the coordinator on the other 3 recovered from 40 kills in 3.6 s.
+Eight shards on all 8, shared with the coordinator, took 4.2 s.
+
+## The rolling restart
+
+The guess was that leaving members stall their keys, or that new JVMs' compilers starve the old. With the quick compiler alone the
+longest wait was the same (1.7 s against 1.8 s), though the p99s fell by a third. We then logged every call over 100 ms with its
+caller's age.
+
+The long waits are the **new member's own calls**, in the second in which its players return. In the worst half second of four
+steps, 68 to 93% of slow calls came from processes under 9 s old, and the twelve longest, up to 1.2 s, from one of them on the
+slowest machine. The first step, in which members only left, had no call over 314 ms. A new member gets its full rate at once, knows
+no owner and has no connection, and runs in the interpreter. We did not separate those three.
+
+Nothing was changed for it. A service can bring its players back over some seconds. On these machines even a steady minute has
+waits over 100 ms.
+
+## The lab's own share of p99
+
+In a steady run at 400 members, four seconds in five had a write p99 of 15 to 20 ms, and every fifth about 40. That is the second in
+which the lab collects every member's report and has each repeat some writes. It was left as it is.
