@@ -158,6 +158,10 @@ final class Tape {
     return createdNanos;
   }
 
+  Path folder() {
+    return file.resolveSibling("");
+  }
+
   /** What to add to the writer's {@link System#nanoTime()} to get its wall clock. */
   long wallOffsetNanos() {
     return wallOffsetNanos;

@@ -1,8 +1,10 @@
 package dev.leasehold.lab.history;
 
 import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,6 +20,7 @@ final class Timeline {
   private final long skewNanos;
   private final long originNanos;
   private final long wallOffsetNanos;
+  private final Map<Tape, Long> hostOffsets = new IdentityHashMap<>();
 
   Timeline(List<Tape> tapes, Duration skew) {
     if (skew.isNegative()) {
@@ -32,6 +35,15 @@ final class Timeline {
     }
     // A reading of the offset can come out low but not high, so the highest is the best.
     wallOffsetNanos = skewNanos == 0 ? offsets.getMax() : 0;
+    for (Tape tape : tapes) {
+      hostOffsets.put(
+          tape,
+          tapes.stream()
+              .filter(other -> sameHost(tape, other))
+              .mapToLong(Tape::wallOffsetNanos)
+              .max()
+              .orElseThrow());
+    }
     originNanos = tapes.stream().mapToLong(t -> shared(t, t.createdNanos())).min().orElse(0);
   }
 
@@ -95,6 +107,11 @@ final class Timeline {
   }
 
   private long shared(Tape tape, long nanos) {
-    return skewNanos == 0 ? nanos : nanos + tape.wallOffsetNanos();
+    return skewNanos == 0 ? nanos : nanos + hostOffsets.getOrDefault(tape, tape.wallOffsetNanos());
+  }
+
+  private static boolean sameHost(Tape a, Tape b) {
+    return Math.abs(a.wallOffsetNanos() - b.wallOffsetNanos()) <= SAME_HOST_NANOS
+        && a.folder().equals(b.folder());
   }
 }
