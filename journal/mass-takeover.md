@@ -58,3 +58,23 @@ waits over 100 ms.
 
 In a steady run at 400 members, four seconds in five had a write p99 of 15 to 20 ms, and every fifth about 40. That is the second in
 which the lab collects every member's report and has each repeat some writes. It was left as it is.
+
+## The last runs
+
+With 20 shards on 10 machines, 40 of 400 owners were replaced in 3.4 to 3.5 s, and errors fell from 134,549 to 1,208. Part of that is
+the hardware: the release's run had 6 shards on 6. The rolling restart got worse in one way, with 33 errors where there had been none.
+At least 21 were calls that the pacer of one cold member held and then turned away.
+
+A first run with 345 steady seconds was lost. Its records did not all reach the checking machine, probably for lack of room, and the next
+test had overwritten them before that was seen. The one host whose summary had been read showed no false expiry in ten minutes. The run was
+repeated with 45 steady seconds.
+
+Doubling the shards gave 1.74 times the writes on 2-core machines with one replica each, and now gives 2.1 times on 8-core machines with
+three each. The method changed as well as the code, and the halves differed by 38%, so this does not show that the code scales better.
+
+## 46 violations that were the lab's
+
+With the clocks set, the thousand members' records were checked with 10 ms of allowance where 150 had been used, and failed. Every
+printed example was a write of one member. Each record file reads the wall clock and then the monotonic one, and that member had been
+descheduled in between: its file's offset was 16.1 ms below those of the other files of its host. The checker already took a host's highest
+offset when there was one host, and now does so for each of several. The same records, with the same 10 ms, then had no violation.
