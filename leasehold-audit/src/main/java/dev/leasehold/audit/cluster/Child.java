@@ -19,6 +19,7 @@ final class Child {
 
   private final String name;
   private final Process process;
+  private final CompletableFuture<Process> ended;
   private final Run run;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private volatile boolean endExpected;
@@ -33,6 +34,8 @@ final class Child {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    // Asked for later, it would wait for whatever has been given the process's id since.
+    ended = process.onExit();
     Thread reader = new Thread(() -> listen(listener), name);
     reader.setDaemon(true);
     reader.start();
@@ -50,7 +53,7 @@ final class Child {
     } catch (IOException e) {
       run.note("lost the output of " + name + ": " + e);
     }
-    int status = process.onExit().join().exitValue();
+    int status = ended.join().exitValue();
     if (!endExpected) {
       run.verdict().violation(Rule.CRASH, name + " ended with status " + status);
     }
@@ -128,8 +131,7 @@ final class Child {
   /** Waits for the end that it was asked for. */
   void awaitEnd() {
     try {
-      int status =
-          process.onExit().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join().exitValue();
+      int status = ended.copy().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join().exitValue();
       // A status above 128 is that of a signal.
       if (status != 0 && status <= 128) {
         run.verdict().violation(Rule.CRASH, name + " stopped with status " + status);
@@ -137,7 +139,7 @@ final class Child {
     } catch (CompletionException e) {
       run.verdict().violation(Rule.STUCK, name + " did not stop");
       kill();
-      process.onExit().join();
+      ended.join();
     }
   }
 
