@@ -17,9 +17,15 @@ processes, faults, record and checker.
 | An id used with other arguments; one older than the retention | It fails; it never runs |
 | Limits | Each is tried at its value and one past it, and a rejected call changes nothing |
 | Restarts, `close()` | Every process becomes ready within 120 s, none ends by itself, and no future is left open |
+| Functions on values of 128 KiB or more | In two of the 64 sets, the four busiest keys of each kind cross that size with most writes, and now and then reach 1 MiB. They take every kind of call, half the slots as JSON. Each value's padding is checked wherever it is read |
+| A JSON field that the writer lacks survives | A second member with an older type puts, updates and compares-and-sets, at 1 B and 1 MiB |
+| A shard that lost every disk does not serve | Its replicas run on empty folders for 10 s under calls, in every run at least once. None may become ready, and no key may read as absent |
+| Hand-overs of leadership, calls held back under overload | Only by the rules above. Leaders make way by themselves between faults; a flood is 8,000 calls at once in one member |
+| 0.1.0's folders, servers and members work with this release's | Not in the audit: see [the upgrade](#the-upgrade-from-010) |
 | Availability figures (3 s, 100 ms, 600 ms, 10 s) | **Not checked.** The audit's faults overlap, on a full machine. The lab measures them |
 
-Not covered either: power loss (`kill -9` leaves the page cache), wrong clocks, TLS, groups of five, `replace`, backups.
+Not covered either: power loss (`kill -9` leaves the page cache), wrong clocks, TLS, groups of five, `replace`, backups,
+a directory partition that lost every disk, and which replica ends up leading.
 
 ## The checker
 
@@ -35,9 +41,55 @@ No call reaches out of one of 64 sets of keys, so they are checked apart: 26 mil
 
 Unit tests plant 26 violations, and 300 random correct histories pass. To see the whole audit fail, a scratch build
 rolled all three disks of a shard back by a few seconds. In a 12 s run it reported 545 impossible orders, 366 forks, 42
-torn transactions, 9 requests applied twice, and swords both doubled and lost.
+torn transactions, 9 requests applied twice, and swords both doubled and lost. The newer checks were made to fail too. A
+build that let a key change while its function ran on the second thread, and kept the stale result, gave 52 forks and 9
+torn transactions in 30 s. Servers of 0.1.0 on empty folders became ready, and gave 17,249 impossible orders.
 
-## Runs
+## Runs for 0.2.0
+
+All on one 32-core virtual machine. Members make 1.4 times `--rate`, since their blocking calls come on top. The first
+six rows shook the audit out, on six shared cores at the lowest priority, with the folders in memory. So did the last.
+The other four had a real disk, and 9, 7, 32 and 32 cores. A `p` marks `--partitions`.
+
+| Commit | Store | Members | `--rate` | Seed | Seconds | Answered | Faults | Wrong answers | Other violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 96b84e5 | 2 shards | 5 | 2,000 | 11 | 60 | 199,208 | 19 | 0 | |
+| 0.1.0 to 96b84e5 | 1 shard | 6 | 5,000 | 12 | 120 | 1,656,587 | 31 | 0 | 1 crash, the audit's own: a probe opened a table with two codecs |
+| 0.1.0 to 96b84e5 | PostgreSQL | 6 | 2,500 | 13 | 60 | 409,857 | 18 | 0 | |
+| a8f88a4 | 2 shards | 75 | 750 | 14 | 120 | 174,101 | 23 | 0 | |
+| 346d547 | 2 shards, p | 6 | 4,000 | 17 | 300 | 1,203,982 | 59 | 0 | |
+| 346d547 | PostgreSQL, p | 6 | 2,500 | 18 | 150 | 507,543 | 46 | 0 | |
+| 76c5ee8 | 3 shards, p | 8 | 8,000 | 7001 | 513 | 3,952,089 | 119 | 0 | |
+| 76c5ee8 | PostgreSQL, p | 6 | 4,000 | 7002 | 513 | 2,122,406 | 128 | 0 | |
+| 76c5ee8 | 3 shards | 400 | 4,000 | 7003 | 51 of 480 | 403,022 | 10 | 0 | 2 late calls; **two keys starved**; the audit hung |
+| 76c5ee8 | 3 shards | 400 | 1,500 | 7003 | 300 | 608,288 | 72 | 0 | |
+| 0.1.0 to 76c5ee8 | 1 shard | 6 | 5,000 | 7004 | 60 | 1,436,833 | 16 | 0 | |
+
+Leaders began 36, 23 and 26 hand-overs in the three whole runs on 76c5ee8.
+
+### 400 members
+
+Members start 16 at a time, so this is not a test of a whole fleet that starts at once, and for most of a minute after
+each kill of everything there are fewer than 400.
+
+The first rate was a wrong guess, scaled up from 75 members. It kept 29 cores busy, at a load average of up to 390, and
+showed [finding 5](#found). That run then hung in the audit itself: process ids had come round, and `Process.onExit()`
+of a member that had ended long before waited for the new holder of its id. Its record thus had no last read, without
+which the checker reports unanswered transfers as torn (69 of them). So the servers were started again on its folders,
+and one member read every key. A first try at that, at idle priority on the full machine, timed out on half its reads and was
+discarded. With the second the record had no wrong answer. Its 4,761 open writes were never retried.
+
+The second run kept the seed and **lowered the rate**, so it does not clear the first. It used 24 cores on average, much
+of that to start 1,470 JVMs, and at most 49 GB and 13,860 threads.
+
+### The upgrade from 0.1.0
+
+A scratch copy of the audit chose a build for each process that it started. The cluster was made and loaded by 0.1.0,
+with the bundled store until every replica had a snapshot. Servers and members were then replaced a third at a time,
+under load. For the faults, each start drew either build, so 0.1.0 also opened folders that the new build had written.
+The last read was the new build's. Servers of 0.1.0 warn of a message with an unknown tag, as the docs lead one to expect.
+
+## Runs for 0.1.0
 
 The last two ran on 16 and 6 cores of a larger machine, without partitions. Each of the others ran inside one 8-core virtual
 machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
@@ -81,3 +133,11 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
    in 8 s. The audit retries every 3.5 s with no back-off, and one member in six registers no procedures. The cause was a
    receipt look-up that each loan voided, [fixed in 6f9d82c](transactions.md#a-write-that-starved-behind-loans). The one
    48-member run since was clean, but it was shorter and had more cores.
+5. **Overload can still starve a hot key.** Not fixed. In the first 400-member run on 76c5ee8, before any fault, the
+   hottest key answered 15 writes a second of 33 tries, and 30 s later 0.5 of 190. It then stayed near 6 of 400. The
+   busiest large key fell from 8 a second to under 1. Most of the tries were retries, every 3.5 s with no back-off. In
+   the last 50 s the hottest key answered 173 of 8,337 commands, 21 of 6,537 transfers and none of 1,835 wider
+   transactions. Reads of the large key, and most calls on other keys, went on. The likely cause is that each loan holds a key for
+   round trips between starved processes, and that turns go to calls too old to finish; that was not traced. Nor is it
+   known whether 0.1.0 did better, or whether the keys would have recovered. The two late calls, of 3.50 and 3.51 s, were
+   writes on the large key in that stretch, and look like finding 3.
