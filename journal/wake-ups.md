@@ -33,7 +33,16 @@ wait of three off a forwarded read: at 300,000/s its p99 fell from 1.4 to 1.1 ms
 | Without | 17.1, 17.6, 17.0 | 1.3, 1.8, 1.2 ms |
 | **With** | 14.7, 15.1, 14.9, 15.0 | 1.6, 1.4, 1.3, 1.3 ms |
 
-At 300,000/s it raises the read p99 from 0.4 to 1.0 ms. That is the price: CPU is bought with latency that the limits leave
+That was a quiet spell. We then feared that resting had cost the tight limits, which were being lost on reads, and compared again on
+all 32 cores in a costly spell, at 1,000,000/s and three steps each:
+
+| Gap | Cores | Read p99 | Write p99 |
+|---|---|---|---|
+| None | 21.7 to 22.4 | 2.9 to 3.7 ms | 10.4 to 12.5 ms |
+| 250 µs | 21.8 to 22.2 | 2.3 to 2.4 ms | 9.4 to 10.0 ms |
+| **400 µs** | 16.4 to 20.8 | 1.7 to 2.4 ms | 6.9 to 9.3 ms |
+
+So near the limit it lowers the latency too. At 300,000/s it raises the read p99 from 0.4 to 1.0 ms. That is the price: CPU is bought with latency that the limits leave
 unused. The last row of the first table is cheaper still, and was not taken because it leaves no room under 2 ms.
 
 ### Who must not rest
@@ -78,6 +87,14 @@ At 250 µs most turns were already that long, so few rested.
 - **Read copies of hot keys that last one commit.** They would be free, since a write takes that long anyway. But even at
   1,200,000/s a member reads only its three hottest banks twice within 2 ms.
 - **A computed home for unsticky keys.** It would save a look-up at the directory, but the directory's threads were 0.9 of 19
-  cores on `unsticky`, and that workload already beats the peers. It would also be a second way to find an owner.
+  cores on `unsticky`, and that workload already matches the peers. It would also be a second way to find an owner.
 - **Several commits in flight for one key.** It would shorten the write p99, which hot banks set by waiting for two commits.
   The read limit is lost at about the same rate, so the sustained rate would not move.
+
+## Still open: stalls on another machine
+
+All of the tuning above was done on one machine, in steps too short to hold a large compaction. On a second machine both this code and
+0.1.0 lost writes for several seconds at a time from 900,000/s, and from 450,000/s on `trades`. The first machine showed that the store
+writes about 1 GB a second above 1,200,000/s: each of six replicas may flush and compact at 150 MB/s beside its log, and all fill their
+buffers at the same pace. So the guess is a disk with less bandwidth. It was not measured there. The things to try are a lower limit that
+follows the rate of writes, and starting the replicas' compactions apart.

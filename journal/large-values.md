@@ -1,0 +1,31 @@
+# Code on large values
+
+## The problem
+
+A member has one engine thread, and commands and lambdas ran on it. An `apply` on 4 MiB of JSON took 37 ms, much of it decoding and
+encoding, and every forwarded call and every write of that member waited meanwhile.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Send a large command back to its caller, to run as a lambda | It moves the value twice, and stalls the caller's engine instead |
+| Run all user code on other threads | Two more wake-ups for each small write, and [wake-ups](wake-ups.md) are most of its cost |
+| **Run it on one second thread, from 128 KiB** | Chosen |
+
+The first two were not built. Safety rests on one rule: the effect counts only if the key still has the very value that it was
+computed from. Making the key's other writes wait only saves work. Transactions stay on the engine, since a lender fences its key
+after a second. A large commit still holds up its shard's log. Beside back-to-back 4 MiB JSON commands, small reads now have a p99 of
+1.2 ms and small writes 13 ms; the same was not timed before the change.
+
+## What the first version got wrong
+
+Commit 30396e4 passed its test and 2,000 simulated seeds, whose runs take 30 ms at most. A review then measured it on 200 KB values:
+
+| Load | Before it | With it | Cause |
+|---|---|---|---|
+| 10 keys, 6 commands of 30 ms each | 60 of 60 | 22 of 60 | A job loses its hold after 200 ms, so it came back behind the next one, which voided its run |
+| 16 lambdas of 30 ms on one key | 16 of 16, in 16 runs | 12 of 16, in 96 runs | The member reserved the key again while its last lambda was still running |
+
+I had reasoned that each case made progress, which was true, and too slow for the deadline. The guard against blocking calls had also
+missed the new thread. `LargeValueTest` covers all three.
