@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -20,7 +19,7 @@ final class Timeline {
   private final long skewNanos;
   private final long originNanos;
   private final long wallOffsetNanos;
-  private final Map<Tape, Long> hostOffsets = new IdentityHashMap<>();
+  private final IdentityHashMap<Tape, Long> hostOffsets = new IdentityHashMap<>();
 
   Timeline(List<Tape> tapes, Duration skew) {
     if (skew.isNegative()) {
