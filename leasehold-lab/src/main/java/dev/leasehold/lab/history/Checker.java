@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks every operation that a run's {@link Recorder}s wrote down and, where the folder has {@link
@@ -27,7 +28,8 @@ public final class Checker {
     if (tapes.isEmpty()) {
       throw new IllegalArgumentException("There are no records in " + folder);
     }
-    var timeline = new Timeline(tapes, skew);
+    List<Tape> tenureTapes = Tape.openAll(folder, TenureRecorder.SUFFIX, TenureRecorder.COLUMNS);
+    var timeline = new Timeline(Stream.concat(tapes.stream(), tenureTapes.stream()).toList(), skew);
     var calls = new CallsByKey(tapes, keys);
     var findings = new Findings(timeline);
     var transfers = new Transfers(timeline);
@@ -45,7 +47,7 @@ public final class Checker {
     transfers.check(ledger, findings);
     ledger.check(findings);
     long storeEvents = Audits.checkEpochs(folder, keys, findings);
-    long tenures = Tenures.check(folder, timeline, findings);
+    long tenures = Tenures.check(folder, tenureTapes, timeline, findings);
     return new Verdict(
         calls.calls(),
         storeEvents,

@@ -42,9 +42,9 @@ final class Tenures {
   }
 
   /** Checks the members' and the coordinator's records, and returns how many tenures there were. */
-  static long check(Path folder, Timeline timeline, Findings findings) {
+  static long check(Path folder, List<Tape> tapes, Timeline timeline, Findings findings) {
     var tenures = new Tenures(timeline, findings);
-    Tape.openAll(folder, TenureRecorder.SUFFIX, TenureRecorder.COLUMNS).forEach(tenures::read);
+    tapes.forEach(tenures::read);
     Audits.readGrants(
         folder,
         grant ->

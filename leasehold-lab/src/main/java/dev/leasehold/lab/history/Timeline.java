@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -106,7 +107,7 @@ final class Timeline {
   }
 
   private long shared(Tape tape, long nanos) {
-    return skewNanos == 0 ? nanos : nanos + hostOffsets.getOrDefault(tape, tape.wallOffsetNanos());
+    return skewNanos == 0 ? nanos : nanos + Objects.requireNonNull(hostOffsets.get(tape));
   }
 
   private static boolean sameHost(Tape a, Tape b) {

@@ -1,7 +1,6 @@
 package dev.leasehold.lab.micro;
 
 import dev.leasehold.Security;
-import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.lease.Directory.Placement;
@@ -26,7 +25,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A member with a lease and a directory client, but no cache and no store. */
-final class BareMember implements Membership, Actor {
+final class BareMember implements Membership {
   final CompletableFuture<Member> joined = new CompletableFuture<>();
   final LeaseKeeper keeper;
   private final Node keeperNode;
@@ -44,7 +43,7 @@ final class BareMember implements Membership, Actor {
                 .listen(new Address("127.0.0.1", 0)));
     rpc = new Rpc(node.env());
     keeper = new LeaseKeeper(keeperNode.env(), coordinators, node.env().self(), this);
-    node.start(this);
+    node.start(rpc.asActor());
     keeperNode.start(keeper);
   }
 
@@ -102,20 +101,5 @@ final class BareMember implements Membership, Actor {
   @Override
   public boolean working() {
     return true;
-  }
-
-  @Override
-  public void receive(Address from, Message message) {
-    rpc.receive(from, message);
-  }
-
-  @Override
-  public void disconnected(Address peer) {
-    rpc.disconnected(peer);
-  }
-
-  @Override
-  public long endTurn() {
-    return rpc.endTurn();
   }
 }
