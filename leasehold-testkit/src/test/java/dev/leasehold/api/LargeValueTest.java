@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
+import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -17,16 +18,23 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LargeValueTest extends ClusterTest {
   private static final int LARGE = 1 << 20;
+
+  private enum Form {
+    COMMAND,
+    LAMBDA,
+    TRANSFER
+  }
 
   /** A member that owns a large value, which grows by a byte whenever its code has paused. */
   private final class Grower {
     final Game game;
     final UnaryOperator<byte[]> grow;
     final Command<byte[], Long, Long> command;
+    final Transfer<Long, byte[], Long, Long> transfer;
 
     Grower(Runnable pause) {
       grow =
@@ -44,21 +52,40 @@ class LargeValueTest extends ClusterTest {
                 cell.set(grow.apply(cell.get()));
                 return number;
               });
+      transfer =
+          new Transfer<>(
+              "pay-to-grow",
+              1,
+              Codecs.int64(),
+              Codecs.int64(),
+              (purse, blob, price) -> {
+                purse.set(purse.get() - price);
+                blob.set(grow.apply(blob.get()));
+                return price;
+              });
       game =
           Game.of(
-              cluster.member(builder -> builder.register(command).timeout(Duration.ofMinutes(1))));
+              cluster.member(
+                  builder -> builder.register(command, transfer).timeout(Duration.ofMinutes(1))));
       game.blobs().put("k", new byte[LARGE]);
+      game.banks().put("purse", 100L);
     }
 
-    CompletableFuture<?> start(boolean asCommand) {
+    CompletableFuture<?> start(Form form) {
       AsyncTable<byte[]> blobs = game.blobs().async();
-      return asCommand ? blobs.apply("k", command, 1L) : blobs.update("k", grow);
+      return switch (form) {
+        case COMMAND -> blobs.apply("k", command, 1L);
+        case LAMBDA -> blobs.update("k", grow);
+        case TRANSFER ->
+            game.leasehold()
+                .transactAsync(transfer, game.banks().key("purse"), game.blobs().key("k"), 1L);
+      };
     }
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void smallCallsGoOnWhileCodeRunsOnALargeValue(boolean asCommand) {
+  @EnumSource
+  void smallCallsGoOnWhileCodeRunsOnALargeValue(Form form) {
     CompletableFuture<Void> running = new CompletableFuture<>();
     CompletableFuture<Void> unblocked = new CompletableFuture<>();
     Grower owner =
@@ -69,7 +96,7 @@ class LargeValueTest extends ClusterTest {
             });
     owner.game.banks().put("small", 1L);
 
-    CompletableFuture<?> large = owner.start(asCommand);
+    CompletableFuture<?> large = owner.start(form);
     running.join();
     assertThat(b.banks().update("small", n -> n + 1)).isEqualTo(2);
     assertThat(b.blobs().get("k")).hasSize(LARGE);
@@ -80,8 +107,8 @@ class LargeValueTest extends ClusterTest {
 
   /** Each run outlasts both a reservation and a job's patience with its hold. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void slowWritesToOneLargeValueDoNotVoidEachOther(boolean asCommand) {
+  @EnumSource
+  void slowWritesToOneLargeValueDoNotVoidEachOther(Form form) {
     AtomicInteger runs = new AtomicInteger();
     Grower owner =
         new Grower(
@@ -91,7 +118,7 @@ class LargeValueTest extends ClusterTest {
                     .join());
 
     List<? extends CompletableFuture<?>> writes =
-        Stream.generate(() -> owner.start(asCommand)).limit(5).toList();
+        Stream.generate(() -> owner.start(form)).limit(5).toList();
     writes.forEach(CompletableFuture::join);
     assertThat(b.blobs().get("k")).hasSize(LARGE + 5);
     assertThat(runs).hasValue(5);

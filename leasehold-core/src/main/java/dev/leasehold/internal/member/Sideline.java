@@ -3,7 +3,7 @@ package dev.leasehold.internal.member;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.value.Effect;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -35,7 +35,7 @@ public final class Sideline {
   private final Executor thread;
 
   /** The first is running. The limits on calls and jobs bound the others. */
-  private final Queue<Run> runs = new ArrayDeque<>();
+  private final Deque<Run> runs = new ArrayDeque<>();
 
   private volatile long busySinceNanos = IDLE;
 
@@ -64,6 +64,17 @@ public final class Sideline {
     runs.add(new Run(code, wanted, then));
     if (runs.size() == 1) {
       startNext();
+    }
+  }
+
+  /** As {@link #run}, but before all that wait, for code that holds keys which others have lent. */
+  public void runNext(Supplier<Effect> code, BooleanSupplier wanted, Consumer<Effect> then) {
+    Run running = runs.poll();
+    runs.addFirst(new Run(code, wanted, then));
+    if (running == null) {
+      startNext();
+    } else {
+      runs.addFirst(running);
     }
   }
 

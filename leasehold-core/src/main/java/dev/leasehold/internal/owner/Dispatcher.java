@@ -37,6 +37,7 @@ final class Dispatcher {
       Agenda agenda,
       Jobs jobs,
       Ownership ownership,
+      Procedures procedures,
       Lender lender,
       Borrower borrower) {
     this.context = context;
@@ -47,11 +48,7 @@ final class Dispatcher {
     this.lender = lender;
     this.borrower = borrower;
     committer = new Committer(context, entries, agenda, jobs, ownership);
-    writer = new Writer(context, entries, agenda, jobs, committer, this::submit);
-  }
-
-  boolean canRun(Ask.Run run) {
-    return writer.logic(run) != null;
+    writer = new Writer(context, entries, agenda, jobs, procedures, committer, this::submit);
   }
 
   /** Puts a job in line, for the first time or after a loan or a look-up. */
@@ -170,7 +167,7 @@ final class Dispatcher {
   }
 
   private void runQueue(Work work) {
-    while (!work.dropped && work.loan == 0 && work.reservedBy == 0 && !work.runsAside) {
+    while (!work.dropped && work.loan == 0 && work.reservedBy == 0 && work.aside == null) {
       Job job = work.queue.peek();
       if (work.heir != null && (job == null || work.jobsBeforeHeir <= 0)) {
         if (work.settled()) {

@@ -36,6 +36,7 @@ public final class Host {
   private final Jobs jobs;
   private final Ownership ownership;
   private final Lender lender;
+  private final Procedures procedures;
   private final Dispatcher dispatcher;
   private final Mover mover;
   private final Evictor evictor;
@@ -47,7 +48,9 @@ public final class Host {
     jobs = new Jobs(context, agenda);
     ownership = new Ownership(context, entries, agenda, jobs);
     lender = new Lender(context, entries, agenda, ownership);
-    dispatcher = new Dispatcher(context, entries, agenda, jobs, ownership, lender, borrower);
+    procedures = new Procedures(context.settings.procedures(), entries);
+    dispatcher =
+        new Dispatcher(context, entries, agenda, jobs, ownership, procedures, lender, borrower);
     mover = new Mover(context, ownership);
     evictor = new Evictor(context, entries, ownership);
     inspector = new Inspector(context, entries, agenda, ownership);
@@ -104,7 +107,7 @@ public final class Host {
     if (elsewhere && !forward.confirmed()) {
       return new Result.Redirect(context.hints.use(forward.key()), false, false);
     }
-    if (forward.ask() instanceof Ask.Run run && !dispatcher.canRun(run)) {
+    if (forward.ask() instanceof Ask.Run run && !procedures.canRun(run)) {
       return Result.Plain.NO_PROCEDURE;
     }
     return (!local && jobs.full()) || (entry == null && crowded()) ? Result.Plain.OVERLOADED : null;
@@ -214,7 +217,7 @@ public final class Host {
 
   /** Whether this member could serve a key, and the calls like this one that others make on it. */
   public boolean wantsKey(Ask ask) {
-    return !leaving && mover.healthy() && !(ask instanceof Ask.Run run && !dispatcher.canRun(run));
+    return !leaving && mover.healthy() && !(ask instanceof Ask.Run run && !procedures.canRun(run));
   }
 
   public int load() {

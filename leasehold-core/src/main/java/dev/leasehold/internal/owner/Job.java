@@ -44,10 +44,7 @@ final class Job extends Roster.Item {
   /** Cancels the look-up or the run that it is waiting for, should it be answered first. */
   @Nullable Runnable onAnswer;
 
-  /** While its code is on the sideline it keeps its place, or the next write would void the run. */
-  boolean runsAside;
-
-  private @Nullable Value asideInput;
+  private List<Value> asideInputs = List.of();
   private @Nullable Effect asideEffect;
 
   Job(Address from, PeerMessage.Forward forward, long nowNanos) {
@@ -56,15 +53,22 @@ final class Job extends Roster.Item {
     expiresNanos = nowNanos + forward.budgetMillis() * Timing.MILLISECOND_NANOS;
   }
 
-  void ranAside(Value input, Effect effect) {
-    asideInput = input;
+  /** Whether its code is on the sideline. It keeps its keys meanwhile, or the run would be void. */
+  boolean runsAside() {
+    return held != null && held.aside == this;
+  }
+
+  void ranAside(List<Value> inputs, Effect effect) {
+    asideInputs = inputs;
     asideEffect = effect;
   }
 
-  /** Returns what its code did to this very value, if it has run on it already. */
-  @SuppressWarnings("ReferenceEquality") // Each write and each load makes a new value.
-  @Nullable Effect effectOn(Value input) {
-    return input == asideInput ? asideEffect : null;
+  /**
+   * Returns what its code did to these very values, if it has run on them already. Values compare
+   * by identity, and each write, loan and load makes a new one.
+   */
+  @Nullable Effect effectOn(List<Value> inputs) {
+    return asideEffect != null && inputs.equals(asideInputs) ? asideEffect : null;
   }
 
   Key key() {

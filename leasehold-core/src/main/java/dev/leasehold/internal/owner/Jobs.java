@@ -107,7 +107,7 @@ final class Jobs {
         job -> {
           if (!job.ran && nowNanos >= job.expiresNanos) {
             answer(job, Result.Plain.EXPIRED);
-          } else if (nowNanos - job.borrowedSinceNanos > LOAN_PATIENCE_NANOS && !job.runsAside) {
+          } else if (nowNanos - job.borrowedSinceNanos > LOAN_PATIENCE_NANOS && !job.runsAside()) {
             giveBackLoans(job);
           }
         });

@@ -64,8 +64,8 @@ final class Work extends Roster.Item {
    */
   long reservationNanos = SHORTEST_RESERVATION_NANOS;
 
-  /** Whether a write's code is running on the sideline, for which the other writes wait. */
-  boolean runsAside;
+  /** The write whose code is running on the sideline, for which the other writes wait. */
+  @Nullable Job aside;
 
   /** The member to hand the key to, once its commits have settled. */
   @Nullable Member heir;
@@ -154,7 +154,7 @@ final class Work extends Roster.Item {
         && queue.isEmpty()
         && heldReads.isEmpty()
         && reservedBy == 0
-        && !runsAside
+        && aside == null
         && heir == null
         && lookups == 0
         && holds == 0;

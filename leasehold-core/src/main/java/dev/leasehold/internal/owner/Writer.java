@@ -2,7 +2,6 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.Codec;
 import dev.leasehold.Limits;
-import dev.leasehold.Procedure;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Sideline;
 import dev.leasehold.internal.peer.Ask;
@@ -15,9 +14,7 @@ import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,13 +31,14 @@ final class Writer {
   private final Jobs jobs;
   private final Committer committer;
   private final Consumer<Job> resume;
-  private final Map<String, List<Procedure<?, ?>>> procedures = new HashMap<>();
+  private final Procedures procedures;
 
   Writer(
       Context context,
       Entries entries,
       Agenda agenda,
       Jobs jobs,
+      Procedures procedures,
       Committer committer,
       Consumer<Job> resume) {
     this.context = context;
@@ -49,26 +47,7 @@ final class Writer {
     this.jobs = jobs;
     this.committer = committer;
     this.resume = resume;
-    for (Procedure<?, ?> procedure : context.settings.procedures()) {
-      procedures.computeIfAbsent(procedure.name(), unused -> new ArrayList<>()).add(procedure);
-    }
-  }
-
-  /**
-   * Returns the code for a call, or null if this process lacks its procedure or one of its tables.
-   */
-  @Nullable Logic logic(Ask.Run run) {
-    for (Key key : run.keys()) {
-      if (entries.codec(key.table()) == null) {
-        return null;
-      }
-    }
-    for (Procedure<?, ?> procedure : procedures.getOrDefault(run.procedure(), List.of())) {
-      if (procedure.version() == run.version()) {
-        return Logic.of(procedure, run.argument());
-      }
-    }
-    return run.logic();
+    this.procedures = procedures;
   }
 
   /** Runs a job that has all of its loans. {@code work} is null if it has borrowed every key. */
@@ -94,14 +73,11 @@ final class Writer {
       values.add(draft.value);
     }
     Ask.Run run = (Ask.Run) write;
-    Logic logic = Objects.requireNonNull(logic(run));
-    Effect effect = job.effectOn(values.get(0));
+    Effect effect = job.effectOn(values);
     if (effect == null) {
-      // A transaction runs here whatever its size, since lenders do not wait long.
-      if (work != null
-          && values.size() == 1
-          && Sideline.takes((long) values.get(0).size() + run.argument().size())) {
-        runAside(job, work, values.get(0), () -> Effect.of(logic, codecs, values));
+      Logic logic = procedures.logic(run);
+      if (work != null && Sideline.takes(bytesOf(values) + run.argument().size())) {
+        runAside(job, work, values, () -> Effect.of(logic, codecs, values));
         return;
       }
       effect = Effect.of(logic, codecs, values);
@@ -115,27 +91,28 @@ final class Writer {
         new Result.Done(effect.outcome(), effect.result(), effect.cause()));
   }
 
-  /** The job comes back with its effect, which counts only if the key still has that value. */
-  private void runAside(Job job, Work work, Value input, Supplier<Effect> code) {
+  /** The job comes back with its effect, which counts only if its keys still have those values. */
+  private void runAside(Job job, Work work, List<Value> inputs, Supplier<Effect> code) {
     jobs.hold(job, work);
-    work.runsAside = true;
-    job.runsAside = true;
+    work.aside = job;
     Runnable goOn =
         () -> {
           job.onAnswer = null;
-          work.runsAside = false;
-          job.runsAside = false;
+          work.aside = null;
           agenda.wake(work);
         };
     job.onAnswer = goOn;
-    context.sideline.run(
-        code,
-        () -> !job.answered,
+    Consumer<Effect> then =
         effect -> {
           goOn.run();
-          job.ranAside(input, effect);
+          job.ranAside(inputs, effect);
           resume.accept(job);
-        });
+        };
+    if (job.loans.isEmpty()) {
+      context.sideline.run(code, () -> !job.answered, then);
+    } else {
+      context.sideline.runNext(code, () -> !job.answered, then);
+    }
   }
 
   private void swap(Job job, Ask.Swap swap, Work work) {
@@ -157,11 +134,7 @@ final class Writer {
   private void record(
       Job job, Stamp stamp, List<Draft> drafts, Effect effect, @Nullable Work work, Result result) {
     long resultBytes = (long) effect.result().size() * drafts.size();
-    long valueBytes = 0;
-    for (Value value : effect.values()) {
-      valueBytes += value.size();
-    }
-    if (valueBytes + resultBytes > Limits.MAX_TRANSACTION_BYTES) {
+    if (bytesOf(effect.values()) + resultBytes > Limits.MAX_TRANSACTION_BYTES) {
       jobs.answer(job, Result.Plain.TOO_LARGE);
       return;
     }
@@ -262,6 +235,14 @@ final class Writer {
           lookup.cancel();
           unpin.run();
         };
+  }
+
+  private static long bytesOf(List<Value> values) {
+    long bytes = 0;
+    for (Value value : values) {
+      bytes += value.size();
+    }
+    return bytes;
   }
 
   private static Result replay(Stamp stamp, Receipt receipt) {
