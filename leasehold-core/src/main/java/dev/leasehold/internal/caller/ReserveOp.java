@@ -46,12 +46,6 @@ final class ReserveOp extends Op {
     }
   }
 
-  /** The first copy would hold the key in its turn, for a caller that no longer listens. */
-  @Override
-  boolean repeatable() {
-    return false;
-  }
-
   @Override
   Ask ask(Router router, Member owner) {
     return Ask.Plain.RESERVE;

@@ -81,7 +81,12 @@ public final class Peers {
    * slow, since waiting one out costs more than its answer would. Its lease lasts longer anyway.
    */
   public long patienceNanos() {
-    return LEAST_PATIENCE_NANOS + 3 * usualPongNanos;
+    return LEAST_PATIENCE_NANOS + slownessNanos();
+  }
+
+  /** Returns how much longer than among quick peers an answer may take, as pongs show. */
+  public long slownessNanos() {
+    return 3 * usualPongNanos;
   }
 
   /** Notes that a member does not answer, until {@link #answered} says otherwise. */

@@ -20,6 +20,9 @@ final class Dispatcher {
   private static final int BACKED_UP_BORROWERS = 16;
   private static final long BACKED_UP_NANOS = 150 * Timing.MILLISECOND_NANOS;
 
+  /** A borrower that waits longer has lost the other keys that it had, and would start again. */
+  private static final long LONGEST_LOAN_QUEUE_NANOS = 400 * Timing.MILLISECOND_NANOS;
+
   private final Context context;
   private final Entries entries;
   private final Agenda agenda;
@@ -90,6 +93,8 @@ final class Dispatcher {
     } else {
       if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && swap.endsReservation()) {
         work.swapCame(false);
+      } else if (job.ask() == Ask.Plain.RESERVE) {
+        dropEarlierReserve(job, work);
       }
       // A hold that it still has is on an entry that has since been dropped.
       jobs.unhold(job);
@@ -104,8 +109,23 @@ final class Dispatcher {
 
   /** A key can be lent only once for each commit, so its queue can grow while all else is idle. */
   private boolean isBackedUp(Work work) {
-    return work.borrowers > BACKED_UP_BORROWERS
-        && context.now() - work.queue.element().queuedNanos > BACKED_UP_NANOS;
+    return work.borrowers * work.usualLoanNanos > LONGEST_LOAN_QUEUE_NANOS
+        || (work.borrowers > BACKED_UP_BORROWERS
+            && context.now() - work.queue.element().queuedNanos > BACKED_UP_NANOS);
+  }
+
+  /**
+   * A member has one request for a reservation out on a key, so an earlier one has been given up.
+   * It would hold the key in its turn for a caller that no longer listens.
+   */
+  private void dropEarlierReserve(Job job, Work work) {
+    for (Job queued : work.queue) {
+      if (queued.ask() == Ask.Plain.RESERVE
+          && queued.forward.fromMember() == job.forward.fromMember()
+          && queued.forward.call() < job.forward.call()) {
+        jobs.answer(queued, Result.Plain.EXPIRED);
+      }
+    }
   }
 
   /** Looks at every key that is due, and returns whether there was any. */
@@ -250,9 +270,10 @@ final class Dispatcher {
   private void borrow(Job job) {
     Key key = Objects.requireNonNull(job.missingLoan());
     jobs.giveBackAfter(job, key);
+    // The request outlasts its job, since a loan that nobody gives back stalls its key.
     borrower.borrow(
         key,
-        job.expiresNanos,
+        job.expiresNanos + Lender.MAX_LOAN_NANOS,
         new Borrower.Listener() {
           @Override
           public void lent(Address from, Loan loan) {

@@ -28,8 +28,10 @@ final class Job extends Roster.Item {
    */
   @Nullable Work held;
 
-  /** Since when it has had a loan or a hold. */
-  long borrowedSinceNanos;
+  /** When it got the first, and the latest, of its loans and its hold. */
+  long firstKeyNanos;
+
+  long lastKeyNanos;
 
   long queuedNanos;
 

@@ -11,8 +11,11 @@ import java.util.function.Predicate;
 
 /** The jobs that have no answer yet. Each is answered once, and gives back its loans by then. */
 final class Jobs {
-  /** How long a job keeps others' keys while it waits for more. Well under a lender's limit. */
-  private static final long LOAN_PATIENCE_NANOS = 200 * Timing.MILLISECOND_NANOS;
+  /** How long a job keeps the keys that it has while it waits for the next. */
+  private static final long NEXT_KEY_NANOS = 200 * Timing.MILLISECOND_NANOS;
+
+  /** How long it keeps them in all. The rest of a lender's limit is for the commit. */
+  private static final long ALL_KEYS_NANOS = Lender.MAX_LOAN_NANOS * 2 / 3;
 
   private static final int JOB_BYTES = 4096;
 
@@ -68,9 +71,11 @@ final class Jobs {
   }
 
   private void notePossession(Job job) {
+    long nowNanos = context.now();
     if (job.loans.isEmpty() && job.held == null) {
-      job.borrowedSinceNanos = context.now();
+      job.firstKeyNanos = nowNanos;
     }
+    job.lastKeyNanos = nowNanos;
   }
 
   void unhold(Job job) {
@@ -103,11 +108,14 @@ final class Jobs {
   }
 
   void tick(long nowNanos) {
+    long nextKeyNanos = NEXT_KEY_NANOS + context.peers.slownessNanos();
     waiting.forEach(
         job -> {
           if (!job.ran && nowNanos >= job.expiresNanos) {
             answer(job, Result.Plain.EXPIRED);
-          } else if (nowNanos - job.borrowedSinceNanos > LOAN_PATIENCE_NANOS && !job.runsAside()) {
+          } else if ((nowNanos - job.lastKeyNanos > nextKeyNanos
+                  || nowNanos - job.firstKeyNanos > ALL_KEYS_NANOS)
+              && !job.runsAside()) {
             giveBackLoans(job);
           }
         });

@@ -14,7 +14,7 @@ final class Lender {
   private static final long QUIET_BORROWER_NANOS = 100 * Timing.MILLISECOND_NANOS;
 
   /** A borrower that still talks gets longer, so that a slow store does not fence every loan. */
-  private static final long MAX_LOAN_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+  static final long MAX_LOAN_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
   private final Context context;
   private final Entries entries;
@@ -53,8 +53,7 @@ final class Lender {
       ownership.fence(work);
       return;
     }
-    work.loan = 0;
-    work.borrower = null;
+    work.endLoan(context.now());
     Row row = end.committed();
     if (row == null) {
       work.entry.publish(work.entry.committed());
@@ -68,10 +67,12 @@ final class Lender {
 
   /**
    * Takes back a key whose borrower has gone quiet. Its commit may land yet, so the key is fenced.
+   * That voids all that shares the commit, so a borrower gets longer while all peers are slow.
    */
   void tick(Work work, long nowNanos) {
     if (work.borrower != null
-        && (context.peers.quietNanos(work.borrower, work.lentNanos, nowNanos) > QUIET_BORROWER_NANOS
+        && (context.peers.quietNanos(work.borrower, work.lentNanos, nowNanos)
+                > QUIET_BORROWER_NANOS + context.peers.slownessNanos()
             || nowNanos - work.lentNanos > MAX_LOAN_NANOS)) {
       ownership.fence(work);
     }

@@ -47,6 +47,7 @@ final class Work extends Roster.Item {
 
   @Nullable Address borrower;
   long lentNanos;
+  long usualLoanNanos;
 
   /** The requests for a loan that are in the queue. */
   int borrowers;
@@ -117,12 +118,29 @@ final class Work extends Roster.Item {
             : Math.min(LONGEST_RESERVATION_NANOS, 2 * reservationNanos);
   }
 
-  /** Ends a reservation. Other jobs go before the next one, so that they wait for one at most. */
   void endReservation() {
     reservedBy = 0;
-    List<Job> reserving = queue.stream().filter(job -> job.ask() == Ask.Plain.RESERVE).toList();
-    queue.removeIf(job -> job.ask() == Ask.Plain.RESERVE);
-    queue.addAll(reserving);
+    sendBack(Ask.Plain.RESERVE);
+  }
+
+  void endLoan(long nowNanos) {
+    loan = 0;
+    borrower = null;
+    usualLoanNanos += (nowNanos - lentNanos - usualLoanNanos) / 4;
+    sendBack(Ask.Plain.BORROW);
+  }
+
+  /** Lets all other jobs go before those that hold the key, so that they wait for one at most. */
+  private void sendBack(Ask.Plain ask) {
+    if (queue.size() < 2) {
+      return;
+    }
+    List<Job> holders = new ArrayList<>();
+    for (int left = queue.size(); left > 0; left--) {
+      Job job = queue.remove();
+      (job.ask() == ask ? holders : queue).add(job);
+    }
+    queue.addAll(holders);
   }
 
   /** Keeps the draft, with what it has learnt from look-ups, until the returned action has run. */
