@@ -18,6 +18,26 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
    * @param row the new row; the stored version must be exactly one less than its version
    * @param archive receipts to keep beside the row, for {@link Store#findReceipt}. One that is
    *     there already may be given again.
+   * @param margins what is cut off the row's value; none unless the store {@linkplain
+   *     Store#takesPatches takes patches}
    */
-  public record Write(Key key, long epoch, Row row, List<Receipt> archive) {}
+  public record Write(Key key, long epoch, Row row, List<Receipt> archive, Margins margins) {
+    /** Writes a whole row. */
+    public Write(Key key, long epoch, Row row, List<Receipt> archive) {
+      this(key, epoch, row, archive, Margins.NONE);
+    }
+
+    public boolean isPatch() {
+      return margins.bytes() > 0;
+    }
+  }
+
+  public boolean hasPatch() {
+    for (Write write : writes) {
+      if (write.isPatch()) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

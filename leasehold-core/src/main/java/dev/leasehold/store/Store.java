@@ -42,6 +42,13 @@ public interface Store extends AutoCloseable {
   /** Looks for an archived receipt. It sees every commit that anyone could see before this call. */
   Call findReceipt(Key key, RequestId id, Consumer<Lookup> reply);
 
+  /**
+   * Whether a write may leave out its value's {@link Margins}. Replies always hold whole values.
+   */
+  default boolean takesPatches() {
+    return false;
+  }
+
   /** Sends what has been batched. The engine calls it at the end of each turn. */
   void flush();
 

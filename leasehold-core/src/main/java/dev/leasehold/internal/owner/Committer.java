@@ -2,9 +2,11 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Row;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,7 @@ final class Committer {
     Entry entry = work.entry;
     Draft draft = work.draft();
     Value value = draft.value;
-    Commit.Write own = seal(draft, entry.epoch, entry.version);
+    Commit.Write own = seal(draft, entry.epoch, entry.version, entry.committed());
     if (batch.loans.isEmpty()) {
       entry.showBriefly(context.env.clock());
     } else {
@@ -65,9 +67,10 @@ final class Committer {
     if (own != null) {
       writes.add(own);
     }
-    int firstLoan = writes.size();
     for (Borrowed borrowed : batch.loans) {
-      writes.add(seal(borrowed.draft(), borrowed.loan().epoch(), borrowed.loan().row().version()));
+      Loan loan = borrowed.loan();
+      writes.add(
+          seal(borrowed.draft(), loan.epoch(), loan.row().version(), Value.of(loan.row().value())));
     }
     int showOldMillis = batch.loans.isEmpty() ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
     Commit commit = new Commit(context.self().id(), context.nextNumber(), showOldMillis, writes);
@@ -84,8 +87,10 @@ final class Committer {
                     return;
                   }
                   publish.run();
-                  for (int i = 0; i < batch.loans.size(); i++) {
-                    batch.loans.get(i).end(context, false, writes.get(firstLoan + i).row());
+                  for (Borrowed borrowed : batch.loans) {
+                    Draft draft = borrowed.draft();
+                    Row row = draft.ledger.row(borrowed.loan().row().version() + 1, draft.value);
+                    borrowed.end(context, false, row);
                   }
                   for (Batch.Waiter waiter : batch.waiters) {
                     jobs.answer(waiter.job(), waiter.result());
@@ -93,8 +98,13 @@ final class Committer {
                 });
   }
 
-  private Commit.Write seal(Draft draft, long epoch, long version) {
+  private Commit.Write seal(Draft draft, long epoch, long version, Value stored) {
     return draft.ledger.seal(
-        draft.key, epoch, version + 1, draft.value, context.env.clock().wallMillis());
+        draft.key,
+        epoch,
+        version + 1,
+        context.store().takesPatches() ? stored : null,
+        draft.value,
+        context.env.clock().wallMillis());
   }
 }

@@ -7,6 +7,7 @@ import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import io.netty.buffer.ByteBuf;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A receipt starts in the row and is dropped when its caller has the answer. One that may be
  * asked for later goes to the store's archive instead. A mark says when to look there. It is the
  * issue time of a request, so no clock decides whether a request runs twice.
+ *
+ * <p>The value's {@link Margins} follow the receipts, if it has any, so that a borrower or the next
+ * owner can send a patch too. A ledger that lacks them costs one whole write.
  */
 final class Ledger {
   private static final int FORMAT = 1;
@@ -36,6 +40,9 @@ final class Ledger {
   private static final int FEW_RECEIPTS = 8;
   private static final long CROWDED_ROW_MILLIS = 2_000;
   private static final int RECEIPT_BYTES = 20;
+
+  /** A patch is kept beside the whole value, so it must spare this much, and half of the value. */
+  private static final int LEAST_SPARED_BYTES = 32;
 
   /**
    * Under overload few callers settle, and every commit and claim would carry all their receipts.
@@ -52,6 +59,7 @@ final class Ledger {
   private long archivedEarlierMillis;
 
   private @Nullable ArchiveCache archive;
+  private Margins margins = Margins.NONE;
 
   /** Returns the ledger of a row that has none: its past is known only as far as the store's. */
   static byte[] blank(long horizonMillis) {
@@ -95,8 +103,13 @@ final class Ledger {
     return archive;
   }
 
-  /** Returns the key's part of a commit, after moving out of the row what would bloat it. */
-  Commit.Write seal(Key key, long epoch, long version, Value value, long wallMillis) {
+  /**
+   * Returns the key's part of a commit, after moving out of the row what would bloat it.
+   *
+   * @param stored the value of the version before, or null if the store takes no patches
+   */
+  Commit.Write seal(
+      Key key, long epoch, long version, @Nullable Value stored, Value value, long wallMillis) {
     // One wrong clock, the owner's or a caller's, must not age everyone's receipts.
     long nowMillis = Math.min(wallMillis, newestMillis);
     long bytes = 0;
@@ -113,8 +126,30 @@ final class Ledger {
         receipts.remove();
       }
     }
+    Margins spared = spare(stored, value.bytes());
+    byte[] sent = value.bytes();
+    if (sent != null && spared.bytes() > 0) {
+      sent = spared.cut(sent);
+    }
+    Row row = new Row(version, newestMillis, encode(value), sent);
     return new Commit.Write(
-        key, epoch, row(version, value), archive == null ? List.of() : archive.takeUnsent());
+        key, epoch, row, archive == null ? List.of() : archive.takeUnsent(), spared);
+  }
+
+  /** Brings the margins up to date, and returns those that the write leaves out. */
+  private Margins spare(@Nullable Value stored, byte @Nullable [] after) {
+    if (stored == null || after == null || after.length < LEAST_SPARED_BYTES) {
+      margins = Margins.NONE;
+      return Margins.NONE;
+    }
+    byte[] before = stored.bytes();
+    margins = before == null ? Margins.NONE : margins.narrowed(before, after);
+    Margins spared = margins.within(after);
+    if (spared.bytes() >= Math.max(LEAST_SPARED_BYTES, after.length / 2)) {
+      return spared;
+    }
+    margins = Margins.all(after);
+    return Margins.NONE;
   }
 
   /** Notes that the last {@link #seal} is durable. */
@@ -142,6 +177,9 @@ final class Ledger {
             Encodings.putReceipt(
                 out.writeBoolean(isValue), isValue ? withResult(receipt, null) : receipt);
           }
+          if (margins.bytes() > 0) {
+            Encodings.putMargins(out, margins);
+          }
         });
   }
 
@@ -161,6 +199,7 @@ final class Ledger {
       Receipt receipt = Encodings.getReceipt(in);
       ledger.inRow.put(receipt.id(), isValue ? withResult(receipt, value.bytes()) : receipt);
     }
+    ledger.margins = in.isReadable() ? Encodings.getMargins(in) : Margins.NONE;
     return ledger;
   }
 

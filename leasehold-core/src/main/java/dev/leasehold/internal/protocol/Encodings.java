@@ -3,6 +3,7 @@ package dev.leasehold.internal.protocol;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import io.netty.buffer.ByteBuf;
@@ -55,6 +56,15 @@ public final class Encodings {
 
   public static Receipt.Outcome getOutcome(ByteBuf in) {
     return Wire.getEnum(in, OUTCOMES);
+  }
+
+  public static void putMargins(ByteBuf out, Margins margins) {
+    Wire.putNumber(out, margins.head());
+    Wire.putNumber(out, margins.tail());
+  }
+
+  public static Margins getMargins(ByteBuf in) {
+    return new Margins(Math.toIntExact(Wire.getNumber(in)), Math.toIntExact(Wire.getNumber(in)));
   }
 
   public static void putRow(ByteBuf out, Row row) {

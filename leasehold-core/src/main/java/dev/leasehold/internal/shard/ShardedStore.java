@@ -52,6 +52,11 @@ public final class ShardedStore implements Store {
         .call(new FindReceipt(key, id), m -> reply.accept(((ReceiptFound) m).lookup()));
   }
 
+  @Override
+  public boolean takesPatches() {
+    return true;
+  }
+
   /** Does nothing: the transport writes each turn's messages together. */
   @Override
   public void flush() {}

@@ -33,7 +33,7 @@ class LedgerTest {
   }
 
   private Commit.Write commit(long wallMillis) {
-    Commit.Write write = ledger.seal(KEY, 1, 1, VALUE, wallMillis);
+    Commit.Write write = ledger.seal(KEY, 1, 1, null, VALUE, wallMillis);
     ledger.committed();
     return write;
   }

@@ -186,10 +186,11 @@ public final class Backups {
       return new Entry(
           entry.key(), new ClaimRecord(0, old.version() + jump, old.claimedMillis()).toBytes());
     }
-    if (Records.isRow(entry.key())) {
-      Row old = RowRecord.of(entry.value()).row();
+    if (Records.isRow(entry.key()) || Records.isPatch(entry.key())) {
+      RowRecord record = RowRecord.of(entry.value());
+      Row old = record.row();
       Row row = new Row(old.version() + jump, old.newestRequestMillis(), old.ledger(), old.value());
-      return new Entry(entry.key(), new RowRecord(0, 0, 0, row).toBytes());
+      return new Entry(entry.key(), new RowRecord(0, 0, 0, row, record.margins()).toBytes());
     }
     return entry;
   }

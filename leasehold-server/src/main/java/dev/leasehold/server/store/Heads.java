@@ -77,15 +77,21 @@ final class Heads {
 
   private @Nullable Head load(byte[] claimKey) {
     byte[] stored = storage.get(claimKey);
-    return stored == null ? null : headOf(claimKey, stored, storage.get(Records.rowKey(claimKey)));
+    if (stored == null) {
+      return null;
+    }
+    byte[] row = storage.get(Records.rowKey(claimKey));
+    return headOf(
+        claimKey, stored, row, row == null ? null : storage.get(Records.patchKey(claimKey)));
   }
 
-  private Head headOf(byte[] claimKey, byte[] claimRecord, byte @Nullable [] rowRecord) {
+  private Head headOf(
+      byte[] claimKey, byte[] claimRecord, byte @Nullable [] row, byte @Nullable [] patch) {
     ClaimRecord claim = ClaimRecord.of(claimRecord);
-    return rowRecord == null
+    return row == null
         ? new Head(claimKey, claim.epoch(), claim.version(), Head.NEVER)
         : new Head(
-            claimKey, claim.epoch(), RowRecord.of(rowRecord).row().version(), forgottenNanos);
+            claimKey, claim.epoch(), RowRecord.newest(row, patch).row().version(), forgottenNanos);
   }
 
   /**
@@ -107,18 +113,25 @@ final class Heads {
   }
 
   private void warm(List<Entry> page) {
-    // The last record is left for the next page, which may hold its row.
-    for (int i = 0; i < page.size() - 1 && warming; i++) {
-      Entry entry = page.get(i);
-      Entry next = page.get(i + 1);
-      if (Records.isClaim(entry.key()) && young.get(entry.key()) == null) {
-        boolean hasRow = Arrays.equals(next.key(), Records.rowKey(entry.key()));
-        put(headOf(entry.key(), entry.value(), hasRow ? next.value() : null));
+    // A claim among the last two records may have its row or its patch on the next page. It is
+    // loaded when it is asked for.
+    for (int i = 0; i < page.size() - 2 && warming; i++) {
+      byte[] key = page.get(i).key();
+      if (Records.isClaim(key) && young.get(key) == null) {
+        put(
+            headOf(
+                key,
+                page.get(i).value(),
+                valueIf(page.get(i + 1), Records.rowKey(key)),
+                valueIf(page.get(i + 2), Records.patchKey(key))));
       }
     }
     if (warming && !page.isEmpty()) {
-      Entry last = page.get(page.size() - 1);
-      warmFrom(page.size() > 1 && Records.isClaim(last.key()) ? last.key() : last.nextKey());
+      warmFrom(page.get(page.size() - 1).nextKey());
     }
+  }
+
+  private static byte @Nullable [] valueIf(Entry entry, byte[] key) {
+    return Arrays.equals(entry.key(), key) ? entry.value() : null;
   }
 }

@@ -4,19 +4,23 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Version 1 of the records in a shard's {@link Storage}. The first byte of a key gives its kind.
+ * The records in a shard's {@link Storage}. The first byte of a key gives its kind.
  *
  * <pre>
  * 0                             the {@link Summary}, as of the last snapshot
  * 1 key 0                       a {@link ClaimRecord}, which only claims write
- * 1 key 1                       a {@link RowRecord}, which only commits write
+ * 1 key 1                       a {@link RowRecord}, from the last commit of the whole value
+ * 1 key 2                       a {@link RowRecord} with margins, which counts if it is newer
  * 2 issue-time key request-id   an archived receipt; the expired ones form one range
  * </pre>
  */
@@ -29,6 +33,7 @@ final class Records {
 
   private static final byte CLAIM = 0;
   private static final byte ROW = 1;
+  private static final byte PATCH = 2;
 
   private Records() {}
 
@@ -42,9 +47,17 @@ final class Records {
 
   /** Returns the key of the row record that goes with a claim record. */
   static byte[] rowKey(byte[] claimKey) {
-    byte[] rowKey = claimKey.clone();
-    rowKey[rowKey.length - 1] = ROW;
-    return rowKey;
+    return sibling(claimKey, ROW);
+  }
+
+  static byte[] patchKey(byte[] claimKey) {
+    return sibling(claimKey, PATCH);
+  }
+
+  private static byte[] sibling(byte[] claimKey, byte kind) {
+    byte[] key = claimKey.clone();
+    key[key.length - 1] = kind;
+    return key;
   }
 
   static byte[] receiptKey(Key key, RequestId id) {
@@ -61,11 +74,19 @@ final class Records {
   }
 
   static boolean isClaim(byte[] recordKey) {
-    return recordKey[0] == KEYS[0] && recordKey[recordKey.length - 1] == CLAIM;
+    return isOfKind(recordKey, CLAIM);
   }
 
   static boolean isRow(byte[] recordKey) {
-    return recordKey[0] == KEYS[0] && recordKey[recordKey.length - 1] == ROW;
+    return isOfKind(recordKey, ROW);
+  }
+
+  static boolean isPatch(byte[] recordKey) {
+    return isOfKind(recordKey, PATCH);
+  }
+
+  private static boolean isOfKind(byte[] recordKey, byte kind) {
+    return recordKey[0] == KEYS[0] && recordKey[recordKey.length - 1] == kind;
   }
 
   /** Returns the key that a claim, row or receipt record is about. */
@@ -96,8 +117,12 @@ final class Records {
     }
   }
 
-  /** A key's row, and the commit that wrote it. */
-  record RowRecord(long member, long sequence, int showOldMillis, Row row) {
+  /**
+   * A key's row, and the commit that wrote it.
+   *
+   * @param margins what is cut off the row's value
+   */
+  record RowRecord(long member, long sequence, int showOldMillis, Row row, Margins margins) {
     private static final int MOST_BYTES_IN_NUMBERS = 64;
 
     byte[] toBytes() {
@@ -109,13 +134,35 @@ final class Records {
       Wire.putNumber(out, sequence);
       Wire.putNumber(out, showOldMillis);
       Encodings.putRow(out, row);
+      if (margins.bytes() > 0) {
+        Encodings.putMargins(out, margins);
+      }
       return ByteBufUtil.getBytes(out);
     }
 
     static RowRecord of(byte[] bytes) {
       ByteBuf in = Unpooled.wrappedBuffer(bytes);
       return new RowRecord(
-          Wire.getNumber(in), Wire.getNumber(in), (int) Wire.getNumber(in), Encodings.getRow(in));
+          Wire.getNumber(in),
+          Wire.getNumber(in),
+          (int) Wire.getNumber(in),
+          Encodings.getRow(in),
+          in.isReadable() ? Encodings.getMargins(in) : Margins.NONE);
+    }
+
+    /** Returns the newer of a key's whole row and its patch, with all of its value. */
+    static RowRecord newest(byte[] wholeBytes, byte @Nullable [] patchBytes) {
+      RowRecord whole = of(wholeBytes);
+      RowRecord patch = patchBytes == null ? null : of(patchBytes);
+      if (patch == null || patch.row.version() < whole.row.version()) {
+        return whole;
+      }
+      Row cut = patch.row;
+      byte[] value =
+          patch.margins.fill(
+              Objects.requireNonNull(cut.value()), Objects.requireNonNull(whole.row.value()));
+      Row row = new Row(cut.version(), cut.newestRequestMillis(), cut.ledger(), value);
+      return new RowRecord(patch.member, patch.sequence, patch.showOldMillis, row, Margins.NONE);
     }
   }
 }

@@ -89,8 +89,10 @@ final class Rows {
       Row row = write.row();
       heads.put(new Head(claimKey, write.epoch(), row.version(), now));
       storage.put(
-          Records.rowKey(claimKey),
-          new RowRecord(commit.member(), commit.sequence(), commit.showOldMillis(), row).toBytes());
+          write.isPatch() ? Records.patchKey(claimKey) : Records.rowKey(claimKey),
+          new RowRecord(
+                  commit.member(), commit.sequence(), commit.showOldMillis(), row, write.margins())
+              .toBytes());
       for (Receipt receipt : write.archive()) {
         if (receipt.id().issuedAtMillis() > summary.horizonMillis) {
           storage.put(
@@ -152,6 +154,7 @@ final class Rows {
       heads.remove(head.claimKey());
       storage.delete(head.claimKey());
       storage.delete(Records.rowKey(head.claimKey()));
+      storage.delete(Records.patchKey(head.claimKey()));
     }
   }
 
@@ -165,7 +168,9 @@ final class Rows {
       return null;
     }
     byte[] bytes = storage.get(Records.rowKey(head.claimKey()));
-    return RowRecord.of(Objects.requireNonNull(bytes, "The storage has lost a row"));
+    return RowRecord.newest(
+        Objects.requireNonNull(bytes, "The storage has lost a row"),
+        storage.get(Records.patchKey(head.claimKey())));
   }
 
   private Row rowOf(@Nullable Head head, @Nullable RowRecord last) {

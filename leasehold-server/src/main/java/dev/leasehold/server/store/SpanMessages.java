@@ -10,11 +10,13 @@ final class SpanMessages {
   private static final int PREPARE = 88;
   private static final int FINISH = 89;
   private static final int RESOLVE = 90;
+  private static final int PREPARE_PATCHES = 99;
 
   static final Message.Reader READER =
       (tag, in) ->
           switch (tag) {
-            case PREPARE -> new Prepare(Attempt.read(in), ShardMessages.getCommit(in));
+            case PREPARE, PREPARE_PATCHES ->
+                new Prepare(Attempt.read(in), ShardMessages.getCommit(in, tag == PREPARE_PATCHES));
             case FINISH -> new Finish(Attempt.read(in), in.readBoolean());
             case RESOLVE -> new Resolve(Attempt.read(in));
             default -> null;
@@ -26,7 +28,7 @@ final class SpanMessages {
   record Prepare(Attempt attempt, Commit part) implements Message {
     @Override
     public int tag() {
-      return PREPARE;
+      return part.hasPatch() ? PREPARE_PATCHES : PREPARE;
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * claim, commit, prepare, finish or load) or one of these, which only a shard's own leader makes.
  */
 final class Steps {
+  private static final int DECIDE_PATCHES = 107;
   private static final int DECIDE = 108;
   private static final int FORGET = 109;
   private static final int TICK = 110;
@@ -26,7 +27,9 @@ final class Steps {
 
   private static @Nullable Message read(int tag, ByteBuf in) {
     return switch (tag) {
-      case DECIDE -> new Decide(Attempt.read(in), ShardMessages.getCommit(in), getShards(in));
+      case DECIDE, DECIDE_PATCHES ->
+          new Decide(
+              Attempt.read(in), ShardMessages.getCommit(in, tag == DECIDE_PATCHES), getShards(in));
       case FORGET -> new Forget(Attempt.read(in));
       case TICK -> new Tick(in.readLong(), in.readLong());
       case PURGE -> new Purge(Encodings.getKey(in), Wire.getNumber(in));
@@ -46,7 +49,7 @@ final class Steps {
   record Decide(Attempt attempt, Commit part, List<Integer> others) implements Message {
     @Override
     public int tag() {
-      return DECIDE;
+      return part.hasPatch() ? DECIDE_PATCHES : DECIDE;
     }
 
     @Override

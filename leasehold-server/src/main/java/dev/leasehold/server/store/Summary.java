@@ -1,8 +1,8 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
-import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.store.Commit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,6 +15,9 @@ import java.util.function.Function;
 
 /** The replicated state that belongs to no one key. It is stored only when a snapshot is taken. */
 final class Summary {
+  /** The version of all of a shard's {@link Records}. Version 1 has no patches. */
+  private static final int VERSION = 2;
+
   /** The wall time that leaders have put in the log. It never goes back once a key is written. */
   long timeMillis;
 
@@ -58,11 +61,14 @@ final class Summary {
   byte[] toBytes() {
     return Wire.toBytes(
         out -> {
-          out.writeByte(Blocks.VERSION);
+          out.writeByte(VERSION);
           out.writeLong(timeMillis).writeLong(horizonMillis);
           out.writeLong(epochFloor).writeLong(versionFloor);
           out.writeByte(use.ordinal()).writeLong(backup).writeBoolean(loading);
-          putMap(out, prepared, ShardMessages::putCommit);
+          putMap(
+              out,
+              prepared,
+              (to, part) -> ShardMessages.putCommit(to.writeBoolean(part.hasPatch()), part));
           putMap(out, decided, Steps::putShards);
           Wire.putList(out, pieces, Wire::putBytes);
         });
@@ -70,7 +76,11 @@ final class Summary {
 
   static Summary of(byte[] bytes) {
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
-    Blocks.checkVersion("the store's data", in.readUnsignedByte());
+    int version = in.readUnsignedByte();
+    if (version < 1 || version > VERSION) {
+      throw new MalformedException(
+          "the store's data of version " + version + "; this build reads up to " + VERSION);
+    }
     Summary summary = new Summary();
     summary.timeMillis = in.readLong();
     summary.horizonMillis = in.readLong();
@@ -79,7 +89,10 @@ final class Summary {
     summary.use = Use.values()[in.readUnsignedByte()];
     summary.backup = in.readLong();
     summary.loading = in.readBoolean();
-    getMap(in, summary.prepared, ShardMessages::getCommit);
+    getMap(
+        in,
+        summary.prepared,
+        from -> ShardMessages.getCommit(from, version > 1 && from.readBoolean()));
     getMap(in, summary.decided, Steps::getShards);
     summary.pieces.addAll(Wire.getList(in, Wire::getBytes));
     return summary;

@@ -53,9 +53,7 @@ public final class Durable {
     Optional<Commit> whole =
         Objects.requireNonNull(
             undecided.put(List.of(part.member(), part.sequence()), Optional.empty()));
-    whole.ifPresent(
-        commit ->
-            commit.writes().forEach(write -> committed(write.key(), write.epoch(), write.row())));
+    whole.ifPresent(commit -> commit.writes().forEach(write -> committed(write)));
     for (Commit.Write write : part.writes()) {
       Past past = past(write.key());
       world.require(
@@ -65,9 +63,19 @@ public final class Durable {
     }
   }
 
-  private void committed(Key key, long epoch, Row row) {
+  private void committed(Commit.Write write) {
+    Key key = write.key();
+    long epoch = write.epoch();
+    Row row = write.row();
     Past past = past(key);
-    int[] trail = Request.holdsTrail(key) ? Trails.decode(row.value()) : null;
+    // The store fills a patch from the last whole value, and this from the last value.
+    past.value =
+        write.isPatch()
+            ? write
+                .margins()
+                .fill(Objects.requireNonNull(row.value()), Objects.requireNonNull(past.value))
+            : row.value();
+    int[] trail = Request.holdsTrail(key) ? Trails.decode(past.value) : null;
     world.trace(
         () ->
             "STORE commit of "
@@ -154,6 +162,7 @@ public final class Durable {
 
   private static final class Past {
     final Map<Integer, Integer> predecessors = new HashMap<>();
+    byte @Nullable [] value;
     int @Nullable [] trail;
     int lastRequest;
     long epoch;
