@@ -6,9 +6,12 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import io.netty.buffer.ByteBufUtil;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +43,60 @@ class LedgerTest {
 
   private static Ledger reload(Commit.Write write) {
     return Ledger.decode(write.row().ledger(), VALUE);
+  }
+
+  @Test
+  void everyWriteRebuildsItsValueFromTheLastWholeOne() {
+    Random random = new Random(1);
+    byte[] stored = Ledger.blank(0);
+    Value before = Value.ABSENT;
+    byte[] whole = null;
+    int patches = 0;
+    for (int version = 1; version <= 20_000; version++) {
+      Value after = Value.of(edit(before.bytes(), random));
+      Commit.Write write = Ledger.decode(stored, before).seal(KEY, 1, version, before, after, NOW);
+      if (write.isPatch()) {
+        patches++;
+        assertThat(write.margins().fill(write.row().value(), whole)).isEqualTo(after.bytes());
+      } else {
+        whole = write.row().value();
+        assertThat(whole).isEqualTo(after.bytes());
+      }
+      stored = write.row().ledger();
+      before = after;
+    }
+    assertThat(patches).isBetween(5_000, 19_000);
+  }
+
+  /** Replaces a short stretch by another. With two letters, the margins often overlap. */
+  private static byte[] edit(byte[] value, Random random) {
+    if (value == null) {
+      return new byte[random.nextInt(200)];
+    }
+    if (random.nextInt(100) == 0) {
+      return null;
+    }
+    int from = random.nextInt(value.length + 1);
+    int kept = Math.max(0, value.length - from - random.nextInt(5));
+    byte[] edited = Arrays.copyOf(value, from + random.nextInt(5) + kept);
+    for (int i = from; i < edited.length - kept; i++) {
+      edited[i] = (byte) (random.nextInt(8) / 7);
+    }
+    System.arraycopy(value, value.length - kept, edited, edited.length - kept, kept);
+    return edited;
+  }
+
+  @Test
+  void aSmallChangeIsSentAloneOnceTheValueHasBeenWrittenWhole() {
+    byte[] changed = VALUE.bytes().clone();
+    changed[10] = 1;
+    Value next = Value.of(changed);
+    Commit.Write first = ledger.seal(KEY, 1, 1, VALUE, VALUE, NOW);
+    assertThat(first.isPatch()).isFalse();
+    Commit.Write second = reload(first).seal(KEY, 1, 2, VALUE, next, NOW);
+    assertThat(second.margins()).isEqualTo(new Margins(10, 989));
+    assertThat(second.row().value()).containsExactly(1);
+    assertThat(reload(first).seal(KEY, 1, 2, null, next, NOW).row().value()).isEqualTo(changed);
   }
 
   @Test

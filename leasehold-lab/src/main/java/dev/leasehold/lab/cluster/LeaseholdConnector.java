@@ -1,13 +1,12 @@
 package dev.leasehold.lab.cluster;
 
-import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.runtime.Hooks;
 import dev.leasehold.lab.load.Backend;
-import dev.leasehold.lab.load.Value;
+import dev.leasehold.lab.load.Values;
 import dev.leasehold.lab.member.Connector;
 import dev.leasehold.postgres.PostgresStore;
 import dev.leasehold.server.config.ClusterFile;
@@ -18,11 +17,10 @@ import java.time.Duration;
 /**
  * Starts a Leasehold member.
  *
- * @param json whether values are stored as JSON, not in their binary form
  * @param callbackPool whether futures complete on the library's default pool
  */
 public record LeaseholdConnector(
-    Access access, MovePolicy policy, boolean json, boolean callbackPool) implements Connector {
+    Access access, MovePolicy policy, Values values, boolean callbackPool) implements Connector {
 
   /** Enough for a restart that meets an outage of the coordinator. */
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
@@ -56,6 +54,6 @@ public record LeaseholdConnector(
             return observer;
           }
         });
-    return new LeaseholdBackend(builder.start(), json ? Codecs.json(Value.class) : Value.BINARY);
+    return new LeaseholdBackend(builder.start(), values.codec());
   }
 }

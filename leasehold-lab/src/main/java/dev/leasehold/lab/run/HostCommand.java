@@ -62,8 +62,7 @@ public final class HostCommand implements Callable<Integer> {
     Path folder = Files.createDirectories(out.toAbsolutePath()).resolve("host-" + index);
     Path records = Files.createDirectory(Files.createDirectory(folder).resolve("records"));
     Path result = folder.resolve(HostResult.FILE);
-    boolean json = load.values == LoadOptions.Values.JSON;
-    Json.write(result, new HostResult(HostResult.FORMAT, world, host, json, null));
+    Json.write(result, new HostResult(HostResult.FORMAT, world, host, load.values, null));
     Progress say = new Progress();
     try (Processes processes = new Processes(folder, List.of(folder.resolve("data")))) {
       Owners owners = new Owners(records, world.keys());
@@ -81,7 +80,7 @@ public final class HostCommand implements Callable<Integer> {
           System.nanoTime()
               + TimeUnit.MILLISECONDS.toNanos(beginMillis - System.currentTimeMillis()));
       Span span = driver.offer(load.rate, load.warmUpSeconds, load.seconds, faults);
-      Json.write(result, new HostResult(HostResult.FORMAT, world, host, json, span));
+      Json.write(result, new HostResult(HostResult.FORMAT, world, host, load.values, span));
       Thread.sleep(MARGIN_MILLIS);
       fleet.end(!load.jvmOptions.isEmpty());
       System.out.println("\nThis host alone, and not yet checked:\n" + new Figures(span).summary());

@@ -1,6 +1,7 @@
 package dev.leasehold.lab.run;
 
 import dev.leasehold.lab.fleet.Host;
+import dev.leasehold.lab.load.Values;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.measure.Span;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param span null if the host did not finish
  */
-record HostResult(int format, World world, Host host, boolean json, @Nullable Span span) {
+record HostResult(int format, World world, Host host, Values values, @Nullable Span span) {
   static final String FILE = "result.json";
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
 }

@@ -3,6 +3,7 @@ package dev.leasehold.lab.run;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.lab.cluster.Access;
 import dev.leasehold.lab.cluster.LeaseholdConnector;
+import dev.leasehold.lab.load.Values;
 import dev.leasehold.lab.load.Workload;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.member.Connector;
@@ -13,11 +14,6 @@ import picocli.CommandLine.Parameters;
 
 /** The workload and the fleet, as every command that offers load takes them. */
 final class LoadOptions {
-  /** How Leasehold's values are encoded. */
-  enum Values {
-    BINARY,
-    JSON
-  }
 
   @Parameters(paramLabel = "WORKLOAD", description = "One of ${COMPLETION-CANDIDATES}.")
   Workload workload = Workload.TIDEWATER;
@@ -52,7 +48,10 @@ final class LoadOptions {
       description = "adaptive, always-move or never-move. Default: adaptive.")
   MovePolicy policy = MovePolicy.ADAPTIVE;
 
-  @Option(names = "--values", paramLabel = "NAME", description = "binary or json. Default: binary.")
+  @Option(
+      names = "--values",
+      paramLabel = "NAME",
+      description = "binary, json or scrambled. Default: binary.")
   Values values = Values.BINARY;
 
   @Option(
@@ -77,6 +76,6 @@ final class LoadOptions {
   }
 
   Connector connector(Access access) {
-    return new LeaseholdConnector(access, policy, values == Values.JSON, callbackPool);
+    return new LeaseholdConnector(access, policy, values, callbackPool);
   }
 }

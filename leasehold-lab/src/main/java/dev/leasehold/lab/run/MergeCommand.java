@@ -63,7 +63,7 @@ public final class MergeCommand implements Callable<Integer> {
     Visit readBack;
     try (Processes processes = new Processes(own, List.of())) {
       Connector connector =
-          new LeaseholdConnector(reach.access(), MovePolicy.ADAPTIVE, first.json(), false);
+          new LeaseholdConnector(reach.access(), MovePolicy.ADAPTIVE, first.values(), false);
       readBack =
           new Launcher(processes, world, Host.ONLY, connector, own, false, List.of()).readBack();
     }

@@ -113,17 +113,17 @@ final class Heads {
   }
 
   private void warm(List<Entry> page) {
-    // A claim among the last two records may have its row or its patch on the next page. It is
-    // loaded when it is asked for.
-    for (int i = 0; i < page.size() - 2 && warming; i++) {
+    for (int i = 0; i < page.size() && warming; i++) {
       byte[] key = page.get(i).key();
-      if (Records.isClaim(key) && young.get(key) == null) {
-        put(
-            headOf(
-                key,
-                page.get(i).value(),
-                valueIf(page.get(i + 1), Records.rowKey(key)),
-                valueIf(page.get(i + 2), Records.patchKey(key))));
+      if (!Records.isClaim(key) || young.get(key) != null) {
+        continue;
+      }
+      if (i + 2 < page.size()) {
+        byte[] row = valueIf(page.get(i + 1), Records.rowKey(key));
+        put(headOf(key, page.get(i).value(), row, valueIf(page.get(i + 2), Records.patchKey(key))));
+      } else {
+        // Its row or its patch may be on the next page.
+        var unused = get(key);
       }
     }
     if (warming && !page.isEmpty()) {

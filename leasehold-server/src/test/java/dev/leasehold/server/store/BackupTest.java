@@ -40,6 +40,16 @@ class BackupTest {
   }
 
   @Test
+  void aRestoreKeepsAPatchOnlyIfItWasTheLastWrite() throws IOException {
+    source.commit(1, a, b);
+    source.commit(source.patchOf(2, "-", a, b));
+    source.commit(3, b);
+    assertThat(backups(source, request -> {}).write(file)).isEqualTo(2);
+    backups(target, request -> {}).restore(file);
+    assertThat(List.of(target.value(a), target.value(b))).containsExactly("v-1", "v3");
+  }
+
+  @Test
   void aRestoreKeepsValuesAndReceiptsStartsEpochsAgainAndRepeatsNoVersion() throws IOException {
     RequestId id = RequestId.of(1, Instant.ofEpochMilli(TestShards.START_MILLIS));
     Receipt receipt = new Receipt(id, 0, Receipt.Outcome.APPLIED, null);

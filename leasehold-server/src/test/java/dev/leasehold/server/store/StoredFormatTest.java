@@ -15,12 +15,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens files that the first release wrote. They are never written again. */
+/** Opens files of each format version. They are never written again. */
 class StoredFormatTest {
   private static final Path SAMPLES = Path.of("src/test/resources/store-v1");
+  private static final Path PATCHED = Path.of("src/test/resources/store-v2");
+  private static final Key CY = new Key("inventory", "cy");
   private static final Key ADA = new Key("inventory", "ada");
   private static final Key BO = new Key("inventory", "bo");
   private static final RequestId ORDER =
@@ -28,10 +31,9 @@ class StoredFormatTest {
 
   private final TestShards cluster = new TestShards(1);
 
-  @Test
-  void aSnapshotAndTheLogEntryAfterIt(@TempDir Path folder) throws IOException {
+  private void open(Path samples, Path folder, Consumer<Rows> check) throws IOException {
     Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
-    Folders.share(SAMPLES.resolve("snapshot"), snapshot, file -> false);
+    Folders.share(samples.resolve("snapshot"), snapshot, file -> false);
     Storage storage = new RocksStorage(folder.resolve("work"));
     try (ShardRole role =
         new ShardRole(
@@ -43,16 +45,41 @@ class StoredFormatTest {
             storage,
             Audit.NONE)) {
       role.restore(snapshot);
-      role.apply(9, Files.readAllBytes(SAMPLES.resolve("entry")), null);
-      Rows rows = new ShardState(storage, cluster.env(), Audit.NONE, 4096).rows;
-      assertThat(rows.read(ADA).row().value()).asString(UTF_8).isEqualTo("axe");
-      assertThat(rows.read(BO).row().value()).asString(UTF_8).isEqualTo("helmet");
-      assertThat(rows.findReceipt(ADA, ORDER).receipt().fingerprint()).isEqualTo(9);
-      assertThat(rows.head(new Key("inventory", "cy")))
-          .extracting(Head::epoch, Head::version)
-          .containsExactly(4L, 1L);
-      assertThat(rows.fences(null, 3)).isTrue();
+      role.apply(9, Files.readAllBytes(samples.resolve("entry")), null);
+      check.accept(new ShardState(storage, cluster.env(), Audit.NONE, 4096).rows);
     }
+  }
+
+  private void restore(Path samples) throws IOException {
+    Backups.Shards shards = requests -> Map.of(0, cluster.call(0, requests.get(0)).join());
+    new Backups("new", 1, shards, cluster.env().clock()).restore(samples.resolve("backup"));
+  }
+
+  @Test
+  void aSnapshotAndTheLogEntryAfterIt(@TempDir Path folder) throws IOException {
+    open(
+        SAMPLES,
+        folder,
+        rows -> {
+          assertThat(rows.read(ADA).row().value()).asString(UTF_8).isEqualTo("axe");
+          assertThat(rows.read(BO).row().value()).asString(UTF_8).isEqualTo("helmet");
+          assertThat(rows.findReceipt(ADA, ORDER).receipt().fingerprint()).isEqualTo(9);
+          assertThat(rows.head(CY)).extracting(Head::epoch, Head::version).containsExactly(4L, 1L);
+          assertThat(rows.fences(null, 3)).isTrue();
+        });
+  }
+
+  @Test
+  void patchesThatAreWrittenPreparedInTheLogOrInABackup(@TempDir Path folder) throws IOException {
+    open(
+        PATCHED,
+        folder,
+        rows ->
+            assertThat(List.of(ADA, BO, CY))
+                .map(key -> new String(rows.read(key).row().value(), UTF_8))
+                .containsExactly("v-axe-1", "v-helmet-1", "v-bow-1"));
+    restore(PATCHED);
+    assertThat(cluster.value(ADA)).isEqualTo("v-axe-1");
   }
 
   @Test
@@ -66,8 +93,7 @@ class StoredFormatTest {
 
   @Test
   void aBackup() throws IOException {
-    Backups.Shards shards = requests -> Map.of(0, cluster.call(0, requests.get(0)).join());
-    new Backups("new", 1, shards, cluster.env().clock()).restore(SAMPLES.resolve("backup"));
+    restore(SAMPLES);
     assertThat(cluster.read(ADA).join().row().value()).asString(UTF_8).isEqualTo("sword");
     assertThat(cluster.read(BO).join().row().value()).isNull();
   }

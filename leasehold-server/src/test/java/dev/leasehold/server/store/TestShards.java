@@ -20,6 +20,7 @@ import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
@@ -130,6 +131,20 @@ final class TestShards implements AutoCloseable {
     List<Commit.Write> writes =
         Stream.of(keys).map(key -> new Commit.Write(key, 1, row, archive)).toList();
     return new Commit(7, ++sequence, Timing.SHOW_OLD_VALUE_MILLIS, writes);
+  }
+
+  /** Returns a commit that keeps the first and last byte of the keys' whole values. */
+  Commit patchOf(long version, String middle, Key... keys) {
+    Row row = new Row(version, 0, new byte[0], middle.getBytes(UTF_8));
+    List<Commit.Write> writes =
+        Stream.of(keys)
+            .map(key -> new Commit.Write(key, 1, row, List.of(), new Margins(1, 1)))
+            .toList();
+    return new Commit(7, ++sequence, 0, writes);
+  }
+
+  String value(Key key) {
+    return new String(read(key).join().row().value(), UTF_8);
   }
 
   Pending<Message> call(int shard, Message body) {
