@@ -1,5 +1,6 @@
 package dev.leasehold.store;
 
+import dev.leasehold.Limits;
 import java.util.Arrays;
 
 /**
@@ -8,6 +9,12 @@ import java.util.Arrays;
  */
 public record Margins(int head, int tail) {
   public static final Margins NONE = new Margins(0, 0);
+
+  public Margins {
+    if (head < 0 || tail < 0 || Math.max(head, tail) > Limits.MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException("Margins of " + head + " and " + tail + " bytes");
+    }
+  }
 
   /** Returns the margins of a value that has just been written whole. They overlap. */
   public static Margins all(byte[] value) {

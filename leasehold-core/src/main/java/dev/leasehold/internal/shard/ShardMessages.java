@@ -2,6 +2,7 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
@@ -63,11 +64,16 @@ public final class ShardMessages {
   }
 
   public static Commit getCommit(ByteBuf in, boolean patched) {
-    return new Commit(
-        Wire.getNumber(in),
-        Wire.getNumber(in),
-        Math.toIntExact(Wire.getNumber(in)),
-        Wire.getList(in, from -> getWrite(from, patched)));
+    Commit commit =
+        new Commit(
+            Wire.getNumber(in),
+            Wire.getNumber(in),
+            Math.toIntExact(Wire.getNumber(in)),
+            Wire.getList(in, from -> getWrite(from, patched)));
+    if (patched && !commit.hasPatch()) {
+      throw new MalformedException("a commit of patches that holds none");
+    }
+    return commit;
   }
 
   private static void putWrite(ByteBuf out, Commit.Write write, boolean patched) {
