@@ -98,6 +98,44 @@ class HotKeyTest {
     assertThat(await(1, Kind.LAMBDA, 0).outcome()).isEqualTo(Answer.Outcome.APPLIED);
   }
 
+  /** A loan takes about 5 ms here, so one loan for each transfer could not keep up. */
+  @Test
+  void aBusyPlayersTradesWithQuietOnesShareCommits() {
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      start(0, answers, 0, 1 + i % (KEYS - 1));
+      world.runFor(2 * MILLISECOND);
+    }
+    world.runFor(100 * MILLISECOND);
+    assertThat(answers).hasSize(2000).allMatch(Answer::settled);
+  }
+
+  @Test
+  void busyPlayersThatAllTakeABankForQuietGoToItOnceItRefusesLoans() {
+    List<Answer> answers = new ArrayList<>();
+    for (int round = 0; round < 200; round++) {
+      for (int member = 1; member < MEMBERS; member++) {
+        start(member, answers, member, member + MEMBERS);
+      }
+      world.runFor(10 * MILLISECOND);
+    }
+    for (int round = 0; round < 20; round++) {
+      for (int member = 1; member < MEMBERS; member++) {
+        start(member, answers, member, 0);
+      }
+      world.runFor(50 * MILLISECOND);
+    }
+    world.runFor(4 * SECOND);
+    assertThat(answers).allMatch(Answer::settled);
+  }
+
+  private void start(int member, List<Answer> answers, Integer... keys) {
+    cluster
+        .services
+        .get(member)
+        .call(cluster.request(Kind.TRANSFER, Temper.REFUSING, keys), null, answers::add);
+  }
+
   private void delayPeers(int millis) {
     cluster.network.delay(p -> p.body() instanceof PeerMessage, millis * MILLISECOND, 600 * SECOND);
   }

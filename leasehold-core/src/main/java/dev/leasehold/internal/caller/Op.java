@@ -61,6 +61,11 @@ public abstract class Op extends Roster.Item {
   /** Takes an answer from the key's owner. */
   abstract void answered(Router router, Result result);
 
+  /** Hears that the owner has no room for the call, or could not borrow a key for it. */
+  void overloaded(Router router) {
+    router.giveUp(this, "A key of the call on " + key + " is overloaded or out of reach");
+  }
+
   /** Ends the call without an answer. */
   abstract void giveUp(String reason);
 

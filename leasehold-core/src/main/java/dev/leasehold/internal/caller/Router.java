@@ -40,6 +40,7 @@ public final class Router {
   final Host host;
   final Map<Key, ReserveOp> reserving = new HashMap<>();
   final DirectReads directReads;
+  final Runner runner;
 
   private final Pacer<Op> reads = new Pacer<>();
   private final Pacer<Op> writes = new Pacer<>();
@@ -55,6 +56,7 @@ public final class Router {
             context,
             entries,
             (key, deadlineNanos, listener) -> start(new BorrowOp(key, listener), deadlineNanos));
+    runner = new Runner(context, host);
   }
 
   public Host host() {
@@ -193,7 +195,7 @@ public final class Router {
     } else if (result == Result.Plain.GONE) {
       waitOut(op);
     } else if (result == Result.Plain.OVERLOADED) {
-      giveUp(op, "A key of the call on " + op.key + " is overloaded or out of reach");
+      op.overloaded(this);
     } else if (result == Result.Plain.EXPIRED) {
       timeOut(op);
     } else {

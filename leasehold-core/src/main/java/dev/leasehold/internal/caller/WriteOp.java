@@ -50,6 +50,7 @@ public final class WriteOp extends Op {
   private Ask.@Nullable Swap swap;
   private @Nullable Throwable cause;
   private @Nullable Runnable afterAttempt;
+  private boolean turnedRound;
 
   private WriteOp(
       Key key,
@@ -100,7 +101,7 @@ public final class WriteOp extends Op {
       if (logic != null) {
         router.send(this, router.context.self(), true);
       } else {
-        key = Runner.chooseKey(router, invocation.keys);
+        key = router.runner.chooseKey(invocation.keys);
         router.route(this);
       }
     } else if (logic != null) {
@@ -108,6 +109,23 @@ public final class WriteOp extends Op {
     } else {
       router.route(this);
     }
+  }
+
+  /** A transfer that ran here and could not borrow its other key goes to that one, once. */
+  @Override
+  void overloaded(Router router) {
+    if (invocation == null
+        || invocation.keys.size() != 2
+        || logic != null
+        || turnedRound
+        || !router.host.serves(key)) {
+      super.overloaded(router);
+      return;
+    }
+    turnedRound = true;
+    key = invocation.keys.get(1 - invocation.keys.indexOf(key));
+    router.runner.refusedLoan(key);
+    router.route(this);
   }
 
   @Override
