@@ -20,9 +20,6 @@ final class Dispatcher {
   private static final int BACKED_UP_BORROWERS = 16;
   private static final long BACKED_UP_NANOS = 150 * Timing.MILLISECOND_NANOS;
 
-  /** A borrower that waits longer has lost the other keys that it had, and would start again. */
-  private static final long LONGEST_LOAN_QUEUE_NANOS = 400 * Timing.MILLISECOND_NANOS;
-
   private final Context context;
   private final Entries entries;
   private final Agenda agenda;
@@ -109,9 +106,8 @@ final class Dispatcher {
 
   /** A key can be lent only once for each commit, so its queue can grow while all else is idle. */
   private boolean isBackedUp(Work work) {
-    return work.borrowers * work.usualLoanNanos > LONGEST_LOAN_QUEUE_NANOS
-        || (work.borrowers > BACKED_UP_BORROWERS
-            && context.now() - work.queue.element().queuedNanos > BACKED_UP_NANOS);
+    return work.borrowers > BACKED_UP_BORROWERS
+        && context.now() - work.queue.element().queuedNanos > BACKED_UP_NANOS;
   }
 
   /**

@@ -53,7 +53,7 @@ final class Lender {
       ownership.fence(work);
       return;
     }
-    work.endLoan(context.now());
+    work.endLoan();
     Row row = end.committed();
     if (row == null) {
       work.entry.publish(work.entry.committed());

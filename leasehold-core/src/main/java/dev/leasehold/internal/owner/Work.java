@@ -47,7 +47,6 @@ final class Work extends Roster.Item {
 
   @Nullable Address borrower;
   long lentNanos;
-  long usualLoanNanos;
 
   /** The requests for a loan that are in the queue. */
   int borrowers;
@@ -123,10 +122,9 @@ final class Work extends Roster.Item {
     sendBack(Ask.Plain.RESERVE);
   }
 
-  void endLoan(long nowNanos) {
+  void endLoan() {
     loan = 0;
     borrower = null;
-    usualLoanNanos += (nowNanos - lentNanos - usualLoanNanos) / 4;
     sendBack(Ask.Plain.BORROW);
   }
 
