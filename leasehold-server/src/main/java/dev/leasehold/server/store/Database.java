@@ -1,4 +1,6 @@
 package dev.leasehold.server.store;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompactionOptionsUniversal;
 
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.store.Storage.Entry;
@@ -37,7 +39,12 @@ final class Database implements AutoCloseable {
   private static final long DISK_BYTES_PER_SECOND = 150 * MEGABYTE;
 
   private static final long PACE_MICROS = 5000;
-  private static final int FILES_BEFORE_COMPACTION = 6;
+  private static final int FILES_BEFORE_COMPACTION = 8;
+
+  /** New files are merged with each other, and with the oldest only once they are as large. */
+  private static final int MOST_NEW_PERCENT = 100;
+
+  private static final int LIKE_SIZE_PERCENT = 20;
 
   static {
     // RocksDB would delete its unpacked library only at a clean exit, so each crash would leave
@@ -78,7 +85,8 @@ final class Database implements AutoCloseable {
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setWriteBufferSize(2 * bufferBytes)
             .setLevel0FileNumCompactionTrigger(FILES_BEFORE_COMPACTION)
-            .setMaxBytesForLevelBase(2048 * MEGABYTE)
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setCompactionOptionsUniversal(own(new CompactionOptionsUniversal()).setMaxSizeAmplificationPercent(MOST_NEW_PERCENT).setSizeRatio(LIKE_SIZE_PERCENT))
             .setRateLimiter(own(new RateLimiter(DISK_BYTES_PER_SECOND, PACE_MICROS)))
             .setBytesPerSync(MEGABYTE)
             .setAvoidFlushDuringShutdown(true)
