@@ -1,6 +1,4 @@
 package dev.leasehold.server.store;
-import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompactionOptionsUniversal;
 
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.store.Storage.Entry;
@@ -16,6 +14,8 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LRUCache;
@@ -86,7 +86,10 @@ final class Database implements AutoCloseable {
             .setWriteBufferSize(2 * bufferBytes)
             .setLevel0FileNumCompactionTrigger(FILES_BEFORE_COMPACTION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            .setCompactionOptionsUniversal(own(new CompactionOptionsUniversal()).setMaxSizeAmplificationPercent(MOST_NEW_PERCENT).setSizeRatio(LIKE_SIZE_PERCENT))
+            .setCompactionOptionsUniversal(
+                own(new CompactionOptionsUniversal())
+                    .setMaxSizeAmplificationPercent(MOST_NEW_PERCENT)
+                    .setSizeRatio(LIKE_SIZE_PERCENT))
             .setRateLimiter(own(new RateLimiter(DISK_BYTES_PER_SECOND, PACE_MICROS)))
             .setBytesPerSync(MEGABYTE)
             .setAvoidFlushDuringShutdown(true)
