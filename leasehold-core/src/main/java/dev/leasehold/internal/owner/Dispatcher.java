@@ -79,7 +79,7 @@ final class Dispatcher {
       // The others are waiting for this one, and a reserved key is never lent.
       writer.run(job, swap, work);
       if (swap.endsReservation()) {
-        work.endReservation();
+        work.endReservation(context.now());
         work.swapCame(true);
       }
     } else if (job.held == work) {
@@ -157,7 +157,7 @@ final class Dispatcher {
 
   void tick(Work work, long nowNanos) {
     if (work.reservedBy != 0 && nowNanos >= work.reservedUntilNanos) {
-      work.endReservation();
+      work.endReservation(nowNanos);
       agenda.wake(work);
     }
     if (!work.queue.isEmpty() || !work.heldReads.isEmpty()) {
@@ -251,13 +251,15 @@ final class Dispatcher {
   }
 
   private void reserve(Job job, Work work) {
-    long untilNanos = context.now() + work.reservationNanos;
+    long nowNanos = context.now();
+    long untilNanos = nowNanos + work.reservationNanos;
     if (untilNanos + work.reservationNanos > job.expiresNanos && !work.queue.isEmpty()) {
       // A long queue's head is always about to time out, and would hold the key for nothing.
       jobs.answer(job, Result.Plain.EXPIRED);
       return;
     }
     work.reservedBy = job.forward.fromMember();
+    work.heldSinceNanos = nowNanos;
     work.reservedUntilNanos = untilNanos;
     jobs.answer(job, new Result.Reserved(work.entry.lastWrite, work.draft().value));
   }

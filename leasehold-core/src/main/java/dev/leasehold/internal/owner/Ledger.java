@@ -49,8 +49,18 @@ final class Ledger {
    */
   private static final int MAX_ROW_BYTES = 128 << 10;
 
+  /**
+   * The small receipts of the last few commits get room on top, up to two full batches. They are
+   * about to be settled, and archiving them would make the writes behind them need look-ups.
+   */
+  private static final int MAX_RECENT_RECEIPTS = 4096;
+
+  private static final int SMALL_RECEIPT_BYTES = 96;
+
   private final Map<RequestId, Receipt> inRow = new LinkedHashMap<>();
   private long newestMillis;
+  private int unsealedReceipts;
+  private int recentReceipts;
 
   /** No archived receipt was issued after this. */
   private long archivedUpToMillis;
@@ -89,6 +99,7 @@ final class Ledger {
       toArchive(receipt);
     } else {
       inRow.put(receipt.id(), receipt);
+      unsealedReceipts++;
     }
   }
 
@@ -112,6 +123,9 @@ final class Ledger {
       Key key, long epoch, long version, @Nullable Value stored, Value value, long wallMillis) {
     // One wrong clock, the owner's or a caller's, must not age everyone's receipts.
     long nowMillis = Math.min(wallMillis, newestMillis);
+    int mostBytes = MAX_ROW_BYTES + SMALL_RECEIPT_BYTES * recentReceipts;
+    recentReceipts = Math.min(MAX_RECENT_RECEIPTS, recentReceipts * 3 / 4 + unsealedReceipts);
+    unsealedReceipts = 0;
     long bytes = 0;
     for (Receipt receipt : inRow.values()) {
       bytes += rowBytes(receipt, value);
@@ -120,7 +134,7 @@ final class Ledger {
       Receipt receipt = receipts.next();
       long ageMillis = nowMillis - receipt.id().issuedAtMillis();
       if (ageMillis > (inRow.size() > FEW_RECEIPTS ? CROWDED_ROW_MILLIS : QUIET_ROW_MILLIS)
-          || bytes > MAX_ROW_BYTES) {
+          || bytes > mostBytes) {
         bytes -= rowBytes(receipt, value);
         toArchive(receipt);
         receipts.remove();

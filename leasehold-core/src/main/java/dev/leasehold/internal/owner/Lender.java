@@ -34,7 +34,7 @@ final class Lender {
     entry.hide();
     work.loan = context.nextNumber();
     work.borrower = borrower;
-    work.lentNanos = context.now();
+    work.heldSinceNanos = context.now();
     context.count(Counters.Counter.LOANS);
     return new Loan(
         work.key,
@@ -53,7 +53,7 @@ final class Lender {
       ownership.fence(work);
       return;
     }
-    work.endLoan();
+    work.endLoan(context.now());
     Row row = end.committed();
     if (row == null) {
       work.entry.publish(work.entry.committed());
@@ -71,9 +71,9 @@ final class Lender {
    */
   void tick(Work work, long nowNanos) {
     if (work.borrower != null
-        && (context.peers.quietNanos(work.borrower, work.lentNanos, nowNanos)
+        && (context.peers.quietNanos(work.borrower, work.heldSinceNanos, nowNanos)
                 > QUIET_BORROWER_NANOS + context.peers.slownessNanos()
-            || nowNanos - work.lentNanos > MAX_LOAN_NANOS)) {
+            || nowNanos - work.heldSinceNanos > MAX_LOAN_NANOS)) {
       ownership.fence(work);
     }
   }

@@ -20,6 +20,8 @@ final class Work extends Roster.Item {
   private static final long SHORTEST_RESERVATION_NANOS = 20 * Timing.MILLISECOND_NANOS;
   private static final long LONGEST_RESERVATION_NANOS = 16 * SHORTEST_RESERVATION_NANOS;
 
+  private static final long TURN_NANOS = 5 * Timing.MILLISECOND_NANOS;
+
   final Key key;
   final Entry entry;
 
@@ -46,7 +48,12 @@ final class Work extends Roster.Item {
   long loan;
 
   @Nullable Address borrower;
-  long lentNanos;
+
+  /** When the present loan or reservation began. */
+  long heldSinceNanos;
+
+  /** How long loans and reservations have lasted since other jobs last passed them. */
+  private long heldNanos;
 
   /** The requests for a loan that are in the queue. */
   int borrowers;
@@ -117,22 +124,27 @@ final class Work extends Roster.Item {
             : Math.min(LONGEST_RESERVATION_NANOS, 2 * reservationNanos);
   }
 
-  void endReservation() {
+  void endReservation(long nowNanos) {
     reservedBy = 0;
-    sendBack(Ask.Plain.RESERVE);
+    takeTurns(Ask.Plain.RESERVE, nowNanos);
   }
 
-  void endLoan() {
+  void endLoan(long nowNanos) {
     loan = 0;
     borrower = null;
-    sendBack(Ask.Plain.BORROW);
+    takeTurns(Ask.Plain.BORROW, nowNanos);
   }
 
-  /** Lets all other jobs go before those that hold the key, so that they wait for one at most. */
-  private void sendBack(Ask.Plain ask) {
-    if (queue.size() < 2) {
+  /**
+   * Lets all other jobs pass the asks that hold the key, once those have held it for a while. If
+   * they passed after each, the last of n such asks would wait for the whole queue n times.
+   */
+  private void takeTurns(Ask.Plain ask, long nowNanos) {
+    heldNanos += nowNanos - heldSinceNanos;
+    if (heldNanos < TURN_NANOS) {
       return;
     }
+    heldNanos = 0;
     List<Job> holders = new ArrayList<>();
     for (int left = queue.size(); left > 0; left--) {
       Job job = queue.remove();

@@ -173,6 +173,19 @@ class LedgerTest {
   }
 
   @Test
+  void fullBatchesThatAreSettledTwoCommitsLaterAreNotArchived() {
+    int batch = 2048;
+    for (int i = 1; i <= 10 * batch; i++) {
+      ledger.add(
+          new Receipt(generated(i, NOW).id(), 0, Receipt.Outcome.APPLIED, new byte[24]), false);
+      ledger.settle(generated(i - 3 * batch, NOW).id());
+      if (i % batch == 0) {
+        assertThat(commit(NOW).archive()).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void unsettledReceiptsLeaveACrowdedRowForTheArchive() {
     for (int i = 1; i <= 100; i++) {
       ledger.add(generated(i, NOW), false);
