@@ -46,11 +46,13 @@ public final class Fleet {
   private final Map<Integer, MemberProcess> awake = new ConcurrentSkipListMap<>();
 
   private final Map<Integer, MemberProcess> paused = new HashMap<>();
+  private final Map<Integer, CompletableFuture<Boolean>> reporting = new HashMap<>();
   private final Set<Integer> failed = new HashSet<>();
   private final Set<Integer> left = new HashSet<>();
   private final Set<Integer> harmed = ConcurrentHashMap.newKeySet();
   private volatile long originNanos;
   private double rate;
+  private int meetings;
 
   /** Starts this host's members, and waits until they have connected. */
   public Fleet(World world, Host host, Launcher launcher) throws IOException {
@@ -112,11 +114,19 @@ public final class Fleet {
     return Math.max(128, Math.min(MAX_MEMBER_WINDOW, FLEET_WINDOW / world.members()));
   }
 
-  /** Waits until every host has loaded its keys, and returns the wall time when the last had. */
+  /**
+   * Waits until every host has called this as often, and returns the wall time when the last did.
+   */
   public long meetHosts(Duration patience) {
     int index = host.index();
     int count = host.count();
-    return awake.values().iterator().next().ask(w -> w.meetHosts(index, count, patience)).join();
+    int meeting = meetings++;
+    return awake
+        .values()
+        .iterator()
+        .next()
+        .ask(w -> w.meetHosts(meeting, index, count, patience))
+        .join();
   }
 
   /** Starts the traffic's clock at a {@link System#nanoTime()}, which a host's processes share. */
@@ -164,17 +174,52 @@ public final class Fleet {
   }
 
   private synchronized void collect(Collection<Integer> members) {
-    List<Integer> here = members.stream().filter(awake::containsKey).toList();
-    List<Worker.Report> reports = ask(awake(here), Worker::report);
-    List<MemberProcess> all = List.copyOf(awake.values());
-    List<CompletableFuture<Boolean>> repeating = new ArrayList<>();
-    for (int i = 0; i < here.size(); i++) {
-      tally.add(reports.get(i), harmed.contains(here.get(i)));
-      List<Repeat> repeats = reports.get(i).repeats();
-      Order.Plain repeat = worker -> worker.repeat(repeats);
-      repeating.add(all.get((here.get(i) + 1) % all.size()).ask(repeat));
+    awaitReports();
+    members.forEach(this::startReport);
+    awaitReports();
+  }
+
+  /** Whether reports that all members made at once would keep their calls from the cores. */
+  public boolean isCrowded() {
+    return awake.size() > Runtime.getRuntime().availableProcessors();
+  }
+
+  /**
+   * Starts to collect from one of {@code shares} equal shares of the members, and does not wait.
+   */
+  public synchronized void collectShare(long share, long shares) {
+    List<Integer> all = List.copyOf(awake.keySet());
+    all.subList((int) (all.size() * share / shares), (int) (all.size() * (share + 1) / shares))
+        .forEach(this::startReport);
+  }
+
+  /** A report that has failed stays, so that {@link #awaitReports} tells of it. */
+  private void startReport(int member) {
+    MemberProcess process = awake.get(member);
+    if (process == null || (reporting.containsKey(member) && !isOver(reporting.get(member)))) {
+      return;
     }
-    repeating.forEach(CompletableFuture::join);
+    boolean excused = harmed.contains(member);
+    List<MemberProcess> all = List.copyOf(awake.values());
+    MemberProcess other = all.get((member + 1) % all.size());
+    reporting.put(
+        member,
+        process
+            .ask(Worker::report)
+            .thenComposeAsync(
+                report -> {
+                  tally.add(report, excused);
+                  List<Repeat> repeats = report.repeats();
+                  return other.ask((Order.Plain) worker -> worker.repeat(repeats));
+                }));
+  }
+
+  private static boolean isOver(CompletableFuture<?> report) {
+    return report.isDone() && !report.isCompletedExceptionally();
+  }
+
+  private void awaitReports() {
+    reporting.values().forEach(CompletableFuture::join);
   }
 
   /** Notes that a fault is aimed at some members, so that a lease they lose is no false expiry. */
@@ -223,6 +268,7 @@ public final class Fleet {
 
   /** Ends members as a crash would. */
   public synchronized void kill(Set<Integer> members) {
+    awaitReports();
     List<Child> children = children(awake(members));
     awake.keySet().removeAll(members);
     Child.kill(children);
@@ -241,6 +287,7 @@ public final class Fleet {
   }
 
   public synchronized void pause(Set<Integer> members) throws IOException {
+    awaitReports();
     Child.signal("STOP", children(awake(members)));
     members.stream().filter(awake::containsKey).forEach(m -> paused.put(m, awake.remove(m)));
   }

@@ -39,6 +39,10 @@ public final class Audits {
           event -> {
             events[0]++;
             int key = number(event.key());
+            if (key >= keys) {
+              // The hosts of a run meet through these.
+              return;
+            }
             if (event.epoch() < highest[key]) {
               findings.add(
                   Kind.SUPERSEDED_EPOCH,

@@ -140,21 +140,23 @@ public final class Worker {
   }
 
   /**
-   * Waits until every host has called this, through keys past the run's own.
+   * Waits until every host has come to the meeting of this number, through keys past the run's own.
    *
    * @return the wall time at which the last did
    */
-  public long meetHosts(int host, int hosts, Duration patience) throws InterruptedException {
+  public long meetHosts(int meeting, int host, int hosts, Duration patience)
+      throws InterruptedException {
     long now = System.currentTimeMillis();
-    backend.load(world.keys() + host, new Value(new State(now, 0, 0), "")).join();
+    int firstKey = world.keys() + meeting * hosts;
+    backend.load(firstKey + host, new Value(new State(now, 0, 0), "")).join();
     long latest = now;
     for (int other = 0; other < hosts; ) {
-      Value arrival = backend.read(world.keys() + other).exceptionally(failure -> null).join();
+      Value arrival = backend.read(firstKey + other).exceptionally(failure -> null).join();
       if (arrival != null) {
         latest = Math.max(latest, arrival.state().balance());
         other++;
       } else if (System.currentTimeMillis() - now > patience.toMillis()) {
-        throw new IllegalStateException("Host " + other + " did not finish loading in " + patience);
+        throw new IllegalStateException("Host " + other + " did not catch up in " + patience);
       } else {
         Thread.sleep(10 * POLL_MILLIS);
       }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Offers load to a fleet that has its keys, and measures what comes of it. */
 final class Driver {
+  private static final long SHARES_PER_SECOND = 4;
 
   private final Fleet fleet;
   private final Processes processes;
@@ -118,12 +119,22 @@ final class Driver {
   /** Waits from one second to another, and gathers and prints the members' reports meanwhile. */
   private void watch(int from, int until, String remark) throws IOException, InterruptedException {
     for (int second = from + 1; second <= until; second++) {
+      boolean inShares = fleet.isCrowded();
+      for (int part = 0; inShares && part < SHARES_PER_SECOND; part++) {
+        // Faults begin on whole seconds, and would have to wait for a report.
+        fleet.sleepUntil(second - 1 + (part + 0.5) / SHARES_PER_SECOND);
+        fleet.collectShare(
+            (second - 1) % reportSeconds * SHARES_PER_SECOND + part,
+            reportSeconds * SHARES_PER_SECOND);
+      }
       fleet.sleepUntil(second);
       if (cluster != null) {
         cluster.checkRunning();
       }
       if (second % reportSeconds == 0) {
-        fleet.collect();
+        if (!inShares) {
+          fleet.collect();
+        }
         say.accept(fleet.tally().takeProgress() + remark);
       }
     }

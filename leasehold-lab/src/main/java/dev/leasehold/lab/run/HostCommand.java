@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
 public final class HostCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
-  /** Time for every host to hear that the last is ready, and for the slowest to end its calls. */
+  /** Time for every host to hear that the last has come to a meeting. */
   private static final long MARGIN_MILLIS = 5000;
 
   @Mixin LoadOptions load = new LoadOptions();
@@ -81,6 +81,8 @@ public final class HostCommand implements Callable<Integer> {
               + TimeUnit.MILLISECONDS.toNanos(beginMillis - System.currentTimeMillis()));
       Span span = driver.offer(load.rate, load.warmUpSeconds, load.seconds, faults);
       Json.write(result, new HostResult(HostResult.FORMAT, world, host, load.values, span));
+      // To a host that is behind, the end of this one's members would be a fault.
+      fleet.meetHosts(PATIENCE);
       Thread.sleep(MARGIN_MILLIS);
       fleet.end(!load.jvmOptions.isEmpty());
       System.out.println("\nThis host alone, and not yet checked:\n" + new Figures(span).summary());
