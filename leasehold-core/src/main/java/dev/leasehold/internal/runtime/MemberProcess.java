@@ -66,6 +66,7 @@ public final class MemberProcess {
       process.abort();
       throw e;
     }
+    Rehearsal.once(launch.security());
     launch.hooks().started(process);
     return process.assembly.leasehold();
   }

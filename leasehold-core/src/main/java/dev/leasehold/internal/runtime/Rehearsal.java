@@ -1,0 +1,137 @@
+package dev.leasehold.internal.runtime;
+
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
+import dev.leasehold.Security;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.protocol.Timing;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a new JVM load and compile a member's code before the first real call. Otherwise it does so
+ * in the second in which its users arrive, and they wait. Two throwaway members call each other
+ * over loopback, with an {@link Understudy} for their servers, so the real cluster sees none of it.
+ */
+final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final AtomicBoolean HELD = new AtomicBoolean();
+
+  /** The JVM compiles a method after 200 to 300 calls. */
+  private static final int KEYS = 400;
+
+  private static final int KEYS_AT_ONCE = 16;
+  private static final long LONGEST_NANOS = 1500 * Timing.MILLISECOND_NANOS;
+
+  /** A starved JVM takes seconds over its first call. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Command<String, String, String> SET =
+      new Command<>(
+          "set",
+          1,
+          Codecs.string(),
+          Codecs.string(),
+          (cell, value) -> {
+            cell.set(value);
+            return value;
+          });
+
+  private final AsyncTable<String> first;
+  private final AsyncTable<String> second;
+  private final AsyncTable<String> orphans;
+  private final long untilNanos;
+  private final AtomicInteger keys = new AtomicInteger();
+
+  private Rehearsal(Leasehold first, Leasehold second) {
+    this.first = first.table("rehearsal", Codecs.string()).async();
+    this.second = second.table("rehearsal", Codecs.string()).async();
+    orphans = first.table(Understudy.ORPHANS, Codecs.string()).async();
+    untilNanos = Clock.SYSTEM.nanos() + LONGEST_NANOS;
+  }
+
+  /** Rehearses, unless this JVM has. Its links are protected as the real member's are. */
+  static void once(Security security) {
+    if (HELD.getAndSet(true)) {
+      return;
+    }
+    try {
+      run(security);
+    } catch (RuntimeException e) {
+      LOG.info("This member's first calls may be slow, since it could not rehearse them", e);
+    }
+  }
+
+  /** Returns how many keys were played through. */
+  static int run(Security security) {
+    String clusterId = UUID.randomUUID().toString();
+    try (Node servers =
+        Node.bind(
+            new NodeSettings("leasehold-rehearsal", Engine.READER)
+                .listen(new Address("127.0.0.1", 0))
+                .security(security)
+                .clusterId(clusterId)
+                .admitNewcomers())) {
+      servers.start(new Understudy(servers.env(), clusterId));
+      try (Leasehold first = member(servers, security);
+          Leasehold second = member(servers, security)) {
+        Rehearsal rehearsal = new Rehearsal(first, second);
+        Stream.generate(rehearsal::playKeys)
+            .limit(KEYS_AT_ONCE)
+            .toList()
+            .forEach(CompletableFuture::join);
+        return rehearsal.keys.get();
+      }
+    }
+  }
+
+  private static Leasehold member(Node servers, Security security) {
+    return Leasehold.builder()
+        .coordinators(servers.env().self().toString())
+        .security(security)
+        .register(SET)
+        .timeout(TIMEOUT)
+        .maxMemoryBytes(1 << 20)
+        .callbackExecutor(Runnable::run)
+        .start();
+  }
+
+  /**
+   * Takes a key, uses it at its owner and from elsewhere, moves it, and goes on to the next. An
+   * orphan is read on the way.
+   */
+  private CompletableFuture<Void> playKeys() {
+    int number = keys.incrementAndGet();
+    String key = Integer.toString(number);
+    return first
+        .get(key)
+        .thenCompose(taken -> second.get(key))
+        .thenCompose(
+            found ->
+                CompletableFuture.allOf(
+                    first.get(key),
+                    orphans.get(key),
+                    first.apply(key, SET, key, RequestId.of(number, Instant.now())),
+                    second.apply(key, SET, key),
+                    second.update(key, value -> key)))
+        .thenCompose(written -> second.prefer(key))
+        .thenCompose(
+            moved ->
+                number < KEYS && Clock.SYSTEM.nanos() < untilNanos
+                    ? playKeys()
+                    : CompletableFuture.completedFuture(null));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.leasehold.internal.runtime;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.Directory.Placement;
+import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.lease.DirectoryMessages.Done;
+import dev.leasehold.internal.lease.DirectoryMessages.Placed;
+import dev.leasehold.internal.lease.LeaseMessages.Join;
+import dev.leasehold.internal.lease.LeaseMessages.Joined;
+import dev.leasehold.internal.lease.LeaseMessages.Leave;
+import dev.leasehold.internal.lease.LeaseMessages.Renew;
+import dev.leasehold.internal.lease.LeaseMessages.Standing;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.rpc.Probe;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
+import dev.leasehold.internal.shard.ShardMessages.Claimed;
+import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
+import dev.leasehold.internal.shard.ShardMessages.KeyRead;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
+import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Plays the coordinator and the store in a {@link Rehearsal}. It keeps no value and no lease. */
+final class Understudy implements Actor {
+  /** The table whose keys all belong to a member that cannot be reached. */
+  static final String ORPHANS = "orphans";
+
+  /** Port 0 fails without a dial. */
+  private static final Placement DEAD =
+      new Placement(new Member(Long.MAX_VALUE, new Address("127.0.0.1", 0)), 1, false);
+
+  private static final Row BLANK = new Row(0, 0, new byte[0], null);
+
+  private final Env env;
+  private final Layout layout;
+  private final Map<Key, Placement> owners = new HashMap<>();
+  private long lastNumber;
+
+  Understudy(Env env, String clusterId) {
+    this.env = env;
+    List<Address> group = List.of(env.self());
+    layout = new Layout(clusterId, group, List.of(group), List.of(group), Duration.ofHours(1));
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (message instanceof Request request) {
+      // A wait for a silent owner is left open, so that its reads go to the store.
+      if (!(request.body() instanceof Acquire acquire && acquire.terms().silentMember() != 0)) {
+        env.send(from, new Reply(request.call(), answer(request.body())));
+      }
+    } else if (message instanceof Probe probe) {
+      env.send(from, probe.answer(true, null));
+    }
+  }
+
+  private Message answer(Message request) {
+    if (request instanceof Acquire acquire) {
+      return new Placed(place(acquire));
+    } else if (request instanceof ClaimKey claim) {
+      return new Claimed(new Store.Claim(BLANK, claim.epoch(), 0));
+    } else if (request instanceof CommitWrites) {
+      return new Verdict(true);
+    } else if (request instanceof ReadKey) {
+      return new KeyRead(new Store.Reading(BLANK, 0));
+    } else if (request instanceof FindReceipt) {
+      return new ReceiptFound(new Store.Lookup(null, 0));
+    } else if (request instanceof Join) {
+      return new Joined(++lastNumber, layout);
+    } else if (request instanceof Renew || request instanceof Leave) {
+      return new Standing(request instanceof Renew);
+    }
+    return new Done();
+  }
+
+  private Placement place(Acquire acquire) {
+    Placement held = acquire.key().table().equals(ORPHANS) ? DEAD : owners.get(acquire.key());
+    if (held != null
+        && held.epoch() != acquire.terms().replacing()
+        && !held.owner().equals(acquire.member())) {
+      return held;
+    }
+    owners.put(acquire.key(), new Placement(acquire.member(), ++lastNumber, false));
+    return new Placement(acquire.member(), lastNumber, true);
+  }
+
+  @Override
+  public void disconnected(Address peer) {}
+
+  @Override
+  public long endTurn() {
+    return Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,26 @@
+package dev.leasehold.internal.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.Security;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class RehearsalTest {
+  /** A member that starts only logs a failed rehearsal, so nothing else would notice one. */
+  @Test
+  @Timeout(60)
+  void everyCallIsAnsweredAndNoThreadIsLeft() throws InterruptedException {
+    long before = engineThreads();
+    assertThat(Rehearsal.run(Security.loopbackOnly())).isPositive();
+    while (engineThreads() > before) {
+      Thread.sleep(5);
+    }
+  }
+
+  private static long engineThreads() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().matches("leasehold-(engine|lease|rehearsal).*"))
+        .count();
+  }
+}
