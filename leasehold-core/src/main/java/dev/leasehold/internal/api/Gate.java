@@ -49,8 +49,6 @@ public final class Gate {
   private final Context context;
   private final Router router;
   private final BooleanSupplier mustNotBlock;
-  private final Throttle reads = new Throttle();
-  private final Throttle writes = new Throttle();
   private final Queue<Watch> watches = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inFlight = new AtomicInteger();
   private final AtomicLong sequence = new AtomicLong();
@@ -140,24 +138,17 @@ public final class Gate {
   private <A, T> Pending<A, T> submit(Order<A, ?> order, Function<A, T> decode, Executor executor) {
     int limit = context.settings.maxInFlight();
     int weight = Math.min(limit, 1 + order.bytes() / BYTES_PER_CALL);
-    Throttle throttle = order.stamp() == null ? reads : writes;
-    long startNanos = clock.nanos();
-    long deadlineNanos = startNanos + context.settings.timeoutNanos();
+    long deadlineNanos = clock.nanos() + context.settings.timeoutNanos();
     Pending<A, T> pending =
         new Pending<>(this, weight, deadlineNanos, order.stamp(), decode, executor);
+    Op op = order.op().apply(pending);
     if (inFlight.addAndGet(weight) > limit) {
       pending.refuse("This process has reached its limit of " + limit + " calls in flight");
     } else if (!open.get()) {
       pending.refuse("This member is closed");
-    } else if (!throttle.admit()) {
-      pending.refuse("The cluster is overloaded");
+    } else if (!router.hasRoomFor(op)) {
+      pending.refuse(Router.OVERLOADED);
     } else {
-      pending.onEnd =
-          () -> {
-            long nowNanos = clock.nanos();
-            throttle.ended(nowNanos - startNanos, nowNanos);
-          };
-      Op op = order.op().apply(pending);
       watches.add(pending.watch);
       context.env.execute(() -> router.admit(op, deadlineNanos));
     }

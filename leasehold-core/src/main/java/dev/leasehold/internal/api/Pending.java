@@ -21,9 +21,6 @@ final class Pending<A, T> implements Completion<A> {
   /** Empties when the call ends, so that the gate's list of deadlines keeps no answer alive. */
   final Gate.Watch watch;
 
-  /** Set before the call is handed to another thread. */
-  Runnable onEnd = () -> {};
-
   private final @Nullable Stamp stamp;
   private final Gate gate;
   private final int weight;
@@ -84,7 +81,7 @@ final class Pending<A, T> implements Completion<A> {
     if (watch.pending().getAndSet(null) == null) {
       return false;
     }
-    onEnd.run();
+
     gate.leave(weight, failure);
     try {
       executor.execute(complete);

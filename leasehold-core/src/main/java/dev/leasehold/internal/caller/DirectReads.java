@@ -6,8 +6,10 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class DirectReads {
     private @Nullable Call call;
     private @Nullable Value value;
     private long showsNanos;
+    private final List<Runnable> waiting = new ArrayList<>(1);
 
     private Flight(long sentNanos) {
       this.sentNanos = sentNanos;
@@ -47,8 +50,18 @@ final class DirectReads {
    * Returns a read for a call to wait for, or null if it must ask again later. One that was sent
    * before the call began could miss a write that the caller has seen. None is cancelled when its
    * callers leave, since the store would answer it all the same.
+   *
+   * @param answered runs when the store has answered, which may be before the value can be shown
    */
-  @Nullable Flight join(Key key, long callBeganNanos) {
+  @Nullable Flight join(Key key, long callBeganNanos, Runnable answered) {
+    Flight flight = flightFor(key, callBeganNanos);
+    if (flight != null) {
+      flight.waiting.add(answered);
+    }
+    return flight;
+  }
+
+  private @Nullable Flight flightFor(Key key, long callBeganNanos) {
     dropOverdue();
     Flight sent = flights.get(key);
     if (sent != null) {
@@ -69,6 +82,7 @@ final class DirectReads {
                   flights.remove(key);
                   flight.value = Value.of(reading.row().value());
                   flight.showsNanos = context.now() + Timing.surelyAfter(reading.waitNanos());
+                  flight.waiting.forEach(Runnable::run);
                 });
     return flight;
   }

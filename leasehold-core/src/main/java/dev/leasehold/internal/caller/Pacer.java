@@ -6,19 +6,35 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a process's calls back while it is short of CPU. A call that has started costs pings,
- * probes and resends for as long as it is late; one that is held costs nothing. It is held and not
- * refused, since a caller that retries at once would use up the CPU that the refusal was to free.
+ * Limits how many of a process's calls are under way while they stand in a queue, wherever that
+ * queue is. A call that has started costs pings, probes and resends for as long as it is late, so
+ * without a limit an overloaded cluster spends its time on calls that then time out.
  *
- * <p>Late answers alone hold nothing back: they may all be a dead shard's, and the line is shared.
+ * <p>The other calls wait in a line, where they cost nothing. They are refused at once only when
+ * the line is full, since a caller that retries would use up the CPU that its refusal was to free.
  */
 final class Pacer<T> {
+  static final int LONGEST_LINE = 2048;
+
   private static final long INTERVAL_NANOS = 500 * Timing.MILLISECOND_NANOS;
   private static final long QUICK_NANOS = 100 * Timing.MILLISECOND_NANOS;
-  private static final int LEAST_WINDOW = 8;
+  private static final long SLOW_NANOS = 250 * Timing.MILLISECOND_NANOS;
+
+  /** A pause makes calls slow too, but they then all end together. */
+  private static final long STANDING_NANOS = 300 * Timing.MILLISECOND_NANOS;
+
+  /** A new JVM is short of CPU for a second or two, and catches up sooner if it is left alone. */
+  private static final long STARVED_NANOS = 3 * Timing.SECOND_NANOS;
+
+  /** Late answers may all be a dead shard's, so they always leave room for the others' calls. */
+  private static final int LEAST_WINDOW = 1024;
+
+  private static final int LEAST_STARVED_WINDOW = 8;
   private static final int NO_WINDOW = 1 << 20;
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final Queue<T> line = new ArrayDeque<>();
+  private volatile boolean full;
   private int window = NO_WINDOW;
 
   /** The calls under way that began in this interval, and in the last. Older ones take no room. */
@@ -27,10 +43,22 @@ final class Pacer<T> {
   private int old;
   private long intervalNanos;
   private long lastIntervalNanos;
-  private long lagNanos;
-  private int arrivals;
 
-  private boolean troubled;
+  private int arrivals;
+  private long lagNanos;
+  private long laggingSinceNanos = NEVER;
+
+  /** The calls that have ended since the last one that was not slow, and when the first did. */
+  private int slowEnds;
+
+  private long slowSinceNanos;
+
+  /**
+   * Whether a new call should be refused before it costs the engine anything. Any thread may ask.
+   */
+  boolean isFull() {
+    return full;
+  }
 
   /**
    * Returns whether a call may start now. If not, it is held.
@@ -45,6 +73,7 @@ final class Pacer<T> {
       return true;
     }
     line.add(call);
+    full = line.size() >= LONGEST_LINE;
     return false;
   }
 
@@ -59,6 +88,7 @@ final class Pacer<T> {
 
   void removeFirst() {
     line.remove();
+    full = line.size() >= LONGEST_LINE;
   }
 
   int held() {
@@ -75,28 +105,47 @@ final class Pacer<T> {
     } else if (startedNanos >= lastIntervalNanos) {
       old--;
     }
-    if (nowNanos - startedNanos < QUICK_NANOS && window < NO_WINDOW) {
+    long tookNanos = nowNanos - startedNanos;
+    if (tookNanos > SLOW_NANOS) {
+      endedSlowly(nowNanos);
+      return;
+    }
+    slowEnds = 0;
+    if (tookNanos < QUICK_NANOS && window < NO_WINDOW) {
       window++;
     }
   }
 
-  /** Judges the interval, if it is over. One bad interval may be a pause, and changes nothing. */
+  /** A dead owner or shard slows only some calls. A queue that stands slows them all. */
+  private void endedSlowly(long nowNanos) {
+    if (slowEnds++ == 0) {
+      slowSinceNanos = nowNanos;
+    } else if (nowNanos - slowSinceNanos >= STANDING_NANOS) {
+      // As many as end in the time of a quick call, at the present pace.
+      long fitting = slowEnds * QUICK_NANOS / (nowNanos - slowSinceNanos);
+      window = (int) Math.min(window, Math.max(LEAST_WINDOW, fitting));
+      slowEnds = 0;
+    }
+  }
+
+  /** Ends the interval, if it is over. Calls that reach the engine late show a lack of CPU. */
   void tick(long nowNanos) {
     if (nowNanos - intervalNanos < INTERVAL_NANOS) {
       return;
     }
-    boolean bad = lagNanos > arrivals * QUICK_NANOS;
-    if (bad && (troubled || !line.isEmpty())) {
-      window = Math.max(LEAST_WINDOW, Math.min(window, young + old) / 2);
-    } else if (!bad) {
-      window = Math.min(NO_WINDOW, window + window / 4);
+    if (lagNanos <= arrivals * QUICK_NANOS) {
+      laggingSinceNanos = NEVER;
+      window = Math.max(window, Math.min(LEAST_WINDOW, window + 1 + window / 4));
+    } else if (window < LEAST_WINDOW || nowNanos - laggingSinceNanos >= STARVED_NANOS) {
+      window = Math.max(LEAST_STARVED_WINDOW, Math.min(window, young + old) / 2);
+    } else {
+      laggingSinceNanos = Math.min(laggingSinceNanos, nowNanos);
     }
-    troubled = bad;
     old = young;
     young = 0;
     lastIntervalNanos = intervalNanos;
     intervalNanos = nowNanos;
-    lagNanos = 0;
     arrivals = 0;
+    lagNanos = 0;
   }
 }

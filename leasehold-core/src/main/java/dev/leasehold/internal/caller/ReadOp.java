@@ -55,9 +55,15 @@ public final class ReadOp extends Op {
     if (direct == null
         && nowNanos - router.beganNanos(this) >= patienceNanos
         && !router.host.hasJustClaimed(key, nowNanos)) {
-      direct = router.directReads.join(key, router.beganNanos(this));
+      direct =
+          router.directReads.join(
+              key, router.beganNanos(this), () -> takeStored(router, router.context.now()));
     }
-    Value stored = direct == null ? null : direct.value(nowNanos);
+    takeStored(router, nowNanos);
+  }
+
+  private void takeStored(Router router, long nowNanos) {
+    Value stored = direct == null || done ? null : direct.value(nowNanos);
     if (stored != null) {
       succeed(router, stored);
     }

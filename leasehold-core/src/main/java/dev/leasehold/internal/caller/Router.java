@@ -27,6 +27,8 @@ public final class Router {
   /** How often timers are looked at while anything is waiting. */
   public static final long TICK_NANOS = 10 * Timing.MILLISECOND_NANOS;
 
+  public static final String OVERLOADED = "This process or the cluster is overloaded";
+
   /** A call that a living owner has not answered this long after its patience was probably lost. */
   private static final long RESEND_NANOS = 700 * Timing.MILLISECOND_NANOS;
 
@@ -63,10 +65,19 @@ public final class Router {
     return host;
   }
 
+  /** Whether a new call could be started or held. Any thread may ask. */
+  public boolean hasRoomFor(Op op) {
+    return !pacerOf(op).isFull();
+  }
+
+  private Pacer<Op> pacerOf(Op op) {
+    return op instanceof ReadOp ? reads : writes;
+  }
+
   /** Takes a call of this process's, and starts it when its turn comes. */
   public void admit(Op op, long deadlineNanos) {
     op.deadlineNanos = deadlineNanos;
-    Pacer<Op> pacer = op instanceof ReadOp ? reads : writes;
+    Pacer<Op> pacer = pacerOf(op);
     long nowNanos = context.now();
     if (deadlineNanos < nextTickNanos && isStale(op, nowNanos)) {
       op.giveUp("The call on " + op.key + " timed out before the member's engine came to it");
@@ -89,7 +100,7 @@ public final class Router {
     pacer.tick(nowNanos);
     for (Op op = pacer.first(); op != null; op = pacer.first()) {
       if (isStale(op, nowNanos)) {
-        op.giveUp("This process or the cluster is overloaded");
+        op.giveUp(OVERLOADED);
       } else if (pacer.hasRoom()) {
         startPaced(op, pacer, nowNanos);
       } else {
@@ -136,6 +147,9 @@ public final class Router {
       return;
     }
     Member self = context.self();
+    if (owner != null && !confirmed) {
+      context.peers.doubt(owner);
+    }
     if (owner == null || owner.id() == self.id() || host.has(op.key)) {
       if (host.waitsForSilentOwner(op.key)) {
         op.ownerIsSilent();
@@ -233,6 +247,7 @@ public final class Router {
   }
 
   public void disconnected(Address peer) {
+    context.peers.disconnected(peer);
     ops.forEach(
         op -> {
           if (op.call != 0 && op.callee != null && op.callee.address().equals(peer)) {
@@ -269,8 +284,6 @@ public final class Router {
   public void tick(long nowNanos, long gapNanos) {
     nextTickNanos = nowNanos + gapNanos + TICK_NANOS;
     ops.forEach(op -> tick(op, nowNanos));
-    release(reads, nowNanos);
-    release(writes, nowNanos);
   }
 
   private void tick(Op op, long nowNanos) {
@@ -293,6 +306,13 @@ public final class Router {
         op.attempt(this);
       }
     }
+  }
+
+  /** Starts the held calls for which this turn has made room. */
+  public void startHeld() {
+    long nowNanos = context.now();
+    release(reads, nowNanos);
+    release(writes, nowNanos);
   }
 
   /** Returns how many calls are under way. */

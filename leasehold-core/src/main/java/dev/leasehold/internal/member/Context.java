@@ -11,6 +11,7 @@ import dev.leasehold.store.Store;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** What the caller's half and the owner's half of one member share, on the engine's thread. */
@@ -26,6 +27,7 @@ public final class Context {
   public final Sideline sideline;
 
   private final Queue<PeerMessage> toSelf = new ArrayDeque<>();
+  private final AtomicLong lastStepNanos;
   private @Nullable Incarnation incarnation;
   private @Nullable Locator locator;
   private @Nullable Store store;
@@ -34,6 +36,7 @@ public final class Context {
   public Context(Env env, MemberSettings settings) {
     this.env = env;
     this.settings = settings;
+    lastStepNanos = new AtomicLong(env.clock().nanos());
     peers = new Peers(env);
     sideline = new Sideline(env, settings.sideline());
     hints = new Hints(settings.maxMemoryBytes() / 32);
@@ -41,8 +44,19 @@ public final class Context {
     lastNumber = env.random().nextLong() >>> 2;
   }
 
+  /** Returns the time, to the engine's thread alone, and notes that it is still working. */
   public long now() {
-    return env.clock().nanos();
+    long nanos = env.clock().nanos();
+    lastStepNanos.lazySet(nanos);
+    return nanos;
+  }
+
+  /**
+   * Returns when the engine last did anything, to any thread. Every call that it handles counts, so
+   * a long turn of a starved engine is no hang.
+   */
+  public long lastStepNanos() {
+    return lastStepNanos.get();
   }
 
   public void count(Counters.Counter counter) {

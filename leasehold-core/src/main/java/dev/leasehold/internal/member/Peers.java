@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 public final class Peers {
   private static final long PING_GAP_NANOS = 40 * Timing.MILLISECOND_NANOS;
   private static final long SILENT_PING_GAP_NANOS = 250 * Timing.MILLISECOND_NANOS;
+  private static final long LONGEST_PING_GAP_NANOS = 1000 * Timing.MILLISECOND_NANOS;
   private static final long LEAST_PATIENCE_NANOS = 300 * Timing.MILLISECOND_NANOS;
   private static final long SLOWEST_PONG_NANOS = 400 * Timing.MILLISECOND_NANOS;
   private static final long RIDER_NANOS = 500 * Timing.MILLISECOND_NANOS;
@@ -35,6 +36,7 @@ public final class Peers {
     /** When the oldest ping that has no answer was sent; 0 if none is out. */
     long pingedNanos;
 
+    boolean hungUp;
     long silentMember;
     long caller;
     Seen seen = new Seen();
@@ -48,7 +50,28 @@ public final class Peers {
   }
 
   public void heard(Address address, long nowNanos) {
-    peer(address).heardNanos = nowNanos;
+    Peer peer = peer(address);
+    peer.heardNanos = nowNanos;
+    peer.hungUp = false;
+  }
+
+  public void disconnected(Address address) {
+    Peer peer = peers.get(address);
+    if (peer != null) {
+      peer.hungUp = true;
+    }
+  }
+
+  /**
+   * Takes a member that a hint names for silent if its connection has ended, without a dial to
+   * learn that. It has probably left, and then the directory answers at once.
+   */
+  public void doubt(Member member) {
+    Peer peer = peer(member.address());
+    if (peer.hungUp) {
+      peer.hungUp = false;
+      peer.silentMember = member.id();
+    }
   }
 
   /**
@@ -62,15 +85,17 @@ public final class Peers {
     Peer peer = peer(address);
     long quietNanos = nowNanos - Math.max(sinceNanos, peer.heardNanos);
     if (quietNanos >= PING_GAP_NANOS + usualPongNanos && nowNanos >= peer.nextPingNanos) {
-      peer.nextPingNanos =
-          nowNanos
-              + usualPongNanos
-              + (peer.silentMember == 0
-                  ? Math.min(quietNanos, SILENT_PING_GAP_NANOS)
-                  : SILENT_PING_GAP_NANOS);
       if (peer.pingedNanos == 0) {
         peer.pingedNanos = nowNanos;
       }
+      // A ping to a dead member is a dial, and every survivor makes them until its lease ends.
+      long gapNanos =
+          peer.silentMember == 0
+              ? Math.min(quietNanos, SILENT_PING_GAP_NANOS)
+              : Math.max(
+                  SILENT_PING_GAP_NANOS,
+                  Math.min(LONGEST_PING_GAP_NANOS, 2 * (nowNanos - peer.pingedNanos)));
+      peer.nextPingNanos = nowNanos + usualPongNanos + gapNanos;
       env.send(address, new PeerMessage.Ping());
     }
     return quietNanos;

@@ -108,6 +108,12 @@ final class ReplicaGroup implements Rpc.Group {
     }
   }
 
+  void findLeader() {
+    if (leader != null) {
+      rpc.env.send(leader, probe);
+    }
+  }
+
   private Call start(Kind kind, CallList list, Message body, Consumer<Message> reply) {
     long now = now();
     if (!replyOwed && (kind == Kind.LEADER || (kind == Kind.PARKED && parked.size == 0))) {

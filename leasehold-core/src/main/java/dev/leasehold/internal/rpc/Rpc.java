@@ -48,6 +48,11 @@ public final class Rpc {
     return group;
   }
 
+  /** Connects to each group's leader, so that no first call has to look for it. */
+  public void findLeaders() {
+    groups.forEach(ReplicaGroup::findLeader);
+  }
+
   /** Handles the message if it is an {@link Answer}, and returns whether it was. */
   public boolean receive(Address from, Message message) {
     if (!(message instanceof Answer answer)) {

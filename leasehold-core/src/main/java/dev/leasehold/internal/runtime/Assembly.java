@@ -176,12 +176,13 @@ public final class Assembly {
 
     @Override
     public boolean working() {
+      Clock clock = engine.context.env.clock();
       // Ending calls can run their callbacks, which no renewal may wait for.
-      if (gate.hasOverdue(engine.context.now()) && abandoning.compareAndSet(false, true)) {
+      if (gate.hasOverdue(clock.nanos()) && abandoning.compareAndSet(false, true)) {
         spareThread.execute(
             () -> {
               try {
-                gate.abandonOverdue(engine.context.now());
+                gate.abandonOverdue(clock.nanos());
               } finally {
                 abandoning.set(false);
               }

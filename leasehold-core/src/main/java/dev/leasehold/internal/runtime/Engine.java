@@ -23,7 +23,6 @@ import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Store;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,7 @@ public final class Engine implements Actor {
 
   private static final long IDLE_TURN_NANOS = 1000 * Timing.MILLISECOND_NANOS;
   private static final long HUNG_NANOS = 4000 * Timing.MILLISECOND_NANOS;
-  private static final long TICK_GAP_PER_CALL_NANOS = 2_000;
+  private static final long TICK_GAP_PER_CALL_NANOS = 40_000;
   private static final long MAX_TICK_GAP_NANOS = 4 * Router.TICK_NANOS;
   private static final long STARVED_TICK_GAP_NANOS = 15 * Router.TICK_NANOS;
 
@@ -64,9 +63,6 @@ public final class Engine implements Actor {
   private boolean awaitsTick;
   private long usualLatenessNanos;
 
-  /** When the engine last got something done. A long turn of a starved engine is no hang. */
-  private final AtomicLong progressNanos = new AtomicLong();
-
   /** One incarnation's calls to the directory, which end with it. */
   private record DirectoryLink(Rpc rpc, DirectoryClient client) {}
 
@@ -79,13 +75,11 @@ public final class Engine implements Actor {
     router = new Router(context, entries);
     host = router.host();
     lastingRpc = Rpc.yielding(env);
-    progressNanos.set(env.clock().nanos());
   }
 
   @Override
   public void receive(Address from, Message message) {
     long nowNanos = context.now();
-    progressNanos.lazySet(nowNanos);
     if (message instanceof PeerMessage peerMessage) {
       context.peers.heard(from, nowNanos);
       handle(from, peerMessage);
@@ -130,9 +124,9 @@ public final class Engine implements Actor {
 
   @Override
   public long endTurn() {
+    router.startHeld();
     boolean quiet = settle();
     long nowNanos = context.now();
-    progressNanos.lazySet(nowNanos);
     if (nowNanos >= tickNanos) {
       tick(nowNanos);
       quiet = settle();
@@ -178,11 +172,11 @@ public final class Engine implements Actor {
     // A tick looks at all that waits. Under overload that must not take the time that would end it.
     long crowdedNanos = Math.min(MAX_TICK_GAP_NANOS, router.waiting() * TICK_GAP_PER_CALL_NANOS);
     // Late ticks mean a machine short of CPU, and waking for them is much of what keeps it so.
-    long starvedNanos =
-        Math.min(
-            context.settings.timeoutNanos() / 20,
-            Math.min(STARVED_TICK_GAP_NANOS, 4 * usualLatenessNanos));
-    long gapNanos = Math.max(Router.TICK_NANOS, Math.max(crowdedNanos, starvedNanos));
+    long starvedNanos = Math.min(STARVED_TICK_GAP_NANOS, 4 * usualLatenessNanos);
+    long gapNanos =
+        Math.max(
+            Router.TICK_NANOS,
+            Math.min(context.settings.timeoutNanos() / 20, Math.max(crowdedNanos, starvedNanos)));
     tickNanos = nowNanos + gapNanos;
     host.tick(nowNanos);
     router.tick(nowNanos, gapNanos);
@@ -193,7 +187,8 @@ public final class Engine implements Actor {
    * Whether the engine has got anything done of late, and no user code hangs. Any thread may ask.
    */
   boolean working() {
-    return context.now() - Math.min(progressNanos.get(), context.sideline.busySinceNanos())
+    return context.env.clock().nanos()
+            - Math.min(context.lastStepNanos(), context.sideline.busySinceNanos())
         < HUNG_NANOS;
   }
 
@@ -209,6 +204,8 @@ public final class Engine implements Actor {
     Rpc rpc = Rpc.yielding(context.env);
     directory =
         new DirectoryLink(rpc, new DirectoryClient(rpc, layout, lease.member(), host::recalled));
+    lastingRpc.findLeaders();
+    rpc.findLeaders();
     context.become(new Context.Incarnation(lease, directory.client));
   }
 

@@ -2,10 +2,12 @@ package dev.leasehold.internal.caller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -44,10 +46,79 @@ class PacerTest {
 
   @Test
   void aStarvedProcessStartsFewCallsAndCatchesUpOnceItIsFed() {
-    run(5, 300, call -> 500);
+    run(6, 300, call -> 500);
     assertThat(startsInLastSecond).isBetween(8, 24);
     run(1, 0, call -> 10);
     assertThat(pacer.held()).isZero();
+  }
+
+  @Test
+  void aNewJvmThatLagsForThreeSecondsIsLeftAlone() {
+    run(3, 800, call -> 900);
+    assertThat(mostHeld).isZero();
+  }
+
+  @Test
+  void overloadKeepsTheQueueShortAndTheServerBusyAndThenEnds() {
+    Server server = new Server();
+    server.run(6, 100);
+    assertThat(server.longestMillis).isLessThan(250);
+    assertThat(server.refused).isBetween(79_000, 81_000);
+    server.run(2, 15);
+    assertThat(server.refused).isZero();
+  }
+
+  @Test
+  void slowCallsAmongQuickOnesHoldUpNoneOfThousands() {
+    for (; millis < 5000; millis++) {
+      for (int i = 0; i < 10; i++) {
+        assertThat(pacer.admit(millis, 0, millis * MILLISECOND)).isTrue();
+        pacer.started();
+      }
+      pacer.ended(millis * MILLISECOND, millis * MILLISECOND);
+      if (millis >= 3000) {
+        pacer.ended((millis - 3000) * MILLISECOND, millis * MILLISECOND);
+      }
+    }
+  }
+
+  /** Answers 20 calls a millisecond, in order, and measures the last second. */
+  private final class Server {
+    private record Call(int madeMillis, int startedMillis) {}
+
+    private final Queue<Call> queue = new ArrayDeque<>();
+    private int refused;
+    private int longestMillis;
+
+    void run(int seconds, int offeredPerMilli) {
+      for (int left = seconds * 1000; left > 0; left--, millis++) {
+        if (left == 1000) {
+          refused = 0;
+          longestMillis = 0;
+        }
+        for (int i = 0; i < offeredPerMilli; i++) {
+          if (pacer.isFull()) {
+            refused++;
+          } else if (pacer.admit(millis, 0, millis * MILLISECOND)) {
+            start(millis);
+          }
+        }
+        for (int i = 0; i < 20 && !queue.isEmpty(); i++) {
+          Call call = queue.remove();
+          longestMillis = Math.max(longestMillis, millis - call.madeMillis);
+          pacer.ended(call.startedMillis * MILLISECOND, millis * MILLISECOND);
+        }
+        while (pacer.held() > 0 && pacer.hasRoom()) {
+          start(pacer.first());
+          pacer.removeFirst();
+        }
+      }
+    }
+
+    private void start(int madeMillis) {
+      pacer.started();
+      queue.add(new Call(madeMillis, millis));
+    }
   }
 
   @Test
