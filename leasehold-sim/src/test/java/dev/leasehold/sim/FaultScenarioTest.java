@@ -121,6 +121,14 @@ class FaultScenarioTest extends Stage {
   }
 
   @Test
+  void aKeyThatIsOnlyReadIsTakenFromAPausedOwner() {
+    read(b);
+    a.machine().pause(20 * SECOND);
+    assertThat(read(b)).containsExactly(first);
+    assertThat(world.runUntil(() -> b.equals(cluster.ownerOf(0)), 5 * SECOND)).isTrue();
+  }
+
+  @Test
   void aFreshMemberOnADeadOwnersAddressDoesNotAnswerForIt() {
     read(b);
     a.crash();

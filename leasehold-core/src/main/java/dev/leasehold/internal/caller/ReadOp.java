@@ -64,7 +64,13 @@ public final class ReadOp extends Op {
 
   private void takeStored(Router router, long nowNanos) {
     Value stored = direct == null || done ? null : direct.value(nowNanos);
-    if (stored != null) {
+    if (stored == null) {
+      return;
+    }
+    // It goes on while the owner says nothing, or keys that are only read would never be taken.
+    if (router.awaitsQuietPeer(this)) {
+      completion.succeed(stored);
+    } else {
       succeed(router, stored);
     }
   }

@@ -246,6 +246,14 @@ public final class Router {
     }
   }
 
+  /** Whether an op is out at another member, which has sent nothing at all since. */
+  boolean awaitsQuietPeer(Op op) {
+    return op.call != 0
+        && op.callee != null
+        && !context.isSelf(op.callee.address())
+        && !context.peers.heardSince(op.callee.address(), op.sentNanos);
+  }
+
   public void disconnected(Address peer) {
     context.peers.disconnected(peer);
     ops.forEach(

@@ -55,6 +55,10 @@ public final class Peers {
     peer.hungUp = false;
   }
 
+  public boolean heardSince(Address address, long nanos) {
+    return peer(address).heardNanos > nanos;
+  }
+
   public void disconnected(Address address) {
     Peer peer = peers.get(address);
     if (peer != null) {

@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
  */
 public final class Fleet {
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int LEAST_CROWD = 8;
   private static final int FLEET_WINDOW = 16_384;
   private static final int MAX_MEMBER_WINDOW = 1024;
 
@@ -181,7 +182,7 @@ public final class Fleet {
 
   /** Whether reports that all members made at once would keep their calls from the cores. */
   public boolean isCrowded() {
-    return awake.size() > Runtime.getRuntime().availableProcessors();
+    return awake.size() >= Math.max(LEAST_CROWD, Runtime.getRuntime().availableProcessors());
   }
 
   /**
