@@ -91,12 +91,16 @@ record Mix(
 
   /** A plain cluster, for a scenario that brings its own traffic and faults. */
   static Mix plain(int members, int keys) {
+    return plain(members, keys, MovePolicy.NEVER_MOVE);
+  }
+
+  static Mix plain(int members, int keys, MovePolicy policy) {
     return new Mix(
         members,
         keys,
         2,
         1,
-        MovePolicy.NEVER_MOVE,
+        policy,
         DAY,
         MILLISECOND,
         TIMEOUT_NANOS,
