@@ -55,6 +55,10 @@ final class Job extends Roster.Item {
     expiresNanos = nowNanos + forward.budgetMillis() * Timing.MILLISECOND_NANOS;
   }
 
+  boolean hasKeys() {
+    return held != null || !loans.isEmpty();
+  }
+
   /** Whether its code is on the sideline. It keeps its keys meanwhile, or the run would be void. */
   boolean runsAside() {
     return held != null && held.aside == this;

@@ -72,7 +72,7 @@ final class Jobs {
 
   private void notePossession(Job job) {
     long nowNanos = context.now();
-    if (job.loans.isEmpty() && job.held == null) {
+    if (!job.hasKeys()) {
       job.firstKeyNanos = nowNanos;
     }
     job.lastKeyNanos = nowNanos;
@@ -113,7 +113,8 @@ final class Jobs {
         job -> {
           if (!job.ran && nowNanos >= job.expiresNanos) {
             answer(job, Result.Plain.EXPIRED);
-          } else if ((nowNanos - job.lastKeyNanos > nextKeyNanos
+          } else if (job.hasKeys()
+              && (nowNanos - job.lastKeyNanos > nextKeyNanos
                   || nowNanos - job.firstKeyNanos > ALL_KEYS_NANOS)
               && !job.runsAside()) {
             giveBackLoans(job);
