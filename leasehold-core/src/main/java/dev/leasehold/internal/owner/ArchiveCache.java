@@ -25,7 +25,6 @@ final class ArchiveCache {
 
   private List<Receipt> unsent = new ArrayList<>();
   private long bytes;
-  private long sent;
   private long durable;
   private long dropped;
   private long droppedUpToMillis;
@@ -43,13 +42,14 @@ final class ArchiveCache {
   List<Receipt> takeUnsent() {
     List<Receipt> taken = unsent;
     unsent = new ArrayList<>();
-    sent += taken.size();
     return taken;
   }
 
-  /** Notes that all that was sent is durable, and drops the oldest of it if there is too much. */
-  void committed() {
-    durable = sent;
+  /**
+   * Notes that more of what was sent is durable, and drops the oldest of it if there is too much.
+   */
+  void committed(int count) {
+    durable += count;
     for (Iterator<Receipt> oldest = receipts.values().iterator();
         bytes > MAX_BYTES && dropped < durable;
         dropped++) {

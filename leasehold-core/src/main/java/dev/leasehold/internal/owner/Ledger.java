@@ -166,10 +166,10 @@ final class Ledger {
     return Margins.NONE;
   }
 
-  /** Notes that the last {@link #seal} is durable. */
-  void committed() {
+  /** Notes that the oldest write that was sealed and not yet durable is. */
+  void committed(Commit.Write write) {
     if (archive != null) {
-      archive.committed();
+      archive.committed(write.archive().size());
     }
   }
 
