@@ -49,14 +49,6 @@ public interface Store extends AutoCloseable {
     return false;
   }
 
-  /**
-   * Whether commits are nearly always applied in the order of their calls. A member then sends a
-   * key's next commit before the last is answered, and repeats it if it is rejected.
-   */
-  default boolean keepsOrder() {
-    return false;
-  }
-
   /** Sends what has been batched. The engine calls it at the end of each turn. */
   void flush();
 

@@ -25,6 +25,7 @@ final class ArchiveCache {
 
   private List<Receipt> unsent = new ArrayList<>();
   private long bytes;
+  private long sent;
   private long durable;
   private long dropped;
   private long droppedUpToMillis;
@@ -42,14 +43,13 @@ final class ArchiveCache {
   List<Receipt> takeUnsent() {
     List<Receipt> taken = unsent;
     unsent = new ArrayList<>();
+    sent += taken.size();
     return taken;
   }
 
-  /**
-   * Notes that more of what was sent is durable, and drops the oldest of it if there is too much.
-   */
-  void committed(int count) {
-    durable += count;
+  /** Notes that all that was sent is durable, and drops the oldest of it if there is too much. */
+  void committed() {
+    durable = sent;
     for (Iterator<Receipt> oldest = receipts.values().iterator();
         bytes > MAX_BYTES && dropped < durable;
         dropped++) {

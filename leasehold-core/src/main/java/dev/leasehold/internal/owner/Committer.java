@@ -3,26 +3,16 @@ package dev.leasehold.internal.owner;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.peer.Loan;
-import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Row;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends batches to the store, and publishes and answers them once they are durable.
- *
- * <p>A key has one commit out at a time, unless it borrows many keys for each. A commit then takes
- * longer the more it holds, and holds more the longer the last one took, so several overlap. That
- * is safe because each needs the version that the one before it writes.
- */
+/** Sends batches to the store, and publishes and answers them once they are durable. */
 final class Committer {
-  private static final int LOANS_TO_OVERLAP = 32;
-  private static final int MOST_OVERLAPPING = 3;
-
   private final Context context;
   private final Entries entries;
   private final Agenda agenda;
@@ -37,67 +27,42 @@ final class Committer {
     this.ownership = ownership;
   }
 
-  /** Whether a key has an open batch that need not wait for those that are out. */
-  boolean maySend(Work work) {
-    if (work.open == null || work.sent == null) {
-      return work.open != null;
-    }
-    int out = 0;
-    for (Batch batch = work.sent; batch != null; batch = batch.next) {
-      out += batch.outOfOrder ? MOST_OVERLAPPING : 1;
-    }
-    return out < MOST_OVERLAPPING
-        && work.open.loans.size() >= LOANS_TO_OVERLAP
-        && context.store().keepsOrder();
-  }
-
+  /** Sends a key's open batch, unless an earlier one is still out. */
   void sendOpen(Work work) {
     Batch batch = work.open;
-    if (batch == null || work.dropped || !maySend(work)) {
+    if (batch == null || work.sent != null || work.dropped) {
       return;
     }
     work.open = null;
+    work.sent = batch;
     Entry entry = work.entry;
     Draft draft = work.draft();
-    Batch before = work.lastSent();
-    Commit.Write own;
-    batch.value = draft.value;
-    if (before == null) {
-      work.sent = batch;
-      own = seal(draft, entry.epoch, entry.version, entry.committed());
-    } else {
-      before.next = batch;
-      own = seal(draft, entry.epoch, before.own().row().version(), before.value);
-      // The key may never show a value between such commits. This one proves its own.
-      Result found = new Result.Found(draft.value);
-      work.heldReads.forEach(read -> batch.await(read, found));
-      work.heldReads.clear();
-    }
+    Value value = draft.value;
+    Commit.Write own = seal(draft, entry.epoch, entry.version, entry.committed());
     if (batch.loans.isEmpty()) {
       entry.showBriefly(context.env.clock());
     } else {
       // A lender that gives up reloads its key, and may show this commit before we hear of it.
       entry.hide();
     }
-    prepare(batch, own);
-    send(work, batch);
+    send(
+        batch,
+        own,
+        () -> {
+          work.sent = null;
+          draft.ledger.committed();
+          entries.publish(entry, own.row().version(), value);
+          agenda.wake(work);
+        },
+        () -> ownership.fence(work));
   }
 
   /** Sends a transaction that has borrowed all of its keys. */
   void sendBorrowed(Batch batch) {
-    prepare(batch, null);
-    batch.send(
-        context,
-        landed -> {
-          if (landed) {
-            batch.answer(context, jobs);
-          } else {
-            batch.abandon(context, jobs, null);
-          }
-        });
+    send(batch, null, () -> {}, () -> batch.abandon(context, jobs, null));
   }
 
-  private void prepare(Batch batch, Commit.@Nullable Write own) {
+  private void send(Batch batch, Commit.@Nullable Write own, Runnable publish, Runnable rejected) {
     List<Commit.Write> writes = new ArrayList<>(batch.loans.size() + 1);
     if (own != null) {
       writes.add(own);
@@ -108,44 +73,29 @@ final class Committer {
           seal(borrowed.draft(), loan.epoch(), loan.row().version(), Value.of(loan.row().value())));
     }
     int showOldMillis = batch.loans.isEmpty() ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
-    batch.commit = new Commit(context.self().id(), context.nextNumber(), showOldMillis, writes);
+    Commit commit = new Commit(context.self().id(), context.nextNumber(), showOldMillis, writes);
     context.count(Counters.Counter.COMMITS);
-  }
-
-  private void send(Work work, Batch batch) {
-    boolean overlaps = work.sent != batch;
-    batch.send(
-        context,
-        landed -> {
-          if (landed) {
-            landed(work, batch);
-          } else if (!overlaps) {
-            ownership.fence(work);
-          } else {
-            batch.outOfOrder = true;
-            if (work.sent == batch) {
-              send(work, batch);
-            }
-          }
-        });
-  }
-
-  /** Those before it have landed too, whatever became of their replies. */
-  private void landed(Work work, Batch last) {
-    Batch batch;
-    do {
-      batch = Objects.requireNonNull(work.sent);
-      work.sent = batch.next;
-      work.draft().ledger.committed(batch.own());
-      if (work.sent == null) {
-        entries.publish(work.entry, batch.own().row().version(), batch.value);
-      }
-      batch.answer(context, jobs);
-    } while (batch != last);
-    if (work.sent != null && work.sent.outOfOrder) {
-      send(work, work.sent);
-    }
-    agenda.wake(work);
+    batch.sentNanos = context.now();
+    batch.call =
+        context
+            .store()
+            .commit(
+                commit,
+                landed -> {
+                  if (!landed) {
+                    rejected.run();
+                    return;
+                  }
+                  publish.run();
+                  for (Borrowed borrowed : batch.loans) {
+                    Draft draft = borrowed.draft();
+                    Row row = draft.ledger.row(borrowed.loan().row().version() + 1, draft.value);
+                    borrowed.end(context, false, row);
+                  }
+                  for (Batch.Waiter waiter : batch.waiters) {
+                    jobs.answer(waiter.job(), waiter.result());
+                  }
+                });
   }
 
   private Commit.Write seal(Draft draft, long epoch, long version, Value stored) {

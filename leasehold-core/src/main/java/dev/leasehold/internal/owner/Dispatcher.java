@@ -155,7 +155,7 @@ final class Dispatcher {
         if (work.reservedBy != 0 && work.queue.size() > 1) {
           context.env.hurry();
         }
-        if (committer.maySend(work)) {
+        if (work.open != null && work.sent == null) {
           toCommit.add(work);
         } else if (work.idle()) {
           work.retire(entries);

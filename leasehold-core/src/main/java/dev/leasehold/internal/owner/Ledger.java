@@ -166,10 +166,10 @@ final class Ledger {
     return Margins.NONE;
   }
 
-  /** Notes that the oldest write that was sealed and not yet durable is. */
-  void committed(Commit.Write write) {
+  /** Notes that the last {@link #seal} is durable. */
+  void committed() {
     if (archive != null) {
-      archive.committed(write.archive().size());
+      archive.committed();
     }
   }
 

@@ -39,10 +39,9 @@ final class Work extends Roster.Item {
   /** The owner whose lease the acquire is waiting out. */
   @Nullable Member silentOwner;
 
-  /** Writes that have run, and have not been sent. */
+  /** Writes that have run, and will be sent when {@link #sent} is settled. */
   @Nullable Batch open;
 
-  /** The oldest batch that is out. */
   @Nullable Batch sent;
 
   /** The loan that is out; 0 if none is. */
@@ -100,14 +99,6 @@ final class Work extends Roster.Item {
       draft = new Draft(key, entry.committed(), Objects.requireNonNull(entry.ledger));
     }
     return draft;
-  }
-
-  @Nullable Batch lastSent() {
-    Batch last = sent;
-    while (last != null && last.next != null) {
-      last = last.next;
-    }
-    return last;
   }
 
   /** Takes up a ledger that a borrower committed. */
@@ -174,9 +165,8 @@ final class Work extends Roster.Item {
   /** Returns every job that is waiting for this key. */
   Stream<Job> jobs() {
     Stream<Job> committing =
-        Stream.concat(
-                Stream.iterate(sent, Objects::nonNull, batch -> batch.next),
-                Stream.ofNullable(open))
+        Stream.of(sent, open)
+            .filter(Objects::nonNull)
             .flatMap(batch -> batch.waiters.stream())
             .map(Batch.Waiter::job);
     return Stream.concat(committing, Stream.concat(queue.stream(), heldReads.stream()));

@@ -182,7 +182,7 @@ final class Writer {
       Receipt receipt = draft.ledger.find(stamp.id());
       if (receipt != null) {
         // The receipt may be as uncommitted as the state that it came with.
-        Batch newest = work == null ? null : work.open != null ? work.open : work.lastSent();
+        Batch newest = work == null ? null : work.open != null ? work.open : work.sent;
         jobs.giveBackLoans(job);
         if (newest == null) {
           jobs.answer(job, replay(stamp, receipt));

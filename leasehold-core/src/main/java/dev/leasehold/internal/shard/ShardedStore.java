@@ -57,11 +57,6 @@ public final class ShardedStore implements Store {
     return true;
   }
 
-  @Override
-  public boolean keepsOrder() {
-    return true;
-  }
-
   /** Does nothing: the transport writes each turn's messages together. */
   @Override
   public void flush() {}

@@ -37,7 +37,7 @@ class LedgerTest {
 
   private Commit.Write commit(long wallMillis) {
     Commit.Write write = ledger.seal(KEY, 1, 1, null, VALUE, wallMillis);
-    ledger.committed(write);
+    ledger.committed();
     return write;
   }
 
