@@ -14,6 +14,14 @@ record Borrowed(Address lender, Loan loan, Draft draft) {
     this(lender, loan, new Draft(loan.key(), Value.of(loan.row().value()), loan.row().ledger()));
   }
 
+  /** Gives the key back with the row that was committed, which may have held only a patch. */
+  void landed(Context context, Row sent) {
+    end(
+        context,
+        false,
+        new Row(sent.version(), sent.newestRequestMillis(), sent.ledger(), draft.value.bytes()));
+  }
+
   /** Gives the key back, with its new row if a commit has landed. */
   void end(Context context, boolean inDoubt, @Nullable Row committed) {
     context.send(

@@ -6,7 +6,6 @@ import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
-import dev.leasehold.store.Row;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -87,10 +86,9 @@ final class Committer {
                     return;
                   }
                   publish.run();
-                  for (Borrowed borrowed : batch.loans) {
-                    Draft draft = borrowed.draft();
-                    Row row = draft.ledger.row(borrowed.loan().row().version() + 1, draft.value);
-                    borrowed.end(context, false, row);
+                  int firstLoan = writes.size() - batch.loans.size();
+                  for (int i = 0; i < batch.loans.size(); i++) {
+                    batch.loans.get(i).landed(context, writes.get(firstLoan + i).row());
                   }
                   for (Batch.Waiter waiter : batch.waiters) {
                     jobs.answer(waiter.job(), waiter.result());
