@@ -91,10 +91,7 @@ At 250 µs most turns were already that long, so few rested.
 - **Several commits in flight for one key.** It would shorten the write p99, which hot banks set by waiting for two commits.
   The read limit is lost at about the same rate, so the sustained rate would not move.
 
-## Still open: stalls on another machine
+## What the short steps hid
 
-All of the tuning above was done on one machine, in steps too short to hold a large compaction. On a second machine both this code and
-0.1.0 lost writes for several seconds at a time from 900,000/s, and from 450,000/s on `trades`. The first machine showed that the store
-writes about 1 GB a second above 1,200,000/s: each of six replicas may flush and compact at 150 MB/s beside its log, and all fill their
-buffers at the same pace. So the guess is a disk with less bandwidth. It was not measured there. The things to try are a lower limit that
-follows the rate of writes, and starting the replicas' compactions apart.
+All of the tuning above was done on one machine, in steps too short to hold a large compaction. On a second machine the store's
+disk stalled writes for seconds. [patches.md](patches.md) has that story.
