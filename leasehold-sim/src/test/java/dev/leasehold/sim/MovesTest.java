@@ -6,6 +6,7 @@ import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.World;
@@ -71,10 +72,35 @@ class MovesTest {
     long[] served = served();
     Arrays.setAll(served, member -> served[member] - before[member]);
 
+    // The hottest key alone is more than a fair share.
     long fairShare = Arrays.stream(served).sum() / MEMBERS;
     assertThat(Arrays.stream(served))
-        .allMatch(calls -> calls > fairShare / 2 && calls < fairShare * 3 / 2);
+        .allMatch(calls -> calls > fairShare / 2 && calls < fairShare * 2);
     assertThat(moves() - movesBefore).isLessThan(3);
+  }
+
+  @Test
+  void aKeyStaysWhenItsOwnerAndAnotherWriteItInEqualBursts() {
+    await(1, Kind.PUT, 0);
+    for (int burst = 0; burst < 20; burst++) {
+      for (int i = 0; i < 400; i++) {
+        start(burst % 2, Kind.PUT, 0);
+      }
+      world.runFor(200 * MILLISECOND);
+    }
+    assertThat(moves()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void callsThatPileUpDuringAMoveDoNotMoveTheKeyOn() {
+    cluster.network.delay(packet -> packet.body() instanceof ClaimKey, 200 * MILLISECOND, SECOND);
+    start(1, Kind.PREFER, 0);
+    world.runFor(50 * MILLISECOND);
+    for (int i = 0; i < 50; i++) {
+      start(2, Kind.PUT, 0);
+    }
+    world.runFor(2 * SECOND);
+    assertThat(cluster.ownerOf(0)).isSameAs(cluster.services.get(1));
   }
 
   /** Reads 10,000 times, with the keys' shares falling as one over their rank. */

@@ -112,6 +112,14 @@ public final class Entry {
     }
   }
 
+  /** As {@link #used}, on the engine's thread, where one turn may bring thousands of calls. */
+  void calledLocally() {
+    if (uses == MAX_USES && traffic != null) {
+      traffic.local(1);
+    }
+    used();
+  }
+
   /** Returns the local uses since the last call, and counts them against eviction and a move. */
   int takeUses() {
     int taken = uses;

@@ -125,7 +125,7 @@ public final class Host {
     if (ask == Ask.Plain.BORROW || (ask instanceof Ask.Swap swap && swap.after() != 0)) {
       entry.addCredit(1);
     } else if (local) {
-      entry.used();
+      entry.calledLocally();
     } else {
       Reason reason = mover.reasonToMove(entry, forward);
       if (reason != null) {

@@ -17,6 +17,7 @@ final class Mover {
   /** Below this many calls a second, a member's load is not worth evening out. */
   private static final int BUSY_LOAD = 1000;
 
+  private static final int BACKLOG_JOBS = 500;
   private static final int QUEUED_LOANS = 3;
   private static final int MAX_SHED_KEYS_PER_SECOND = 200;
 
@@ -61,6 +62,10 @@ final class Mover {
     entry.takeUses();
     boolean earned = traffic.remote(forward.fromMember(), nowNanos);
     int rate = traffic.closeWindow(nowNanos);
+    boolean behind = isBehind(entry);
+    if (behind) {
+      traffic.startAgain(nowNanos);
+    }
     if (!forward.wantsKey()) {
       return null;
     }
@@ -68,8 +73,20 @@ final class Mover {
       case ALWAYS_MOVE -> Reason.ALWAYS_MOVE;
       case NEVER_MOVE -> null;
       case ADAPTIVE ->
-          earned ? Reason.TRAFFIC : rate > 0 && sheds(rate, forward.load()) ? Reason.LOAD : null;
+          behind
+              ? null
+              : earned
+                  ? Reason.TRAFFIC
+                  : rate > 0 && sheds(rate, forward.load()) ? Reason.LOAD : null;
     };
+  }
+
+  /**
+   * Calls that have been held up come in long runs from one member, and a busy owner makes few of
+   * its own, so they say nothing about where a key belongs. A move would also send them all again.
+   */
+  private static boolean isBehind(Entry entry) {
+    return !entry.loaded() || (entry.work != null && entry.work.queue.size() > BACKLOG_JOBS);
   }
 
   /**

@@ -92,12 +92,22 @@ final class Traffic {
         remoteCalls > 2 * localCalls
             ? (int) (remoteCalls * Timing.SECOND_NANOS / (nowNanos - windowNanos))
             : 0;
+    openWindow(nowNanos);
+    return rate;
+  }
+
+  /** Forgets who has called, though not how much. */
+  void startAgain(long nowNanos) {
+    lead = 0;
+    openWindow(nowNanos);
+  }
+
+  private void openWindow(long nowNanos) {
     windowNanos = nowNanos;
     localCalls = 0;
     remoteCalls = 0;
     overtime = 0;
     callers = null;
-    return rate;
   }
 
   /** How the running vote stands. */
