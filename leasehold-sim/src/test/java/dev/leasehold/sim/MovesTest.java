@@ -103,6 +103,18 @@ class MovesTest {
     assertThat(cluster.ownerOf(0)).isSameAs(cluster.services.get(1));
   }
 
+  @Test
+  void theOnlyHotKeyStaysThroughPausesInItsTraffic() {
+    for (int spell = 0; spell < 6; spell++) {
+      for (int i = 0; i < 6_500; i++) {
+        start(i % MEMBERS, Kind.GET, 0);
+        world.runFor(170 * MICROSECOND);
+      }
+      world.runFor(SECOND);
+    }
+    assertThat(moves()).isZero();
+  }
+
   /** Reads 10,000 times, with the keys' shares falling as one over their rank. */
   private void readHotKeysForASecond() {
     for (int i = 0; i < 10_000; i++) {

@@ -3,7 +3,6 @@ package dev.leasehold.internal.owner;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.member.Context;
-import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
@@ -30,7 +29,11 @@ final class Mover {
   private final Context context;
   private final Ownership ownership;
   private long secondNanos;
-  private long servedBefore;
+
+  /** Others' calls, counted as each key's traffic counts them. It may wrap. */
+  private int served;
+
+  private int servedBefore;
   private int load;
   private int shedLoad;
   private int shedKeys;
@@ -61,7 +64,8 @@ final class Mover {
     entry.addCredit(1);
     entry.takeUses();
     boolean earned = traffic.remote(forward.fromMember(), nowNanos);
-    int rate = traffic.closeWindow(nowNanos);
+    // A rate of its own would be over another stretch than the load, and after a pause far lower.
+    int rate = (int) (load * traffic.closeWindow(nowNanos, ++served));
     boolean behind = isBehind(entry);
     if (behind) {
       traffic.startAgain(nowNanos);
@@ -120,7 +124,6 @@ final class Mover {
 
   void tick(long nowNanos) {
     if (nowNanos - secondNanos >= Timing.SECOND_NANOS) {
-      long served = context.counters.get(Counters.Counter.SERVED);
       load = (int) ((served - servedBefore) * Timing.SECOND_NANOS / (nowNanos - secondNanos));
       servedBefore = served;
       secondNanos = nowNanos;

@@ -32,6 +32,7 @@ final class Traffic {
   private long windowNanos;
   private int localCalls;
   private int remoteCalls;
+  private int servedBefore;
 
   /** The window's most frequent callers and their counts, in pairs, by Misra and Gries's method. */
   private long @Nullable [] callers;
@@ -78,22 +79,25 @@ final class Traffic {
   }
 
   /**
-   * Starts a new window if this one is over, and then returns its calls a second from others; else
-   * 0.
+   * Starts a new window if this one is over. If others made most of the key's calls in it, it
+   * returns their share of all that the owner served meanwhile; else 0.
+   *
+   * @param served the owner's count of others' calls on any key, the latest included
    */
-  int closeWindow(long nowNanos) {
+  double closeWindow(long nowNanos, int served) {
+    if (remoteCalls == 1) {
+      servedBefore = served - 1;
+    }
     // The window stays open a little longer, until its most frequent caller is likely to have
     // called.
     if (!windowIsFull(nowNanos) || ++overtime < MOVE_COST) {
       return 0;
     }
     shared = remoteCalls > localCalls;
-    int rate =
-        remoteCalls > 2 * localCalls
-            ? (int) (remoteCalls * Timing.SECOND_NANOS / (nowNanos - windowNanos))
-            : 0;
+    double share =
+        remoteCalls > 2 * localCalls ? remoteCalls / (double) (served - servedBefore) : 0;
     openWindow(nowNanos);
-    return rate;
+    return share;
   }
 
   /** Forgets who has called, though not how much. */

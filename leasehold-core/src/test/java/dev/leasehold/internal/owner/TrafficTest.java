@@ -37,7 +37,7 @@ class TrafficTest {
         moves++;
         traffic = new Traffic(traffic.recentCalls(), nowNanos);
       } else {
-        traffic.closeWindow(nowNanos);
+        traffic.closeWindow(nowNanos, forwards);
       }
     }
     return new Outcome(owner, moves, forwards);
