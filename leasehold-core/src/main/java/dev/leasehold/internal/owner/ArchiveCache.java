@@ -23,12 +23,12 @@ final class ArchiveCache {
   /** For each id, the {@link #mark()} from when its look-up began. */
   private final Map<RequestId, Long> absent = new LinkedHashMap<>();
 
+  private final IdFilter droppedIds = new IdFilter();
   private List<Receipt> unsent = new ArrayList<>();
   private long bytes;
   private long sent;
   private long durable;
   private long dropped;
-  private long droppedUpToMillis;
 
   void add(Receipt receipt) {
     receipts.put(receipt.id(), receipt);
@@ -54,14 +54,15 @@ final class ArchiveCache {
         bytes > MAX_BYTES && dropped < durable;
         dropped++) {
       Receipt receipt = oldest.next();
-      droppedUpToMillis = Math.max(droppedUpToMillis, receipt.id().issuedAtMillis());
+      droppedIds.add(receipt.id());
       bytes -= weight(receipt);
       oldest.remove();
     }
   }
 
-  long droppedUpToMillis() {
-    return droppedUpToMillis;
+  /** Whether it may have had this request's receipt, and dropped it. */
+  boolean mayHaveDropped(RequestId id) {
+    return droppedIds.mayHave(id);
   }
 
   /** Returns how many of this cache's receipts a look-up that begins now is sure to see. */

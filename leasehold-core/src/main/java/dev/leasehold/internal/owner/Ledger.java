@@ -85,10 +85,9 @@ final class Ledger {
 
   /** Whether a request that {@link #find} lacks could have a receipt in the store's archive. */
   boolean needsLookup(RequestId id, long wallMillis) {
-    long unseenUpToMillis =
-        Math.max(archivedEarlierMillis, archive == null ? 0 : archive.droppedUpToMillis());
     boolean possible =
-        id.issuedAtMillis() <= unseenUpToMillis
+        id.issuedAtMillis() <= archivedEarlierMillis
+            || (archive != null && archive.mayHaveDropped(id))
             || (!id.generated() && id.issuedAtMillis() < wallMillis - FRESH_MILLIS);
     return possible && (archive == null || !archive.knownAbsent(id));
   }

@@ -1,0 +1,34 @@
+package dev.leasehold.internal.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.RequestId;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class IdFilterTest {
+  private static final int IDS = 4 * IdFilter.GENERATION_IDS;
+
+  private final IdFilter filter = new IdFilter();
+
+  IdFilterTest() {
+    IntStream.range(0, IDS).forEach(i -> filter.add(id(1, i)));
+  }
+
+  /** Ids are issued 100 to the millisecond, and not quite in order. */
+  private static RequestId id(int member, int sequence) {
+    return new RequestId("", member, sequence, 1_800_000_000_000L + sequence / 100 - sequence % 7);
+  }
+
+  @Test
+  void itNeverDeniesAnIdThatItWasGiven() {
+    assertThat(IntStream.range(0, IDS).filter(i -> !filter.mayHave(id(1, i)))).isEmpty();
+  }
+
+  @Test
+  void itDeniesNearlyAllOtherIdsOfItsLastGenerations() {
+    int recent = IdFilter.GENERATION_IDS * 3 / 2;
+    assertThat(IntStream.range(IDS - recent, IDS).filter(i -> filter.mayHave(id(2, i))).count())
+        .isLessThan(recent / 50);
+  }
+}
