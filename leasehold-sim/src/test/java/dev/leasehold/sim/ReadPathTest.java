@@ -2,6 +2,8 @@ package dev.leasehold.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.Codec;
+import dev.leasehold.Codecs;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.lease.Lease;
@@ -19,8 +21,9 @@ import org.junit.jupiter.api.Test;
  */
 class ReadPathTest {
   private static final int ORDERS = 500;
-  private static final Value OLD = Value.of(new byte[] {1});
-  private static final Value NEW = Value.of(new byte[] {2});
+  private static final String OLD = "old";
+  private static final String NEW = "new";
+  private static final Codec<String> CODEC = Codecs.string();
 
   @Test
   void theWindowOfANewValueNeverLetsTheOldOneThrough() {
@@ -29,7 +32,7 @@ class ReadPathTest {
           key.entry.showBriefly(key);
           key.nanos = Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS;
           key.oldIsStale = true;
-          key.entry.publish(NEW);
+          key.entry.publish(Value.encode(CODEC, NEW));
         });
   }
 
@@ -39,7 +42,7 @@ class ReadPathTest {
         key -> {
           key.entry.hide();
           key.oldIsStale = true;
-          key.entry.publish(NEW);
+          key.entry.publish(Value.encode(CODEC, NEW));
         });
   }
 
@@ -73,7 +76,7 @@ class ReadPathTest {
           thread.start();
           for (int read = 0; read < 2; read++) {
             boolean stale = key.oldIsStale;
-            Value value = key.read();
+            Object value = key.read();
             if (stale && OLD.equals(value)) {
               throw new AssertionError("A stale value was read");
             }
@@ -87,7 +90,7 @@ class ReadPathTest {
             throw new AssertionError(e);
           }
         });
-    assertThat(new OwnedKey().read()).isSameAs(OLD);
+    assertThat(new OwnedKey().read()).isEqualTo(OLD);
   }
 
   private static final class OwnedKey implements Clock {
@@ -98,11 +101,11 @@ class ReadPathTest {
 
     OwnedKey() {
       lease.renewed(0, 0);
-      entry.publish(OLD);
+      entry.publish(Value.encode(CODEC, OLD));
     }
 
-    Value read() {
-      return entry.read(this);
+    Object read() {
+      return entry.read(this, CODEC);
     }
 
     @Override

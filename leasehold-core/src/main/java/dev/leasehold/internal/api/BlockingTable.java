@@ -38,32 +38,33 @@ final class BlockingTable<V> implements Table<V> {
     async = new FutureTable<>(gate, orders, this::local);
   }
 
-  /** Returns a key's value if this process may show it now, with no lock and no allocation. */
-  private @Nullable Value local(String key) {
+  /** Returns a key's value or {@link Entry#HIDDEN}, with no lock and no allocation. */
+  @SuppressWarnings("unchecked") // A process has one codec for each table.
+  private @Nullable V local(String key) {
     Entry entry = owned.get(key);
-    Value value = entry == null ? null : entry.read(clock);
-    if (value != null) {
+    Object value = entry == null ? Entry.HIDDEN : entry.read(clock, codec);
+    if (value != Entry.HIDDEN) {
       gate.localReads.increment();
     }
-    return value;
+    return (V) value;
   }
 
   @Override
   public @Nullable V get(String key) {
-    Value value = local(key);
-    return value != null ? value.decode(codec) : gate.await(orders.get(key));
+    V value = local(key);
+    return value != Entry.HIDDEN ? value : gate.await(orders.get(key));
   }
 
   @Override
   public Map<String, V> getAll(Collection<String> keys) {
     List<String> distinct = FutureTable.checked(orders, keys);
-    List<Supplier<Value>> reads = new ArrayList<>(distinct.size());
+    List<Supplier<@Nullable V>> reads = new ArrayList<>(distinct.size());
     for (String key : distinct) {
-      Value value = local(key);
-      Pending<Value, Value> pending = value == null ? gate.begin(orders.get(key)) : null;
-      reads.add(() -> pending == null ? value : gate.await(pending));
+      V value = local(key);
+      Pending<Value, Value> pending = value == Entry.HIDDEN ? gate.begin(orders.get(key)) : null;
+      reads.add(() -> pending == null ? value : gate.await(pending).decode(codec));
     }
-    return FutureTable.present(distinct, i -> reads.get(i).get().decode(codec));
+    return FutureTable.present(distinct, i -> reads.get(i).get());
   }
 
   @Override

@@ -6,7 +6,7 @@ import dev.leasehold.Command;
 import dev.leasehold.Limits;
 import dev.leasehold.Owner;
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.owner.Entry;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class FutureTable<V> implements AsyncTable<V> {
   private final Gate gate;
   private final Orders<V> orders;
-  private final Function<String, @Nullable Value> local;
+  private final Function<String, @Nullable V> local;
 
-  FutureTable(Gate gate, Orders<V> orders, Function<String, @Nullable Value> local) {
+  FutureTable(Gate gate, Orders<V> orders, Function<String, @Nullable V> local) {
     this.gate = gate;
     this.orders = orders;
     this.local = local;
@@ -32,15 +32,15 @@ final class FutureTable<V> implements AsyncTable<V> {
 
   @Override
   public CompletableFuture<@Nullable V> get(String key) {
-    Value value = local.apply(key);
-    if (value == null) {
-      return gate.async(orders.get(key));
-    }
+    V value;
     try {
-      return CompletableFuture.completedFuture(value.decode(orders.codec));
+      value = local.apply(key);
     } catch (CodecException e) {
       return CompletableFuture.failedFuture(e);
     }
+    return value != Entry.HIDDEN
+        ? CompletableFuture.completedFuture(value)
+        : gate.async(orders.get(key));
   }
 
   @Override

@@ -1,9 +1,11 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.Codec;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * new one.
  */
 public final class Entry {
+  /** What {@link #read} returns when the value may not be shown. */
+  public static final Object HIDDEN = new Object();
+
+  private static final AtomicReferenceFieldUpdater<Entry, Object> READY =
+      AtomicReferenceFieldUpdater.newUpdater(Entry.class, Object.class, "ready");
   private static final int MAX_USES = 100;
   private static final int MAX_CREDIT = 3;
 
@@ -25,7 +32,13 @@ public final class Entry {
   private final Lease lease;
 
   private volatile Window window = SHUT;
-  private volatile Value value = Value.ABSENT;
+  private Value value = Value.ABSENT;
+
+  /**
+   * The value for readers: the same, until one swaps in its shared decoding to spare the rest a
+   * hop.
+   */
+  private volatile Object ready = value;
 
   /** Local uses that the engine has not yet taken. Readers race on it; a lost count is harmless. */
   private byte uses;
@@ -50,35 +63,46 @@ public final class Entry {
     this.lease = lease;
   }
 
-  /** Returns the committed value for a local caller, or null if it may not be shown now. */
-  public @Nullable Value read(Clock clock) {
-    Value shown = peek(clock);
-    if (shown != null) {
-      used();
+  /** Returns the committed value for a local caller, decoded, or {@link #HIDDEN}. */
+  public @Nullable Object read(Clock clock, Codec<?> codec) {
+    Window shownUntil = window;
+    Object shown = ready;
+    if (!shows(shownUntil, clock)) {
+      return HIDDEN;
     }
-    return shown;
+    used();
+    if (!(shown instanceof Value encoded)) {
+      return shown;
+    }
+    Object decoded = encoded.decode(codec);
+    if (encoded.isShared()) {
+      READY.compareAndSet(this, encoded, decoded);
+    }
+    return decoded;
+  }
+
+  /** Returns the committed value to the engine, or null if it may not be shown now. */
+  @Nullable Value peek(Clock clock) {
+    return shows(window, clock) ? value : null;
   }
 
   /**
    * The window is read before the value and written after it, so a window that a later value opened
-   * never lets an earlier value through. The clocks are read in this call, since a pause that ends
+   * never lets an earlier value through. The clocks are read after both, since a pause that ends
    * the lease also stops any timer.
    */
-  @Nullable Value peek(Clock clock) {
-    Window shownUntil = window;
-    Value shown = value;
+  private boolean shows(Window shownUntil, Clock clock) {
     long nanos = clock.nanos();
     long wallMillis = clock.wallMillis();
     return nanos < shownUntil.untilNanos
-            && wallMillis < shownUntil.untilWallMillis
-            && lease.holds(nanos, wallMillis)
-        ? shown
-        : null;
+        && wallMillis < shownUntil.untilWallMillis
+        && lease.holds(nanos, wallMillis);
   }
 
   /** Shows a value that the store has made durable. */
   public void publish(Value committed) {
     value = committed;
+    ready = committed;
     window = OPEN;
   }
 

@@ -64,6 +64,11 @@ public final class Value {
     return shared != null ? (V) shared : decodeBytes(codec);
   }
 
+  /** Whether {@link #decode} returns the same object to all. */
+  public boolean isShared() {
+    return decoded != null;
+  }
+
   private <V> @Nullable V decodeBytes(Codec<V> codec) {
     if (bytes == null) {
       return null;
