@@ -51,7 +51,7 @@ public final class Host {
     procedures = new Procedures(context.settings.procedures(), entries);
     dispatcher =
         new Dispatcher(context, entries, agenda, jobs, ownership, procedures, lender, borrower);
-    mover = new Mover(context, ownership);
+    mover = new Mover(context, entries, agenda, ownership);
     evictor = new Evictor(context, entries, ownership);
     inspector = new Inspector(context, entries, agenda, ownership);
   }
@@ -127,10 +127,7 @@ public final class Host {
     } else if (local) {
       entry.calledLocally();
     } else {
-      Reason reason = mover.reasonToMove(entry, forward);
-      if (reason != null) {
-        agenda.open(forward.key(), entry).bequeath(new Member(forward.fromMember(), from), reason);
-      }
+      mover.called(entry, from, forward);
     }
   }
 
@@ -274,7 +271,7 @@ public final class Host {
 
   /** Whether anything is waiting for a timer. */
   public boolean busy() {
-    return hasJobs() || agenda.size() > 0 || evictor.overCap();
+    return hasJobs() || agenda.size() > 0 || evictor.overCap() || mover.awaitsRound();
   }
 
   private boolean crowded() {

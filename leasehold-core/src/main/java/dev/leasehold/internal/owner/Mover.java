@@ -1,11 +1,15 @@
 package dev.leasehold.internal.owner;
 
 import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.Key;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +30,21 @@ final class Mover {
   /** One this late, longer than a change of leader takes, costs it the key if another wants it. */
   private static final long STUCK_STORE_NANOS = 2 * Timing.SECOND_NANOS;
 
+  /**
+   * Keys that others have earned leave together, at these multiples of the wall clock. Their grants
+   * then share the directory's log entries, of which one costs more than dozens of forwards.
+   */
+  private static final long ROUND_MILLIS = 50;
+
   private final Context context;
+  private final Entries entries;
+  private final Agenda agenda;
   private final Ownership ownership;
+
+  /** The keys that leave in the next round, and for whom. */
+  private final Map<Key, Member> earned = new LinkedHashMap<>();
+
+  private long round;
   private long secondNanos;
 
   /** Others' calls, counted as each key's traffic counts them. It may wrap. */
@@ -39,8 +56,10 @@ final class Mover {
   private int shedKeys;
   private long unhealthyUntilNanos;
 
-  Mover(Context context, Ownership ownership) {
+  Mover(Context context, Entries entries, Agenda agenda, Ownership ownership) {
     this.context = context;
+    this.entries = entries;
+    this.agenda = agenda;
     this.ownership = ownership;
   }
 
@@ -53,8 +72,29 @@ final class Mover {
     return unhealthyUntilNanos == 0;
   }
 
-  /** Counts another member's call, and returns why to hand it the key afterwards, if at all. */
-  @Nullable Reason reasonToMove(Entry entry, PeerMessage.Forward forward) {
+  boolean awaitsRound() {
+    return !earned.isEmpty();
+  }
+
+  /**
+   * Counts another member's call, and arranges to hand it the key afterwards if it should have it.
+   */
+  void called(Entry entry, Address from, PeerMessage.Forward forward) {
+    Reason reason = reasonToMove(entry, forward);
+    if (reason == null) {
+      return;
+    }
+    Key key = forward.key();
+    Member caller = new Member(forward.fromMember(), from);
+    // One that is earned again before its round is too busy to wait for it.
+    if (reason == Reason.TRAFFIC && earned.putIfAbsent(key, caller) == null) {
+      return;
+    }
+    earned.remove(key);
+    agenda.open(key, entry).bequeath(caller, reason);
+  }
+
+  private @Nullable Reason reasonToMove(Entry entry, PeerMessage.Forward forward) {
     long nowNanos = context.now();
     Traffic traffic = entry.traffic;
     if (traffic == null) {
@@ -63,7 +103,7 @@ final class Mover {
     }
     entry.addCredit(1);
     entry.takeUses();
-    boolean earned = traffic.remote(forward.fromMember(), nowNanos);
+    boolean won = traffic.remote(forward.fromMember(), nowNanos);
     // A rate of its own would be over another stretch than the load, and after a pause far lower.
     int rate = (int) (load * traffic.closeWindow(nowNanos, ++served));
     boolean behind = isBehind(entry);
@@ -79,9 +119,7 @@ final class Mover {
       case ADAPTIVE ->
           behind
               ? null
-              : earned
-                  ? Reason.TRAFFIC
-                  : rate > 0 && sheds(rate, forward.load()) ? Reason.LOAD : null;
+              : won ? Reason.TRAFFIC : rate > 0 && sheds(rate, forward.load()) ? Reason.LOAD : null;
     };
   }
 
@@ -122,7 +160,23 @@ final class Mover {
     return sheds;
   }
 
+  private void handOverEarned() {
+    earned.forEach(
+        (key, heir) -> {
+          Entry entry = entries.get(key);
+          if (entry != null && entry.loaded()) {
+            agenda.open(key, entry).bequeath(heir, Reason.TRAFFIC);
+          }
+        });
+    earned.clear();
+  }
+
   void tick(long nowNanos) {
+    long present = context.env.clock().wallMillis() / ROUND_MILLIS;
+    if (present != round) {
+      round = present;
+      handOverEarned();
+    }
     if (nowNanos - secondNanos >= Timing.SECOND_NANOS) {
       load = (int) ((served - servedBefore) * Timing.SECOND_NANOS / (nowNanos - secondNanos));
       servedBefore = served;
