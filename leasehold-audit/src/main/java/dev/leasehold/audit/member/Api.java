@@ -137,7 +137,8 @@ final class Api {
 
   /** A slot's value is its stamp and padding. */
   private static String value(Order order, long stamp) {
-    return stamp + ":" + Ballast.of(order.world(), order.keys()[0], stamp);
+    Ballast ballast = Ballast.of(order.world(), order.keys()[0], stamp);
+    return ballast.front() + ":" + stamp + ":" + ballast.back();
   }
 
   private static @Nullable String expected(Order order, long stamp) {
@@ -148,9 +149,9 @@ final class Api {
     if (value == null) {
       return "0";
     }
-    String[] parts = value.split(":", 2);
-    Ballast.check(parts[1], order.world(), order.keys()[0], Long.parseLong(parts[0]));
-    return parts[0];
+    String[] parts = value.split(":", 3);
+    new Ballast(parts[0], parts[2]).check(order.world(), order.keys()[0], Long.parseLong(parts[1]));
+    return parts[1];
   }
 
   private static String require(boolean applied) {

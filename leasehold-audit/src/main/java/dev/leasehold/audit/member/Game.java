@@ -66,19 +66,20 @@ final class Game {
           (cells, order) -> Purse.show(read(list(cells), order)));
 
   /** A purse as it is stored. */
-  record Saved(Purse purse, String ballast) {}
+  record Saved(String front, Purse purse, String back) {}
 
   /** The argument of every function. Its methods take a place in its list of keys. */
   record Order(long number, int world, int[] keys) {
     Saved save(int place, Purse purse) {
-      return new Saved(purse, Ballast.of(world, keys[place], purse.stamp()));
+      Ballast ballast = Ballast.of(world, keys[place], purse.stamp());
+      return new Saved(ballast.front(), purse, ballast.back());
     }
 
     Purse open(int place, @Nullable Saved saved) {
       if (saved == null) {
         return Purse.initial(keys[place]);
       }
-      Ballast.check(saved.ballast(), world, keys[place], saved.purse().stamp());
+      new Ballast(saved.front(), saved.back()).check(world, keys[place], saved.purse().stamp());
       return saved.purse();
     }
   }
