@@ -16,6 +16,7 @@ import dev.leasehold.server.store.BackupMessages.Scan;
 import dev.leasehold.server.store.Records.ClaimRecord;
 import dev.leasehold.server.store.Records.RowRecord;
 import dev.leasehold.server.store.Storage.Entry;
+import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -156,12 +157,13 @@ public final class Backups {
     long jump = ageMillis * VERSIONS_PER_MILLISECOND;
     load(shard -> new Load(origin.id, List.of(), Load.Stage.CHECK, 0, clock.wallMillis()));
     load(shard -> new Load(origin.id, List.of(), Load.Stage.ADD, 0, 0));
+    WholeRows wholeRows = new WholeRows();
     Contents contents =
         read(
             source,
             page -> {
               Map<Integer, List<Entry>> parts = new HashMap<>();
-              for (Entry entry : page) {
+              for (Entry entry : wholeRows.of(page)) {
                 int shard = Records.keyOf(entry.key()).slot(shardCount);
                 parts.computeIfAbsent(shard, unused -> new ArrayList<>()).add(renew(entry, jump));
               }
@@ -186,11 +188,10 @@ public final class Backups {
       return new Entry(
           entry.key(), new ClaimRecord(0, old.version() + jump, old.claimedMillis()).toBytes());
     }
-    if (Records.isRow(entry.key()) || Records.isPatch(entry.key())) {
-      RowRecord record = RowRecord.of(entry.value());
-      Row old = record.row();
+    if (Records.isRow(entry.key())) {
+      Row old = RowRecord.of(entry.value()).row();
       Row row = new Row(old.version() + jump, old.newestRequestMillis(), old.ledger(), old.value());
-      return new Entry(entry.key(), new RowRecord(0, 0, 0, row, record.margins()).toBytes());
+      return new Entry(entry.key(), new RowRecord(0, 0, 0, row, Margins.NONE).toBytes());
     }
     return entry;
   }
@@ -199,12 +200,12 @@ public final class Backups {
     try (Blocks file = Blocks.read(source, FORMAT)) {
       Origin origin = Origin.read(file.require());
       long rows = 0;
-      List<Entry> page = Wire.getList(file.require(), Entry::get);
-      while (!page.isEmpty()) {
+      List<Entry> page;
+      do {
+        page = Wire.getList(file.require(), Entry::get);
         pages.accept(page);
         rows += rowsIn(page);
-        page = Wire.getList(file.require(), Entry::get);
-      }
+      } while (!page.isEmpty());
       return new Contents(origin, rows, Summary.of(ByteBufUtil.getBytes(file.require())));
     }
   }

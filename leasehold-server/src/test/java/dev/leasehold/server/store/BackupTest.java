@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import dev.leasehold.server.store.BackupMessages.Cut;
 import dev.leasehold.server.store.BackupMessages.Load;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import java.io.IOException;
@@ -47,6 +49,36 @@ class BackupTest {
     assertThat(backups(source, request -> {}).write(file)).isEqualTo(2);
     backups(target, request -> {}).restore(file);
     assertThat(List.of(target.value(a), target.value(b))).containsExactly("v-1", "v3");
+  }
+
+  @Test
+  void aRestoreSendsNoPatchSinceAnEarlierServerWouldIgnoreIt() throws IOException {
+    source.commit(1, a, b);
+    source.commit(source.patchOf(2, "-", a, b));
+    backups(source, request -> {}).write(file);
+    Consumer<Message> check =
+        request ->
+            assertThat(((BackupMessages.Load) request).entries())
+                .noneMatch(entry -> Records.isPatch(entry.key()));
+    backups(target, check).restore(file);
+    assertThat(List.of(target.value(a), target.value(b))).containsOnly("v-1");
+  }
+
+  @Test
+  void aRowAndItsPatchMayBeOnDifferentPages() {
+    byte[] claim = Records.claimKey(a);
+    Storage.Entry row = record(Records.rowKey(claim), 1, "v1", Margins.NONE);
+    Storage.Entry patch = record(Records.patchKey(claim), 2, "-", new Margins(1, 1));
+    WholeRows rows = new WholeRows();
+    assertThat(rows.of(List.of(row))).isEmpty();
+    assertThat(rows.of(List.of(patch)))
+        .map(entry -> new String(Records.RowRecord.of(entry.value()).row().value(), UTF_8))
+        .containsExactly("v-1");
+  }
+
+  private static Storage.Entry record(byte[] key, long version, String value, Margins margins) {
+    Row row = new Row(version, 0, new byte[0], value.getBytes(UTF_8));
+    return new Storage.Entry(key, new Records.RowRecord(1, version, 0, row, margins).toBytes());
   }
 
   @Test
