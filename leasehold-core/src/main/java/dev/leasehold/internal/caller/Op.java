@@ -63,6 +63,10 @@ public abstract class Op extends Roster.Item {
 
   /** Hears that the owner has no room for the call, or could not borrow a key for it. */
   void overloaded(Router router) {
+    if (pacer != null) {
+      pacer.makeRoom(startedNanos);
+      pacer = null;
+    }
     router.giveUp(this, "A key of the call on " + key + " is overloaded or out of reach");
   }
 

@@ -99,12 +99,17 @@ final class Pacer<T> {
     young++;
   }
 
-  void ended(long startedNanos, long nowNanos) {
+  /** Ends a call whose time says nothing: an owner's refusal is quick however long its queue is. */
+  void makeRoom(long startedNanos) {
     if (startedNanos >= intervalNanos) {
       young--;
     } else if (startedNanos >= lastIntervalNanos) {
       old--;
     }
+  }
+
+  void ended(long startedNanos, long nowNanos) {
+    makeRoom(startedNanos);
     long tookNanos = nowNanos - startedNanos;
     if (tookNanos > SLOW_NANOS) {
       endedSlowly(nowNanos);

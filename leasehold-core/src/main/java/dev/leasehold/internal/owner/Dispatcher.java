@@ -19,7 +19,6 @@ final class Dispatcher {
 
   private static final int BACKED_UP_BORROWERS = 16;
   private static final long BACKED_UP_NANOS = 150 * Timing.MILLISECOND_NANOS;
-  private static final long SWAMPED_NANOS = 500 * Timing.MILLISECOND_NANOS;
 
   private final Context context;
   private final Entries entries;
@@ -86,9 +85,7 @@ final class Dispatcher {
     } else if (job.held == work) {
       job.queuedNanos = context.now();
       work.queue.addFirst(job);
-    } else if (job.ask() == Ask.Plain.BORROW
-        ? isBackedUp(work)
-        : job.ask() instanceof Ask.Run && isSwamped(work)) {
+    } else if (job.ask() == Ask.Plain.BORROW && isBackedUp(work)) {
       jobs.answer(job, Result.Plain.OVERLOADED);
     } else {
       if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && swap.endsReservation()) {
@@ -111,20 +108,6 @@ final class Dispatcher {
   private boolean isBackedUp(Work work) {
     return work.borrowers > BACKED_UP_BORROWERS
         && context.now() - work.queue.element().queuedNanos > BACKED_UP_NANOS;
-  }
-
-  /**
-   * Whether more writes come than full batches take. Their callers would soon send them again,
-   * which at least doubles the work. A stalled commit is no such case: its queue waits for it.
-   */
-  private boolean isSwamped(Work work) {
-    Job first = work.queue.peek();
-    if (first == null || work.sent == null || work.open == null || !work.open.full()) {
-      return false;
-    }
-    long nowNanos = context.now();
-    return nowNanos - first.queuedNanos > SWAMPED_NANOS
-        && nowNanos - work.sent.sentNanos < BACKED_UP_NANOS;
   }
 
   /**

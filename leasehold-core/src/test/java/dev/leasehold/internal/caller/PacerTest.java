@@ -82,6 +82,20 @@ class PacerTest {
     }
   }
 
+  @Test
+  void refusalsAmongSlowAnswersDoNotHideAStandingQueue() {
+    for (; millis < 2000; millis++) {
+      for (int i = 0; i < 10; i++) {
+        pacer.started();
+      }
+      pacer.makeRoom(millis * MILLISECOND);
+      if (millis >= 400) {
+        pacer.ended((millis - 400) * MILLISECOND, millis * MILLISECOND);
+      }
+    }
+    assertThat(pacer.hasRoom()).isFalse();
+  }
+
   /** Answers 20 calls a millisecond, in order, and measures the last second. */
   private final class Server {
     private record Call(int madeMillis, int startedMillis) {}
