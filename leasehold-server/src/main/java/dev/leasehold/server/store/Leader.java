@@ -24,10 +24,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -43,8 +40,6 @@ final class Leader {
   /** A mass takeover is taken a share at a time, so that the other keys' commits pass it. */
   private static final int QUERIES_PER_TURN = 256;
 
-  private static final int MOST_CLAIMS_IN_LOG = 2048;
-  private static final int MOST_WAITING_CLAIMS = 50_000;
   private static final int LARGE_BYTES = 64 << 10;
 
   final Rpc rpc;
@@ -64,10 +59,8 @@ final class Leader {
 
   private final Queue<Runnable> confirmed = new ArrayDeque<>();
 
-  /** By caller, since one that is passed by its own commits takes its claim for lost. */
-  private final Map<Caller, ClaimKey> waitingClaims = new LinkedHashMap<>();
+  private final Claims waitingClaims = new Claims();
 
-  private int claimsInLog;
   private List<Runnable> unconfirmed = new ArrayList<>();
   private int queries;
   private long appliedIndex;
@@ -122,8 +115,7 @@ final class Leader {
           find.key(),
           () -> new ReceiptFound(state.rows.findReceipt(find.key(), find.id())));
     } else if (proposals.isFull() || state.storage.congested()) {
-      turnedAway++;
-      caller.busy();
+      turnAway(caller);
     } else if (request instanceof Load) {
       proposals.propose(request, outcome -> caller.verdict(outcome.accepted()));
     } else if (state.summary.loading) {
@@ -133,11 +125,9 @@ final class Leader {
       commit(caller, commit);
     } else if (request instanceof ClaimKey claim) {
       claims++;
-      if (waitingClaims.size() < MOST_WAITING_CLAIMS) {
-        waitingClaims.put(caller, claim);
-      } else {
-        turnedAway++;
-        caller.busy();
+      if (!isMisrouted(caller, claim.key())
+          && !waitingClaims.add(caller, claim, env.clock().nanos())) {
+        turnAway(caller);
       }
     } else if (request instanceof Prepare prepare) {
       if (prepare.attempt().home() >= 0 && prepare.attempt().home() < shardCount) {
@@ -150,15 +140,16 @@ final class Leader {
     }
   }
 
+  private void turnAway(Caller caller) {
+    turnedAway++;
+    caller.busy();
+  }
+
   private void claim(Caller caller, ClaimKey claim) {
-    if (isMisrouted(caller, claim.key())) {
-      return;
-    }
-    claimsInLog++;
     proposals.propose(
         claim,
         outcome -> {
-          claimsInLog--;
+          waitingClaims.applied();
           Attempt blocker = outcome.blocker();
           if (blocker != null) {
             retryAfter(blocker, caller, claim, 0);
@@ -266,10 +257,7 @@ final class Leader {
       backups.closeIdleView(now);
       upkeep.run(now);
     }
-    while (claimsInLog < MOST_CLAIMS_IN_LOG && !waitingClaims.isEmpty()) {
-      Caller first = waitingClaims.keySet().iterator().next();
-      claim(first, Objects.requireNonNull(waitingClaims.remove(first)));
-    }
+    waitingClaims.release(now, this::claim, this::turnAway);
     for (int left = QUERIES_PER_TURN; left > 0 && !confirmed.isEmpty(); left--) {
       queries--;
       confirmed.remove().run();

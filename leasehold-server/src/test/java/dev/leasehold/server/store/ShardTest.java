@@ -10,6 +10,7 @@ import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.server.store.Steps.Purge;
 import dev.leasehold.server.store.Steps.Tick;
+import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
@@ -58,6 +59,24 @@ class ShardTest {
     shard.resume();
     assertThat(replies).hasSize(4001);
     assertThat(replies.indexOf(true)).isBetween(0, 2048);
+  }
+
+  @Test
+  void claimsThatWereGivenUpInTheQueueAreDroppedAndWantedOnesAreAnswered() {
+    List<Call> calls = new ArrayList<>();
+    List<Object> replies = new ArrayList<>();
+    shard.pause();
+    for (int i = 0; i < 3000; i++) {
+      calls.add(cluster.store.claim(new Key("orphans", "k" + i), 5, replies::add));
+    }
+    cluster.settle();
+    calls.get(2998).cancel();
+    cluster.pass(2500);
+    shard.resume();
+    cluster.pass(10_000);
+    assertThat(replies).hasSize(2999);
+    var earlierEpoch = cluster.claim(new Key("orphans", "k2998"), 1);
+    assertThat(earlierEpoch.reply.row()).isNotNull();
   }
 
   @Test
