@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * the line is full, since a caller that retries would use up the CPU that its refusal was to free.
  */
 final class Pacer<T> {
-  static final int LONGEST_LINE = 2048;
-
+  private static final int LONGEST_LINE = 2048;
   private static final long INTERVAL_NANOS = 500 * Timing.MILLISECOND_NANOS;
   private static final long QUICK_NANOS = 100 * Timing.MILLISECOND_NANOS;
   private static final long SLOW_NANOS = 250 * Timing.MILLISECOND_NANOS;
@@ -26,12 +25,11 @@ final class Pacer<T> {
   /** A new JVM is short of CPU for a second or two, and catches up sooner if it is left alone. */
   private static final long STARVED_NANOS = 3 * Timing.SECOND_NANOS;
 
-  /** Late answers may all be a dead shard's, so they always leave room for the others' calls. */
+  /** Late answers may all be a dead shard's, so alone they leave room for the others' calls. */
   private static final int LEAST_WINDOW = 1024;
 
-  private static final int LEAST_STARVED_WINDOW = 8;
+  private static final int LEAST_STARVED_WINDOW = 4;
   private static final int NO_WINDOW = 1 << 20;
-  private static final long NEVER = Long.MAX_VALUE;
 
   private final Queue<T> line = new ArrayDeque<>();
   private volatile boolean full;
@@ -44,9 +42,17 @@ final class Pacer<T> {
   private long intervalNanos;
   private long lastIntervalNanos;
 
+  // What has happened in this interval.
   private int arrivals;
   private long lagNanos;
-  private long laggingSinceNanos = NEVER;
+  private int ends;
+  private int failures;
+
+  /** Whether most calls failed in the last interval in which any ended. */
+  private boolean failing;
+
+  /** For how long calls have lately reached the engine late. */
+  private long laggedNanos;
 
   /** The calls that have ended since the last one that was not slow, and when the first did. */
   private int slowEnds;
@@ -81,6 +87,11 @@ final class Pacer<T> {
     return young + old < window;
   }
 
+  /** Whether the process has been short of CPU, and has not yet got over it. */
+  boolean isStarved() {
+    return window < LEAST_WINDOW;
+  }
+
   /** Returns the call that has been held longest. */
   @Nullable T first() {
     return line.peek();
@@ -99,6 +110,11 @@ final class Pacer<T> {
     young++;
   }
 
+  /** Hears that the call which is about to end got no answer. */
+  void failed() {
+    failures++;
+  }
+
   /** Ends a call whose time says nothing: an owner's refusal is quick however long its queue is. */
   void makeRoom(long startedNanos) {
     if (startedNanos >= intervalNanos) {
@@ -111,6 +127,7 @@ final class Pacer<T> {
   void ended(long startedNanos, long nowNanos) {
     makeRoom(startedNanos);
     long tookNanos = nowNanos - startedNanos;
+    ends++;
     if (tookNanos > SLOW_NANOS) {
       endedSlowly(nowNanos);
       return;
@@ -133,18 +150,16 @@ final class Pacer<T> {
     }
   }
 
-  /** Ends the interval, if it is over. Calls that reach the engine late show a lack of CPU. */
+  /** Ends the interval, if it is over. */
   void tick(long nowNanos) {
-    if (nowNanos - intervalNanos < INTERVAL_NANOS) {
+    long elapsedNanos = nowNanos - intervalNanos;
+    if (elapsedNanos < INTERVAL_NANOS) {
       return;
     }
-    if (lagNanos <= arrivals * QUICK_NANOS) {
-      laggingSinceNanos = NEVER;
-      window = Math.max(window, Math.min(LEAST_WINDOW, window + 1 + window / 4));
-    } else if (window < LEAST_WINDOW || nowNanos - laggingSinceNanos >= STARVED_NANOS) {
-      window = Math.max(LEAST_STARVED_WINDOW, Math.min(window, young + old) / 2);
+    if (isStarved()) {
+      adjust();
     } else {
-      laggingSinceNanos = Math.min(laggingSinceNanos, nowNanos);
+      watchLag(elapsedNanos);
     }
     old = young;
     young = 0;
@@ -152,5 +167,44 @@ final class Pacer<T> {
     intervalNanos = nowNanos;
     arrivals = 0;
     lagNanos = 0;
+    ends = 0;
+    failures = 0;
+  }
+
+  /** Calls that reach the engine late show a lack of CPU. One long pause counts for little. */
+  private void watchLag(long elapsedNanos) {
+    if (isLagging()) {
+      laggedNanos =
+          Math.min(STARVED_NANOS, laggedNanos + Math.min(elapsedNanos, 2 * INTERVAL_NANOS));
+      if (laggedNanos == STARVED_NANOS) {
+        halve();
+      }
+    } else if (arrivals > 0) {
+      laggedNanos = Math.max(0, laggedNanos - elapsedNanos / 4);
+    }
+  }
+
+  /**
+   * Lag is not the only guide now: an engine that holds most calls back has little, even while the
+   * servers beside it are starved and no call gets through.
+   */
+  private void adjust() {
+    if (ends > 0) {
+      failing = failures * 2 > ends;
+    }
+    if (isLagging() || failing) {
+      halve();
+    } else {
+      window += 1 + window / 4;
+    }
+  }
+
+  private boolean isLagging() {
+    return lagNanos > arrivals * QUICK_NANOS;
+  }
+
+  private void halve() {
+    window =
+        Math.max(LEAST_STARVED_WINDOW, Math.min(Math.min(window, LEAST_WINDOW), young + old) / 2);
   }
 }

@@ -81,6 +81,9 @@ public final class Router {
     long nowNanos = context.now();
     if (deadlineNanos < nextTickNanos && isStale(op, nowNanos)) {
       op.giveUp("The call on " + op.key + " timed out before the member's engine came to it");
+    } else if (pacer.isStarved() && host.serves(op.key)) {
+      // It needs only a commit, and a call that finds or takes a key needs several round trips.
+      start(op, deadlineNanos);
     } else if (pacer.admit(op, nowNanos - beganNanos(op), nowNanos)) {
       startPaced(op, pacer, nowNanos);
     }
@@ -269,6 +272,9 @@ public final class Router {
   }
 
   void giveUp(Op op, String reason) {
+    if (op.pacer != null) {
+      op.pacer.failed();
+    }
     end(op);
     op.giveUp(reason);
   }

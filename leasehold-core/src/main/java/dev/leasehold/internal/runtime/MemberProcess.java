@@ -61,12 +61,12 @@ public final class MemberProcess {
   public static Leasehold start(Launch launch) {
     MemberProcess process = new MemberProcess(launch);
     try {
+      Rehearsal.once(launch.security());
       process.join();
     } catch (RuntimeException e) {
       process.abort();
       throw e;
     }
-    Rehearsal.once(launch.security());
     launch.hooks().started(process);
     return process.assembly.leasehold();
   }

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 class PacerTest {
   private static final long MILLISECOND = 1_000_000;
 
+  private static final int TIMEOUT_MILLIS = 3000;
+
   private final Pacer<Integer> pacer = new Pacer<>();
   private final Map<Integer, List<Integer>> startsByEnd = new HashMap<>();
   private int millis;
@@ -25,6 +27,9 @@ class PacerTest {
     for (int left = seconds * 100; left > 0; left--, millis += 10) {
       startsInLastSecond = left == 100 ? 0 : startsInLastSecond;
       for (int start : startsByEnd.getOrDefault(millis, List.of())) {
+        if (millis - start >= TIMEOUT_MILLIS) {
+          pacer.failed();
+        }
         pacer.ended(start * MILLISECOND, millis * MILLISECOND);
       }
       while (pacer.held() > 0 && pacer.hasRoom()) {
@@ -47,8 +52,17 @@ class PacerTest {
   @Test
   void aStarvedProcessStartsFewCallsAndCatchesUpOnceItIsFed() {
     run(6, 300, call -> 500);
-    assertThat(startsInLastSecond).isBetween(8, 24);
+    assertThat(startsInLastSecond).isBetween(4, 24);
     run(1, 0, call -> 10);
+    assertThat(pacer.held()).isZero();
+  }
+
+  @Test
+  void aStarvedProcessStartsNoMoreWhileItsCallsTimeOut() {
+    run(6, 300, call -> 500);
+    run(20, 0, call -> TIMEOUT_MILLIS);
+    assertThat(startsInLastSecond).isLessThan(24);
+    run(20, 0, call -> 1500);
     assertThat(pacer.held()).isZero();
   }
 
