@@ -81,7 +81,6 @@ final class Pending<A, T> implements Completion<A> {
     if (watch.pending().getAndSet(null) == null) {
       return false;
     }
-
     gate.leave(weight, failure);
     try {
       executor.execute(complete);

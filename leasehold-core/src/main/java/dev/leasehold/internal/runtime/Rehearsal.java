@@ -104,6 +104,7 @@ final class Rehearsal {
         .security(security)
         .register(SET)
         .timeout(TIMEOUT)
+        .startTimeout(TIMEOUT)
         .maxMemoryBytes(1 << 20)
         .callbackExecutor(Runnable::run)
         .start();
