@@ -16,14 +16,20 @@ final class Rests {
   /** A forwarded read meets two of these, and a first look at a key up to four. */
   static final long GAP_NANOS = 400_000;
 
-  private static final int SENDERS_PER_GAP = 3;
+  /** A busier node gathers enough sooner, and its longer turns leave less time to spare. */
+  static final long SHORTEST_GAP_NANOS = 250_000;
+
+  private static final int LEAST_SENDERS_PER_GAP = 3;
+  private static final int ENOUGH_SENDERS_PER_GAP = 4;
   private static final long WINDOW_NANOS = 10 * Timing.MILLISECOND_NANOS;
 
   private @Nullable Address lastSender;
   private long senders;
   private long windowNanos;
   private long turnNanos;
-  private boolean crowded;
+
+  /** 0 unless the node is crowded. */
+  private long gapNanos;
 
   /** Counts a message. Those that follow each other from one sender would share a wake-up. */
   void heard(Address sender) {
@@ -44,10 +50,15 @@ final class Rests {
   /** Returns how long to rest before the next turn. */
   long restNanos(long nowNanos) {
     if (nowNanos - windowNanos >= WINDOW_NANOS) {
-      crowded = senders * GAP_NANOS >= SENDERS_PER_GAP * (nowNanos - windowNanos);
+      long apartNanos = (nowNanos - windowNanos) / Math.max(1, senders);
+      gapNanos =
+          LEAST_SENDERS_PER_GAP * apartNanos > GAP_NANOS
+              ? 0
+              : Math.max(
+                  SHORTEST_GAP_NANOS, Math.min(GAP_NANOS, ENOUGH_SENDERS_PER_GAP * apartNanos));
       windowNanos = nowNanos;
       senders = 0;
     }
-    return crowded ? Math.max(0, turnNanos + GAP_NANOS - nowNanos) : 0;
+    return Math.max(0, turnNanos + gapNanos - nowNanos);
   }
 }

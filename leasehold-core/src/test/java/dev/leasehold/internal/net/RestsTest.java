@@ -13,7 +13,12 @@ class RestsTest {
 
   @Test
   void manySendersMakeANodeRestOutTheGap() {
-    assertThat(restAfterTurns(50_000, 1, 16)).isEqualTo(Rests.GAP_NANOS - TURN_NANOS);
+    assertThat(restAfterTurns(120_000, 1, 16)).isEqualTo(Rests.GAP_NANOS - TURN_NANOS);
+  }
+
+  @Test
+  void moreSendersShortenTheGap() {
+    assertThat(restAfterTurns(50_000, 1, 16)).isEqualTo(Rests.SHORTEST_GAP_NANOS - TURN_NANOS);
   }
 
   @Test

@@ -36,7 +36,7 @@ final class Reign<T> {
    * group starts them this far apart. It does not wait for one to end, which keeps a slow network's
    * pipeline full.
    */
-  private static final long ROUND_GAP_NANOS = Timing.MILLISECOND_NANOS;
+  private static final long ROUND_GAP_NANOS = 1_500_000;
 
   private static final byte[] NO_CONTEXT = {};
 
