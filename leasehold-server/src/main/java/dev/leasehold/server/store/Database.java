@@ -69,7 +69,6 @@ final class Database implements AutoCloseable {
   private final ArrayDeque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final WriteOptions unlogged = own(new WriteOptions().setDisableWAL(true));
   private final FlushOptions waiting = own(new FlushOptions().setWaitForFlush(true));
-  private final RateLimiter limiter = own(new RateLimiter(DISK_BYTES_PER_SECOND, PACE_MICROS));
   private final RocksDB rocks;
 
   /** Opens a database that is given about {@code bufferBytes} between flushes. */
@@ -91,7 +90,7 @@ final class Database implements AutoCloseable {
                 own(new CompactionOptionsUniversal())
                     .setMaxSizeAmplificationPercent(MOST_NEW_PERCENT)
                     .setSizeRatio(LIKE_SIZE_PERCENT))
-            .setRateLimiter(limiter)
+            .setRateLimiter(own(new RateLimiter(DISK_BYTES_PER_SECOND, PACE_MICROS)))
             .setBytesPerSync(MEGABYTE)
             .setAvoidFlushDuringShutdown(true)
             .setMaxLogFileSize(4 * MEGABYTE)
@@ -137,12 +136,6 @@ final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       throw failure(e);
     }
-  }
-
-  /** Limits flushes and compactions to what this rate of new records needs. */
-  void pace(long bytesPerSecond) {
-    limiter.setBytesPerSecond(
-        Math.max(30 * MEGABYTE, Math.min(DISK_BYTES_PER_SECOND, bytesPerSecond * 5 / 2)));
   }
 
   void flush() {

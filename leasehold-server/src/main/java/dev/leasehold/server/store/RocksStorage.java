@@ -44,7 +44,6 @@ public final class RocksStorage implements Storage {
   private Database.@Nullable Range expired;
   private Database database;
   private long checkpoints;
-  private long frozenNanos = System.nanoTime();
 
   /**
    * Starts empty, and deletes what the folder held. It must be on the file system of the snapshots,
@@ -102,12 +101,6 @@ public final class RocksStorage implements Storage {
   }
 
   private void freeze() {
-    long now = System.nanoTime();
-    database.pace(
-        lastDrain.isDone()
-            ? (long) (buffer.bytes() * 1e9 / (now - frozenNanos + 1))
-            : Integer.MAX_VALUE);
-    frozenNanos = now;
     if (frozen.size() >= MOST_FROZEN || lastDrain.isDone()) {
       lastDrain.join();
     }
