@@ -28,7 +28,7 @@ again in each compaction. And only 24 of those 512 bytes had changed.
 | Option | Result |
 |---|---|
 | Flush and compact past the page cache | Not built. The page cache is the store's cache of rows. A takeover reads each orphan's row on the shard's one thread, and each would go to the disk |
-| A lower limit on background writes | Not built. At 900,000/s the replicas need about what they were writing, so the backlog would only move |
+| A lower limit on background writes | [Tried](#what-it-does-not-help) for values that cannot be patched |
 | Log a difference, and have each replica apply it to the row | Not built. It puts a RocksDB read, 6 µs, back on the commit path of three replicas, and flushes as much as before |
 | **Keep a patch beside the last whole value** | Below |
 | **Universal compaction**, in place of levelled | Below |
@@ -58,10 +58,19 @@ patch has a tag of its own, which that release refuses.
 
 ## What it does not help
 
-The lab's values are the best case, with all their changing bytes together. So `--values scrambled` changes every byte. It
-held 600,000/s (2.0 / 8.6 ms) and stalled at 900,000/s as before: for such values one disk under six replicas is still the limit.
-JSON values held 1,300,000/s at the loose limits. A value whose first and last fields both change is written whole; several
-stretches in one patch would mend that, and were not built.
+The lab's values are the best case, with all their changing bytes together. JSON values did nearly as well. A value whose first and last
+fields both change is written whole; several stretches in one patch would mend that, and were not built.
+
+`--values scrambled` changes every byte, and for such values one disk under six replicas is still the limit. We tried to smooth their bursts,
+alternately on one machine, two runs each:
+
+| Limit on each replica's background writes | 900,000/s: write p99, p99.9 | 1,200,000/s |
+|---|---|---|
+| **150 MiB/s** | 25, 70 ms; 17, 52 ms | write p99 285 ms; 0.7% errors |
+| 2.5 times the rate of new records (9b95a49) | 16, 32 ms; 14, 22 ms | write p99 242 ms; 0.5% errors |
+
+An earlier run with the fixed limit had stalled at 900,000/s. The paced one is smoother below the disk's limit and does not move it, while it makes every
+snapshot and shutdown wait longer for its flush. It was not kept. RocksDB's self-tuning limiter, in one run, starts too low: the keys took 30 s to load, not 17.
 
 ## Wrong guesses
 

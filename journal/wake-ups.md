@@ -57,7 +57,33 @@ unused. The last row of the first table is cheaper still, and was not taken beca
 ## Rounds of replication
 
 Rounds 2 ms apart, against 1 ms, alternately: 0.3 cores less at 300,000/s and nothing at 1,200,000/s, for 0.8 to 1.7 ms more of
-write p99. The 2 ms version is commit 93c9128; 1 ms was kept. A lone writer's round now starts at once.
+write p99. The 2 ms version is commit 93c9128; 1 ms was kept then. A lone writer's round now starts at once.
+
+## Both gaps again, measured better
+
+Steps of several seconds were too few and too far apart for this machine's drift. So the settings were switched every 0.7 s, in turn, 13 to 20 times each,
+and these are the medians. The store had [stopped stalling](patches.md) by then. Reads are the forwarded ones alone, whose p95 is about the p99 of all reads.
+
+| At 1,100,000/s: gap between turns, between rounds | Read p50, p95 | Write p50, p99 | Cores |
+|---|---|---|---|
+| 400 µs, 1 ms | 1.17, 2.09 ms | 3.9, 8.4 ms | 19.6 |
+| 250 µs, 1 ms | 0.97, 1.73 | 3.6, 8.2 | 20.2 |
+| **250 µs, 1.5 ms** | 0.95, 1.63 | 4.0, 8.6 | 19.8 |
+| 250 µs, 2 ms | 0.95, 1.65 | 4.2, 9.3 | 20.0 |
+| 150 µs, 1.5 ms | 0.81, 1.57 | 3.8, 8.8 | 20.9 |
+| None at members, 1.5 ms | 0.73, 1.51 | 4.0, 9.0 | 21.5 |
+
+That reverses our choice of 400 µs near the limit. At 300,000/s the shorter gap cost 0.8 cores and bought latency that nobody needed, so the gap is now the time in which four
+senders come, between 250 and 400 µs.
+
+| Also tried | Result |
+|---|---|
+| Answering each socket as soon as it is read | Read p50 0.04 ms lower, p95 no lower |
+| Commits 0.9 ms apart | No change in reads; writes up to 0.4 ms slower |
+| A local call does not end the rest | Reads slower at 300,000 and 1,500,000/s |
+| All of the cheaper settings together, at 300,000/s | 10.1 cores against 11.3, with a write p99 of 6.4 ms against 4.7. The target is 7 |
+| Members' collections out of step, and without pacing | No gain in two pairs of runs, though all 16 do collect within the same two seconds |
+| Each engine pinned to a core, as a diagnosis | Its user time fell by a quarter. It otherwise changes core about 400 times a second. The lab does not pin |
 
 ## A lock that we had added
 
