@@ -91,6 +91,8 @@ final class Database implements AutoCloseable {
                     .setMaxSizeAmplificationPercent(MOST_NEW_PERCENT)
                     .setSizeRatio(LIKE_SIZE_PERCENT))
             .setRateLimiter(own(new RateLimiter(DISK_BYTES_PER_SECOND, PACE_MICROS)))
+            // One flush and two compactions, so that new files are merged during a merge of all.
+            .setMaxBackgroundJobs(3)
             .setBytesPerSync(MEGABYTE)
             .setAvoidFlushDuringShutdown(true)
             .setMaxLogFileSize(4 * MEGABYTE)

@@ -93,6 +93,10 @@ final class Rows {
           new RowRecord(
                   commit.member(), commit.sequence(), commit.showOldMillis(), row, write.margins())
               .toBytes());
+      if (row.value() == null) {
+        // An older patch would do no harm, but it holds some of what was deleted.
+        storage.delete(Records.patchKey(claimKey));
+      }
       for (Receipt receipt : write.archive()) {
         if (receipt.id().issuedAtMillis() > summary.horizonMillis) {
           storage.put(
@@ -154,7 +158,6 @@ final class Rows {
       heads.remove(head.claimKey());
       storage.delete(head.claimKey());
       storage.delete(Records.rowKey(head.claimKey()));
-      storage.delete(Records.patchKey(head.claimKey()));
     }
   }
 

@@ -63,10 +63,11 @@ class PatchTest {
   }
 
   @Test
-  void aPurgeTakesThePatchToo() {
+  void aDeletionTakesThePatchToo() {
     cluster.commit(1, a);
     cluster.commit(cluster.patchOf(2, "-", a));
     cluster.commit(cluster.commitOf(new Row(3, 0, new byte[0], null), List.of(), a));
+    assertThat(cluster.shards.get(0).count(Records.KEYS, Records.RECEIPTS)).isEqualTo(2);
     cluster.pass(2 * TestShards.RETENTION.toMillis());
     assertThat(cluster.shards.get(0).count(Records.KEYS, Records.RECEIPTS)).isZero();
   }
