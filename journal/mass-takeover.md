@@ -51,7 +51,7 @@ steps, 68 to 93% of slow calls came from processes under 9 s old, and the twelve
 slowest machine. The first step, in which members only left, had no call over 314 ms. A new member gets its full rate at once, knows
 no owner and has no connection, and runs in the interpreter. We did not separate those three.
 
-Nothing was changed for it. A service can bring its players back over some seconds. On these machines even a steady minute has
+Nothing was changed for it [until later](rehearsal.md). On these machines even a steady minute has
 waits over 100 ms.
 
 ## The lab's own share of p99
@@ -78,3 +78,23 @@ With the clocks set, the thousand members' records were checked with 10 ms of al
 printed example was a write of one member. Each record file reads the wall clock and then the monotonic one, and that member had been
 descheduled in between: its file's offset was 16.1 ms below those of the other files of its host. The checker already took a host's highest
 offset when there was one host, and now does so for each of several. The same records, with the same 10 ms, then had no violation.
+
+## Where the rest goes
+
+For 0.3.0 we timed each grant and claim, and sampled every machine's threads, with 40 of 400 owners lost. Leases end between 2.5 and 3.0 s.
+
+| Tier | In the half second after that |
+|---|---|
+| Directory | Its leaders' threads were nearly full. The profile was flat, and mostly cache misses: finding the key 19%, waking its waiters 9% |
+| Shards | A machine's two leaders and four followers took 1.5 cores, and its tunnel was 70 to 80% busy |
+| Members, 16 to a machine | Full. Engines waited three to five times as long as they ran |
+
+A fleet's first takeover is its worst, since all of its JVMs compile that code at once: in the first second the compilers took as much CPU as the engines. In one run
+three takeovers in a row took 4.4, 3.5 and 3.7 s. In the last two, the grants were in by 3.2 s and the claims by 3.3. The
+keys that came last were shared ones that a member on a slow machine had won, and that the others then waited for.
+
+Waiting had a cost too. Each survivor looked at its 555 parked calls every 10 ms, and dialled each dead owner four times a second. Ticks are now
+rarer with many calls waiting, pings back off, and a direct read ends when the store answers, not at the next tick (97c69f7). That did not move the recovery time.
+
+With 8 members to a machine and 20 of 200 lost, on the same servers, it was 3.09 s. So nothing was built to grant keys ahead of an
+expiry: it changes the log and the wire, and would only relieve the directory.

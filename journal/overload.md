@@ -27,3 +27,15 @@ After the fix, one shard offered 2.6 million operations a second answered 2.37 m
 expired and no violation in 75 million.
 
 A fleet in which each member makes few calls needs more than this: see [a fleet that is short of CPU](starved-fleet.md).
+
+## One mechanism in place of two
+
+The throttle refused calls at the gate while all were slow, and the [pacer](starved-fleet.md#hold-calls-or-refuse-them) held them in the engine while it lagged. Each kept its own
+count of the calls under way. They are now one window and one line (97c69f7). Either sign narrows the window, and the gate refuses only
+while the line has 2,048 calls. That also took a lock and a clock reading off every call.
+
+The first version judged both signs every 500 ms, and failed the throttle's own test: at five times capacity the queue was seconds long before it acted. Slow
+ends are now judged as they come. It also let the window grow with time, which kept waits at 400 ms, so above 1,024 only quick answers widen it.
+
+With 4 members and `--faults overload`, 0.2.0 answered 273,000 to 346,000 calls a second in six runs on three machines, and the new code 349,000 to 502,000 in four runs
+on two others. The machines differ and the store changed too, so that shows no loss, not a gain.

@@ -82,3 +82,35 @@ that renews. One remains. An engine that handles nothing for 4 s stops renewing,
 Patience with a quiet owner grew with the usual delay of pongs, up to 1.5 s. Calls were still resent after 1 s, which started
 the wait anew. So a member that had just started cold never gave up on a paused owner, and at 400 members a few keys
 came back after 6.5 s, when their owners woke. Three thousand seeds had passed. Resends now wait for the patience (0bbe7b4).
+
+## The second look: a shard that served nobody
+
+The same case was run about 200 times more, up to 38 machines at a time, each with one build or setting. The measure is the share
+of offered writes that succeed, in each 20 s after every member is back. Single runs mislead here: one machine's speed changed within the hour.
+
+**Leases.** 0.2.0 lost 50 to 360 leases in a run, mostly to engines that seemed hung. We blamed a mark of progress that was too coarse, and made every
+step count. Alone, that left 175. The [rehearsal](rehearsal.md) did it: the first calls' class loading now happens before the member has work.
+
+**Less pacing is worse.** With the leases safe we hoped to drop the rule for lag. Without it, and also with a least window of 32 in place of
+8, fewer than 2% of writes succeeded after two minutes. Shortening the wait in the line to 450 ms did not help. Refusing at once in place of holding, which
+had been rejected on paper, was now tried. Those runs were among the worst, and two of ten failed to load their keys.
+
+**A collapse.** After the pacer was made to wait 3 s before it acts, many runs stayed at over 80% errors for a minute or for good, as 0.2.0 does
+more rarely. The members' engines were not even late. The shard's thread, with a seventh of a core, spent 65% of it on claims. Its queue
+had grown past the 10 s after which a member gives a claim up, so it answered only claims that nobody wanted, while the members, lagging little, widened their windows.
+
+| Step | Outcome |
+|---|---|
+| The shard drops claims that have waited 2 s | No collapse in 30 runs, most of them with the next two rows. But a test showed that wanted claims then came back at only 64 a second |
+| A starved window also halves when most calls take over 1 s | It stayed at 2 to 4 calls when the machine could have carried all, only slowly |
+| Writes to keys that the member already has pass the line | After 60 to 80 s, 22 to 44% of writes succeeded, against 1 to 30% without |
+| Only the shard's rule, and a looser limit of 250 ms on lag | Two of three runs that loaded collapsed |
+| **The shard answers "busy" to those claims** (a65571a), **and the window halves when most calls time out** (73da57c) | No collapse in 27 runs. A limit on lag of 100, 150 or 250 ms made no clear difference |
+
+| Medians, in one round | Runs | Writes that succeed after 40 to 60 s | After 100 to 120 s | Leases lost | Failed to load |
+|---|---|---|---|---|---|
+| 0.2.0 | 9 | 9% | 50% | 222 | 1 |
+| The last row's variants | 29 | 33% | 51% | 34 | 2 |
+
+So the fleet comes back sooner and surely, but it is not quick. What is left is CPU. Of a recovering member's time, the engine had 42%, the
+lab's load 26% and the compiler 16%, and the engine's profile was flat. On all but the fastest machines this rate is about all that the warm fleet can carry.
