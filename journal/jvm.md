@@ -54,6 +54,20 @@ engines used 3.78 and 3.77 cores by default, and 3.87 and 3.86 without traps.
 The lab therefore compiles no traps, for 2%, and limits inlining only where the JVMs outnumber two thirds of the cores. It
 does the same for every backend. A service that has a machine to itself needs none of this.
 
+### That option stopped the servers for 100 ms
+
+Once the disk had stopped stalling, one or two seconds of each minute still had a write p99 over 100 ms. We blamed the members' collections, which do
+come in waves, and putting them out of step changed nothing. A watchdog thread in each process then showed a whole *server* standing still,
+and a profile of the time taken to reach a safepoint named the sort of its write buffer. Our first mend, to unroll an inner loop there, did nothing either.
+
+| Sorting 600,000 records, with a safepoint asked for every 5 ms | Longest wait for one |
+|---|---|
+| Default options | 4 ms |
+| `-XX:PerMethodTrapLimit=0` | 88 ms |
+| Both of the lab's trap options | 215 ms |
+
+So it was the lab's own option, and a deployed server never had the pause. The lab's servers now run without it. The next run of 70 s had no second over 20 ms.
+
 ## The collector, again
 
 - Shenandoah's control thread looks at the heap every millisecond. In 25 JVMs that was 0.45 cores; at 20 ms it is gone.

@@ -54,7 +54,8 @@ public final class JvmOptions {
 
   /**
    * By default a branch that was never taken is compiled as a trap. The first closed connection or
-   * fault then sends every JVM's hottest code back to the interpreter, all at the same moment.
+   * fault then sends every member's hottest code back to the interpreter, all at the same moment.
+   * Servers go without these, since they leave long loops with no safepoint, and a shard has some.
    */
   private static final List<String> NO_TRAPS =
       List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
@@ -78,7 +79,9 @@ public final class JvmOptions {
       return with(options, List.of("-XX:+UseSerialGC"), extra);
     }
     long roomyMib = Math.max(heapMib, Math.min(320 + 3 * heapMib, MACHINE_MIB / 3 / members));
-    return with(roomy(roomyMib, members), CONCURRENT, extra);
+    List<String> options = roomy(roomyMib, members);
+    options.addAll(NO_TRAPS);
+    return with(options, CONCURRENT, extra);
   }
 
   /** A first touch of a page can stall a virtual machine for longer than a read may take. */
@@ -86,7 +89,6 @@ public final class JvmOptions {
     List<String> options =
         new ArrayList<>(List.of("-Xms" + mib + "m", "-Xmx" + mib + "m", "-XX:+AlwaysPreTouch"));
     options.addAll(hugePages());
-    options.addAll(NO_TRAPS);
     if (3 * processes > 2 * CORES || CORES < 16) {
       options.addAll(LESS_INLINING);
     }
