@@ -21,10 +21,11 @@ processes, faults, record and checker.
 | A JSON field that the writer lacks survives | A second member with an older type puts, updates and compares-and-sets, at 1 B and 1 MiB |
 | A shard that lost every disk does not serve | Its replicas run on empty folders for 10 s under calls, in every run at least once. None may become ready, and no key may read as absent |
 | Hand-overs of leadership, calls held back under overload | Only by the rules above. Leaders make way by themselves between faults; a flood is 8,000 calls at once in one member |
-| 0.1.0's folders, servers and members work with this release's | Not in the audit: see [the upgrade](#the-upgrade-from-010) |
+| A patched value reads back whole | Each value has fixed text on both sides of its content, which grows, shrinks and is marked at varying places. All of it is compared wherever it is read |
+| An earlier release's folders, servers and members work with this one's; backups | Not in the audit: see the upgrades [from 0.2.0](#the-upgrade-from-020) and [from 0.1.0](#the-upgrade-from-010) |
 | Availability figures (3 s, 100 ms, 600 ms, 10 s) | **Not checked.** The audit's faults overlap, on a full machine. The lab measures them |
 
-Not covered either: power loss (`kill -9` leaves the page cache), wrong clocks, TLS, groups of five, `replace`, backups,
+Not covered either: power loss (`kill -9` leaves the page cache), wrong clocks, TLS, groups of five, `replace`, a backup under load,
 a directory partition that lost every disk, and which replica ends up leading.
 
 ## The checker
@@ -44,6 +45,51 @@ rolled all three disks of a shard back by a few seconds. In a 12 s run it report
 torn transactions, 9 requests applied twice, and swords both doubled and lost. The newer checks were made to fail too. A
 build that let a key change while its function ran on the second thread, and kept the stale result, gave 52 forks and 9
 torn transactions in 30 s. Servers of 0.1.0 on empty folders became ready, and gave 17,249 impossible orders.
+
+## Runs for 0.3.0
+
+Until 777f097 every write of the audit changed nearly all of its value's bytes, so it would have passed almost without a
+patch. With the new padding, 9,262 of 16,384 purses had a patch with content as their last write when one run was backed up.
+
+All on one 32-core virtual machine. The first two ran on six shared cores at the lowest priority. The upgrades had their
+folders in memory, and the others a real disk. A `p` marks `--partitions`.
+
+| Commit | Store | Members | `--rate` | Seed | Seconds | Answered | Faults | Wrong answers | Other violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.2.0 to e8b2ab1 | 2 shards | 6 | 1,500 | 8001 | 60 | 516,177 | 21 | 0 | 5 reads took 3.51 s, with a compiler on the same cores |
+| The same, members first | 2 shards | 6 | 1,200 | 8002 | | 188,519 | 2 | 0 | The last old replica stopped, as documented |
+| f6b77a6 | 3 shards | 400 | 4,000 | 7003 | 150 | 1,032,162 | 36 | 0 | |
+| f6b77a6 | 3 shards | 400 | 4,000 | 9303 | 150 | 1,285,247 | 31 | 0 | None by the rules, but [two keys starved](#found) (5) |
+| f6b77a6 | 3 shards, p | 8 | 8,000 | 9301 | 330 | 2,344,640 | 76 | 0 | |
+| f6b77a6 | PostgreSQL, p | 6 | 4,000 | 9302 | 330 | 1,297,662 | 86 | 0 | |
+| 0.2.0 to f6b77a6 | 2 shards | 6 | 4,000 | 9304 | 45 | 700,804 | 12 | 0 | **The last probe failed**: [finding 7](#found) |
+
+The simulation ran 100,015 fresh seeds on f6b77a6, from 7300001. Two failed, 7316012 and 7342050, both before their first
+call. Its set-up gives members 5 s to join, and a new coordinator admits nobody for the first 3. A join then waited 1.5 s and
+1.7 s, as one in a hundred of the model's quorum rounds may. In a scratch copy that waits longer, both seeds pass, and 0.2.0
+fails the first one too. The limit was left as it is. Ten searches for an order were given up, and so prove nothing.
+
+### The upgrade from 0.2.0
+
+A scratch copy of the audit chose a build for each process. 0.2.0 loaded 50,000 random values of 16 KB beside the audit's
+keys, into servers with small heaps, so that each replica had files in RocksDB's first and last levels. Under load the servers
+were replaced one at a time, and then half of the members. New and old members then rewrote the large values in turn, each
+comparing all that the other had left. During the faults each new member drew either build. Last came a backup, a restore
+into a new cluster, more load, and the usual last crash and read.
+
+In the wrong order, three new members ran against old servers, which were then replaced 5 to 10 s apart. Calls failed
+meanwhile. Once one shard's last old replica was sent a patch it stopped. Within 10 s of its upgrade only 5 requests were open.
+
+### What the review found besides
+
+- **A full merge held up flushes.** Universal compaction now and then rewrites everything, and RocksDB had one thread for
+  it. In a scale model, with 450 tables of 4 MB at 20 MB/s, the worst flush took 10.0 s and four took over 1 s. With a second
+  thread it took 2.4 s, and one did; f84b99c adds it. 0.2.0 was no better: 9.8 s, and 26. Single runs, on busy cores.
+- **A deleted value's last patch stayed** on disk and in new backups until the key was purged. Fixed in f84b99c. Bytes that a
+  write merely replaced can still stay in the key's older record.
+- **Tests.** `ThrottleTest`'s cases moved to `PacerTest` with their limits. One case there now starves for 6 s, not 5, and
+  accepts 4 starts a second, not 8, after the pacer's own constants. The lab's check of epochs now skips the keys through
+  which hosts meet. No other changed test is less strict.
 
 ## Runs for 0.2.0
 
@@ -141,3 +187,15 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
    round trips between starved processes, and that turns go to calls too old to finish; that was not traced. Nor is it
    known whether 0.1.0 did better, or whether the keys would have recovered. The two late calls, of 3.50 and 3.51 s, were
    writes on the large key in that stretch, and look like finding 3.
+
+   **0.3.0 eases this and does not end it.** Seed 7003 no longer showed it: at most 68 requests were open at full strength. With seed
+   9303, before any fault, the hottest key answered 121 of 299 commands, 24 of 544 transfers and 6 of 41 updates in 10 s. Under
+   faults and their retries it answered under a tenth of its writes for 90 s, and the busiest large key did no better. Both caught up
+   only after a kill of everything had cut the load. No call was late.
+6. **A restore into 0.2.0 lost every patch, and said nothing.** Commits with patches had a tag of their own, but a restore's
+   records did not, so the old servers stored patches and never read them. 980 of 1,000 keys came back with an older
+   value. Since e7ab90d a restore folds each patch into its row, and none does. The fault was never released.
+7. **A lambda can starve on a value that is larger than `maxMemoryBytes`.** Not fixed. The audit's probe drew a cap of 1 MiB, and a
+   write to its JSON value of 1 MiB ended as not applied ten times in a row. With two members on an idle cluster, `update` from the one
+   that does not own the key fails so under every move policy, in 0.2.0 too. With 64 MiB it takes under 0.1 s. The likely cause is
+   that the owner evicts the key while the code runs, which voids the swap. The audit can fail this way whenever its probe draws that cap.
