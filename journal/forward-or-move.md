@@ -23,7 +23,7 @@ machines' host was crowded, so the latencies are high throughout and only the co
 | | always | 42,492 | 211 ms | failed | 9% | 16,057 |
 
 On `roaming`, the adaptive policy gets as many local reads as always moving, with a twentieth of the moves. The hottest
-key did not move in any adaptive run. These are fixed rates: the sustained rate of each policy was not searched for.
+key did not move in any adaptive run. These are fixed rates; [the sustained ones](../docs/moves.md#the-policies-compared) were searched for later.
 
 ## The rules
 
@@ -41,6 +41,35 @@ for a largest sharer that has no majority. Three things were added.
 Learning for each table was not built. It would move a roaming player's key sooner, but most such keys get fewer than 12
 calls before the player moves again, so the move would not pay; `always` shows that it gains no local reads. A game that
 knows better calls `prefer`.
+
+## What overload showed
+
+The rules held for steady traffic, and failed for a key that was behind: [`hotkey`](hot-keys.md) past its limit moved 15 times in 14 s. The owner's own
+calls were counted in a byte that stopped at 100, and a turn brought thousands. A new owner also counted the calls that piled up while it
+loaded the key, and passed the key on after 12. Calls behind a load or a backlog now count for nobody (aa63a75).
+
+After any pause, the rule for load shed the one key that was all of the load. It compared the key's rate, over a stretch with the
+pause in it, with the load of the last second. It now takes the key's share of the calls in one stretch (7c6b19f).
+
+## A move costs more than twelve forwards
+
+On `roaming` with 4 members, the default saved 31 forwards for each move, and still used more CPU than never moving: the coordinators took
+1.1 cores against 0.3. Moves came one by one, and each had a synced log entry to itself. Raising the bar would have broken the 20 calls within which
+a player is followed. Instead all owners hand over at the same multiples of 50 ms of the wall clock, and a key that is called again before then leaves at once (69f72d2).
+Write p99 in ms and cores, in alternate steps of one run on 8 cores:
+
+| Offered | One by one | In rounds |
+|---|---|---|
+| 200,000 | 14, 12; 6.0 cores | 9.2, 10; 5.4 cores |
+| 250,000 | 18, 16; 6.0 | 13, 16; 5.8 |
+| 300,000 | 28, 24; 6.3 | 14, 26; 6.1 |
+
+With 8 members the machine was saturated, and the steps showed no difference.
+
+## Nothing for `unsticky`
+
+With 4 members an operation costs 0.76 forwards and 0.02 to 0.06 look-ups at the directory. With 8, system calls were over a third of the engines' time. A computed home could
+save only the look-ups, and only after a move for each key. Sharing a forward among one turn's reads of a key would save about 5% of reads, by arithmetic. Neither was built.
 
 ## Hints
 

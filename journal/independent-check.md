@@ -179,7 +179,7 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
    in 8 s. The audit retries every 3.5 s with no back-off, and one member in six registers no procedures. The cause was a
    receipt look-up that each loan voided, [fixed in 6f9d82c](transactions.md#a-write-that-starved-behind-loans). The one
    48-member run since was clean, but it was shorter and had more cores.
-5. **Overload can still starve a hot key.** Not fixed. In the first 400-member run on 76c5ee8, before any fault, the
+5. **Overload can still starve a hot key.** [Traced and fixed](starved-keys.md) after 0.2.0. In the first 400-member run on 76c5ee8, before any fault, the
    hottest key answered 15 writes a second of 33 tries, and 30 s later 0.5 of 190. It then stayed near 6 of 400. The
    busiest large key fell from 8 a second to under 1. Most of the tries were retries, every 3.5 s with no back-off. In
    the last 50 s the hottest key answered 173 of 8,337 commands, 21 of 6,537 transfers and none of 1,835 wider

@@ -14,8 +14,8 @@ encoding, and every forwarded call and every write of that member waited meanwhi
 | **Run it on one second thread, from 128 KiB** | Chosen |
 
 The first two were not built. Safety rests on one rule: the effect counts only if the key still has the very value that it was
-computed from. Making the key's other writes wait only saves work. Transactions stay on the engine, since a lender fences its key
-after a second. A large commit still holds up its shard's log. Beside back-to-back 4 MiB JSON commands, small reads now have a p99 of
+computed from. Making the key's other writes wait only saves work. Transactions at first stayed on the engine, since a lender fences its key
+after a second. Since 72438ab they go to the second thread too, ahead of all that wait there; one that borrows all of its keys still does not. A large commit still holds up its shard's log. Beside back-to-back 4 MiB JSON commands, small reads now have a p99 of
 1.2 ms and small writes 13 ms; the same was not timed before the change.
 
 ## What the first version got wrong

@@ -55,7 +55,7 @@ safety. Lambdas that wait in one process share a reservation. One key took 60,00
 ## What is still slow
 
 A *lent* key takes one transaction for each commit. In `trades` the hottest player is in about 100 transfers a second, and
-that sets the sustained rate. Past it, the key's queue refuses borrowers after 150 ms so that they hold nothing else up.
+that set the sustained rate until [such a player led its own transfers](hot-keys.md). Past that limit, the key's queue refuses borrowers after 150 ms so that they hold nothing else up.
 
 ## A write that starved behind loans
 
