@@ -49,6 +49,18 @@ So the rest is a matter of cores. In the last row the steady seconds had waits o
 
 The price is a start that is 1 to 3 s longer. The slowest machines then needed 8 to 9 s for a step of the restart, not 7.
 
+## Not the end of the errors
+
+Two later runs of the second row had 202 and 8 errors. The records of who served what showed that both bursts of the 202 began in the second in which the hottest key, with
+4,000 calls a second, went to a member on the slowest machine. One of those two times its JVM was ten minutes old, so that is not cold code. A freed key goes to whoever
+asks first, however short of CPU it is. Letting a lagging member pass such a key by was not tried. With the 400 members on 50 machines there was no error, and the longest wait was 458 ms.
+
+The ten-minute run first failed its check with 100 violations. We had allowed 20 ms for the clocks before measuring them. They had drifted 33.5 ms apart, and
+the first example was between the two extremes. With 35 ms the same records have none.
+
+When the steady write p99 then rose from 33 to 88 ms, we suspected a JVM option that had just been taken from the servers. Putting it back gave about 100 ms. The hosts
+were stealing up to 20% of the servers' time.
+
 ## The lab's share
 
 Two faults of the lab were in those figures (819543f), so the first row overstates what the product has gained.

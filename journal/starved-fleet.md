@@ -112,5 +112,7 @@ had grown past the 10 s after which a member gives a claim up, so it answered on
 | 0.2.0 | 9 | 9% | 50% | 222 | 1 |
 | The last row's variants | 29 | 33% | 51% | 34 | 2 |
 
+A last round, of the landed code on 13 machines against 0.2.0 on 12, gave 39% against 14% after 40 to 60 s, and 40 lost leases against 240. None of the 13 failed to load, and 3 of the 12 did.
+
 So the fleet comes back sooner and surely, but it is not quick. What is left is CPU. Of a recovering member's time, the engine had 42%, the
 lab's load 26% and the compiler 16%, and the engine's profile was flat. On all but the fastest machines this rate is about all that the warm fleet can carry.
