@@ -60,7 +60,8 @@ pieces of 1 MiB, and a large commit is logged once (cc486c6). 32 MiB then took 0
 
 ## Thirty minutes showed no leak, and did not show the disk's plateau
 
-[docs/store.md](../docs/store.md#thirty-minutes-of-load) has the run. An earlier one, on 0.1.0, gave the same picture, but its
+On 0.2.0, 4 members ran 10,000 operations a second on 100,000 keys. From minute 6 to 29, the archived receipts stayed between 4,419 and 4,881, the store's
+records at 65 to 66 MB, a coordinator's live heap at 18 to 21 MiB and a shard server's at 30 to 98. [docs/store.md](../docs/store.md#thirty-minutes-of-load) has today's run. An earlier one, on 0.1.0, gave the same picture, but its
 members' heaps seemed to jump by 4 MiB. That was dead space that the serial collector leaves in place as arrays, so the
 second run forbids it. Two classes grew from sample to sample. One is `Traffic`, of which a key has one at most: 18,500 for
 25,000 keys by the end, and slowing. The other is `long[]`, about 1,600 in all, which we took for the lab's figures for each
