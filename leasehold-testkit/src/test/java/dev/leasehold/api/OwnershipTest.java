@@ -11,6 +11,8 @@ import dev.leasehold.Owner;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +78,26 @@ class OwnershipTest extends ClusterTest {
     }
     assertThat(small.leasehold().stats().ownedBytes()).isLessThan(210_000);
     assertThat(small.blobs().get("cold0")).hasSize(1000);
+  }
+
+  @Test
+  void aSlowLambdaEndsThoughItsValueIsLargerThanItsOwnersMemory() {
+    Game small = Game.of(cluster.member(builder -> builder.maxMemoryBytes(100_000)));
+    byte[] value = new byte[200_000];
+    small.blobs().put("k", value);
+    AtomicInteger runs = new AtomicInteger();
+    small
+        .blobs()
+        .update(
+            "k",
+            blob -> {
+              runs.incrementAndGet();
+              LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+              blob[0]++;
+              return blob;
+            });
+    assertThat(runs).hasValue(1);
+    assertThat(a.blobs().get("k")[0]).isOne();
   }
 
   @Test

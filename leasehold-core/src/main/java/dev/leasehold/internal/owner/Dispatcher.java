@@ -160,6 +160,10 @@ final class Dispatcher {
       work.endReservation(nowNanos);
       agenda.wake(work);
     }
+    if (work.swapDueNanos != 0 && nowNanos >= work.swapDueNanos) {
+      work.swapDueNanos = 0;
+      agenda.wake(work);
+    }
     if (!work.queue.isEmpty() || !work.heldReads.isEmpty()) {
       while (!work.queue.isEmpty() && work.queue.element().answered) {
         dequeue(work);
@@ -261,7 +265,11 @@ final class Dispatcher {
     work.reservedBy = job.forward.fromMember();
     work.heldSinceNanos = nowNanos;
     work.reservedUntilNanos = untilNanos;
-    jobs.answer(job, new Result.Reserved(work.entry.lastWrite, work.draft().value));
+    work.swapDueNanos = Math.max(work.swapDueNanos, job.expiresNanos);
+    if (work.lastWrite == 0) {
+      work.lastWrite = context.nextNumber();
+    }
+    jobs.answer(job, new Result.Reserved(work.lastWrite, work.draft().value));
   }
 
   /** Borrows a transaction's next key. The key that it runs on goes on working meanwhile. */

@@ -59,7 +59,7 @@ final class Lender {
       work.entry.publish(work.entry.committed());
     } else {
       work.replaceLedger(entries, row.ledger());
-      work.entry.lastWrite = context.nextNumber();
+      work.wrote(0);
       entries.publish(work.entry, row.version(), Value.of(row.value()));
     }
     agenda.wake(work);

@@ -71,6 +71,15 @@ final class Work extends Roster.Item {
    */
   long reservationNanos = SHORTEST_RESERVATION_NANOS;
 
+  /** Names the newest state, for conditional swaps; 0 if nobody has been told of it. */
+  long lastWrite;
+
+  /**
+   * Until when a lambda's result on the newest state may still come, or 0. The key is not idle
+   * before that, since an eviction would void the result, and might do so on every try.
+   */
+  long swapDueNanos;
+
   /** The write whose code is running on the sideline, for which the other writes wait. */
   @Nullable Job aside;
 
@@ -114,6 +123,12 @@ final class Work extends Roster.Item {
       heirReason = reason;
       jobsBeforeHeir = queue.size() + 1;
     }
+  }
+
+  /** Notes a new state, which voids the lambdas that are running on the one before. */
+  void wrote(long name) {
+    lastWrite = name;
+    swapDueNanos = 0;
   }
 
   /** Learns from a lambda's result. Reservations that all lapse make every caller try again. */
@@ -182,6 +197,7 @@ final class Work extends Roster.Item {
         && queue.isEmpty()
         && heldReads.isEmpty()
         && reservedBy == 0
+        && swapDueNanos == 0
         && aside == null
         && heir == null
         && lookups == 0

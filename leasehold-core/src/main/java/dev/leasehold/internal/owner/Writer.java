@@ -116,7 +116,7 @@ final class Writer {
   }
 
   private void swap(Job job, Ask.Swap swap, Work work) {
-    if (swap.after() != 0 && swap.after() != work.entry.lastWrite) {
+    if (swap.after() != 0 && swap.after() != work.lastWrite) {
       jobs.answer(job, Result.Plain.CONFLICT);
       return;
     }
@@ -150,7 +150,7 @@ final class Writer {
       }
     }
     if (work != null) {
-      work.entry.lastWrite = job.forward.call();
+      work.wrote(job.forward.call());
     }
     commit(job, result, resultBytes, work);
   }
