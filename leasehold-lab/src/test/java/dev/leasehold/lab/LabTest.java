@@ -126,6 +126,17 @@ class LabTest {
     }
   }
 
+  @Test
+  void aClusterThatIsToldToStopHasNoServerLeftWhenItEnds() throws Exception {
+    try (Processes processes = new Processes(folder.resolve("test"), List.of())) {
+      Process up = startCluster(processes);
+      List<ProcessHandle> started = up.descendants().toList();
+      up.toHandle().destroy();
+      up.waitFor();
+      assertThat(started).hasSizeGreaterThan(6).noneMatch(ProcessHandle::isAlive);
+    }
+  }
+
   private CompletableFuture<Integer> inThread(String line) {
     return CompletableFuture.supplyAsync(() -> execute(line), task -> new Thread(task).start());
   }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -57,10 +59,19 @@ public final class ClusterUpCommand implements Callable<Integer> {
           Ctrl-C stops it and keeps the data; delete %s to start afresh.
           """,
           Cluster.coordinators(cluster.file()), cluster.access().clusterFile(), folder);
-      while (true) {
-        Thread.sleep(CHECK_MILLIS);
+      CountDownLatch stopping = new CountDownLatch(1);
+      // The ports must be free by the time that the command returns, or the next one is refused.
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread(
+                  () -> {
+                    stopping.countDown();
+                    processes.close();
+                  }));
+      while (!stopping.await(CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
         cluster.checkRunning();
       }
+      return 0;
     }
   }
 }
