@@ -80,7 +80,7 @@ public final class Launcher {
             connector,
             records.toString(),
             audit);
-    return new MemberProcess(processes, name, options, settings);
+    return new MemberProcess(processes, name, JvmOptions.outOfStep(options, member), settings);
   }
 
   /** Reads every key through fresh members, which can only get it from the store. */

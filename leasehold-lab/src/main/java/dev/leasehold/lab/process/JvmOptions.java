@@ -84,6 +84,18 @@ public final class JvmOptions {
     return with(options, CONCURRENT, extra);
   }
 
+  /**
+   * Returns one member's options. Members that start together and allocate alike would all collect
+   * at once, as those of a real fleet do not, and each collection wants a core.
+   */
+  public static List<String> outOfStep(List<String> options, int member) {
+    List<String> own = new ArrayList<>(options);
+    if (options.containsAll(CONCURRENT) && options.contains("-XX:+UseShenandoahGC")) {
+      own.add("-XX:ShenandoahMinFreeThreshold=" + (10 + 2 * (member % 16)));
+    }
+    return own;
+  }
+
   /** A first touch of a page can stall a virtual machine for longer than a read may take. */
   private static List<String> roomy(long mib, int processes) {
     List<String> options =
