@@ -26,7 +26,9 @@ processes, faults, record and checker.
 | Availability figures (3 s, 100 ms, 600 ms, 10 s) | **Not checked.** The audit's faults overlap, on a full machine. The lab measures them |
 
 Not covered either: power loss (`kill -9` leaves the page cache), wrong clocks, TLS, groups of five, `replace`, a backup under load,
-a directory partition that lost every disk, and which replica ends up leading.
+a directory partition that lost every disk, and which replica ends up leading. Some members get a small `maxMemoryBytes` or
+`maxInFlight`, but nothing checks that memory stays near its cap, or that a call refused as overload had to be: see
+[finding 8](#found). Nor does the audit call `owner`, or check where `prefer` leaves a key.
 
 ## The checker
 
@@ -69,6 +71,27 @@ call. Its set-up gives members 5 s to join, and a new coordinator admits nobody 
 1.7 s, as one in a hundred of the model's quorum rounds may. In a scratch copy that waits longer, both seeds pass, and 0.2.0
 fails the first one too. The limit was left as it is. Ten searches for an order were given up, and so prove nothing.
 
+### After the fix for finding 7
+
+Each ran on 44ac334, once, inside an 8-core virtual machine of its own.
+
+| Store | Members | `--rate` | Seed | Seconds | Answered | Faults | Wrong answers | Other violations |
+|---|---|---|---|---|---|---|---|---|
+| 3 shards, p | 8 | 8,000 | 11001 | 600 | 4,592,196 | 129 | 0 | |
+| 3 shards, p | 8 | 8,000 | 11002 | 600 | 4,395,917 | 123 | 0 | |
+| PostgreSQL, p | 6 | 4,000 | 11003 | 600 | 2,509,280 | 158 | 0 | |
+| 2 shards | 48 | 1,000 | 11004 | 600 | 955,493 | 149 | 0 | |
+
+The last rate is lower than those of the 48-member runs for 0.1.0, so that run does not clear findings 3 and 5.
+
+The simulation passed 100,000 fresh seeds, from 11000001, and gave up seven searches. Of 100,000 more, from 11100001, on the scratch
+build of [finding 8](#found), seed 11120466 failed, and ten searches were given up. That seed fails on 44ac334 too, in the set-up
+like the two above: a join was still waiting at 5 s.
+
+Reading the fix showed no way to lose an update. A key whose work has ended has no name for its state, so a late result
+conflicts and its lambda runs again. `cluster up` was stopped ten times, by SIGTERM and by Ctrl-C's signal in turn. It left no
+process, and started again at once.
+
 ### The upgrade from 0.2.0
 
 A scratch copy of the audit chose a build for each process. 0.2.0 loaded 50,000 random values of 16 KB beside the audit's
@@ -89,7 +112,9 @@ meanwhile. Once one shard's last old replica was sent a patch it stopped. Within
   write merely replaced can still stay in the key's older record.
 - **Tests.** `ThrottleTest`'s cases moved to `PacerTest` with their limits. One case there now starves for 6 s, not 5, and
   accepts 4 starts a second, not 8, after the pacer's own constants. The lab's check of epochs now skips the keys through
-  which hosts meet. No other changed test is less strict.
+  which hosts meet. `MovesTest`, which is new, first held each member under 1.5 times a fair share of the calls, and since
+  aa63a75 under twice. The hottest key alone is 1.26 shares, so that is reasonable, but it accepts 25% where the docs measured 18%.
+  No other changed test is less strict.
 
 ## Runs for 0.2.0
 
@@ -195,7 +220,23 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
 6. **A restore into 0.2.0 lost every patch, and said nothing.** Commits with patches had a tag of their own, but a restore's
    records did not, so the old servers stored patches and never read them. 980 of 1,000 keys came back with an older
    value. Since e7ab90d a restore folds each patch into its row, and none does. The fault was never released.
-7. **A lambda can starve on a value that is larger than `maxMemoryBytes`.** Not fixed. The audit's probe drew a cap of 1 MiB, and a
+7. **A lambda can starve on a value that is larger than `maxMemoryBytes`.** The audit's probe drew a cap of 1 MiB, and a
    write to its JSON value of 1 MiB ended as not applied ten times in a row. With two members on an idle cluster, `update` from the one
-   that does not own the key fails so under every move policy, in 0.2.0 too. With 64 MiB it takes under 0.1 s. The likely cause is
-   that the owner evicts the key while the code runs, which voids the swap. The audit can fail this way whenever its probe draws that cap.
+   that does not own the key failed so under every move policy, in 0.2.0 too. The owner evicted the key while the code ran, which
+   voided the swap.
+
+   **Fixed in cf0a5e9.** Two members with caps of 1 MiB updated values of 1 and 4 MiB, with lambdas of 0, 100 and 600 ms, under each
+   policy. All 72 updates applied once; with the fix taken out, the 48 slow ones failed. Five lambdas of 800 ms on a key that the other
+   member owned each ran once. Under `ALWAYS_MOVE`, two members' slow lambdas on one key can still void each other: two updates took
+   24 runs, and one of them 2.6 s.
+8. **Since cf0a5e9, a retried lambda keeps its key for a whole timeout.** Open in 44ac334. Only a new write or the deadline ends the wait
+   for a lambda's result, and a retry that is answered from its receipt writes nothing. Until then the key cannot be evicted, and counts
+   among the twice `maxInFlight` keys that may have work. One thread updated 1,000 keys under request ids, then retried each once:
+
+   | During the retries | Without cf0a5e9 | 44ac334 | Scratch build |
+   |---|---|---|---|
+   | Most memory held, with values of 256 KiB and a cap of 16 MiB | 15.5 MiB | **177 MiB** | 15.5 MiB |
+   | Calls not applied, with `maxInFlight` 64 and a cap of 100 kB | 0 | **691** | 0 |
+
+   No value was wrong, and the memory was free 4 s later. A longer `timeout` would hold more. The scratch build ends the wait as soon as
+   `Writer.run` gets a swap on the newest state, and also passes finding 7's 72 updates.
