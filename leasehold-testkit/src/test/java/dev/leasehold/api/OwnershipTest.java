@@ -8,7 +8,9 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Owner;
+import dev.leasehold.RequestId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -98,6 +100,21 @@ class OwnershipTest extends ClusterTest {
             });
     assertThat(runs).hasValue(1);
     assertThat(a.blobs().get("k")[0]).isOne();
+  }
+
+  @Test
+  void retriedLambdasLeaveTheirKeysFreeToBeEvicted() {
+    Game small =
+        Game.of(
+            cluster.member(
+                builder -> builder.maxMemoryBytes(100_000).timeout(Duration.ofMinutes(1))));
+    for (int i = 0; i < 50; i++) {
+      RequestId id = RequestId.of("order-" + i, Instant.now());
+      for (int attempt = 0; attempt < 2; attempt++) {
+        small.blobs().update("k" + i, unused -> new byte[10_000], id);
+      }
+    }
+    assertThat(small.leasehold().stats().ownedBytes()).isLessThan(200_000);
   }
 
   @Test

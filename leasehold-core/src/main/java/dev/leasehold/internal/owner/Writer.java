@@ -52,6 +52,10 @@ final class Writer {
 
   /** Runs a job that has all of its loans. {@code work} is null if it has borrowed every key. */
   void run(Job job, Ask.Write write, @Nullable Work work) {
+    if (work != null && write instanceof Ask.Swap swap && swap.after() == work.lastWrite) {
+      // A retry that is answered from its receipt writes nothing, and must free the key too.
+      work.swapDueNanos = 0;
+    }
     if (job.archived != null) {
       // The commit that stored it may be so new that its owner still shows the value from before.
       // A commit of our own lands only once no owner does.
