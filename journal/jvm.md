@@ -74,4 +74,21 @@ So it was the lab's own option, and a deployed server never had the pause. The l
 - A 2 GiB heap that is allocated from end to end seemed sure to cost cache misses, so we tried a serial collector with a 3 MiB
   young space. At 900,000/s the engines' user time fell only from 5.6 to 5.1 cores, and the pauses added 1.2.
 
+### Collections that come in waves
+
+Sixteen members that start together and allocate 230 MB a second each fill their heaps together. At 2,600,000/s the logs showed all of them marking within
+the same two seconds, every 7 s, and the read p99 of those seconds was 3 to 14 ms, against 1.8 between them. [An earlier trial](wake-ups.md#both-gaps-again-measured-better), at 1,100,000/s,
+had found no gain in parting them. The lab now starts each member's collections at a different fullness of its heap.
+
+| 2,300,000/s, in this order, on a host that was getting slower | Read p99, p99.9 | Write p99, p99.9 |
+|---|---|---|
+| Out of step | 3.2, 7.0 ms | 12, 22 ms |
+| In step | 4.7, 95 ms | 48, 255 ms |
+| Out of step, and without pacing or class unloading | 4.2, 11 ms | 15, 28 ms |
+
+Three runs are thin evidence, and the gain is in the far tail. It was kept because a real fleet does not collect in step either.
+
+JDK 25 was expected to help. With compact object headers it gave the same p99s up to 1,500,000/s, and its generational Shenandoah gave 5.8 and 37 ms at 2,500,000/s, where 17 had just
+given 3.9 and 27. One run each.
+
 What the engines spend their time on is in [wake-ups.md](wake-ups.md).

@@ -85,6 +85,22 @@ senders come, between 250 and 400 µs.
 | Members' collections out of step, and without pacing | No gain in two pairs of runs, though all 16 do collect within the same two seconds |
 | Each engine pinned to a core, as a diagnosis | Its user time fell by a quarter. It otherwise changes core about 400 times a second. The lab does not pin |
 
+## What is left
+
+At 2,300,000/s an engine takes about 3,000 turns a second. Of its time, 27% is writing to sockets and 7% reading them, nearly all in the kernel's TCP, and 6% is cache misses in
+the map of keys. No other method of ours reaches 2%. We suspected the owner of the hottest bank, but it serves 37,000 calls a second where the others serve 21,000 to 31,000, and turns as often.
+
+At 300,000/s a member sends about eight messages a millisecond to fifteen peers, so hardly any share a write, however long it rests within the limits. Settings were switched every 2 s, five times each:
+
+| Longest gap between turns; gap between rounds | Median cores | Read, write p99 |
+|---|---|---|
+| **400 µs; 1.5 ms** | 7.8 | 1.05, 3.6 ms |
+| 550 µs; 1.5 ms | 8.0 | 1.17, 3.8 ms |
+| 550 µs; 2 ms | 7.1 | 1.17, 4.2 ms |
+| 700 µs; 2 ms | 7.1 | 1.17, 4.2 ms |
+
+Single slots ran from 6.3 to 9.1 cores, so the saving is no larger than the drift. Longer rounds cost write latency near the tight limits, and were not taken.
+
 ## A lock that we had added
 
 The bound on send buffers asked Netty's allocator for its size before every message, and that takes each arena's lock. It was
