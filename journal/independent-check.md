@@ -92,6 +92,18 @@ Reading the fix showed no way to lose an update. A key whose work has ended has 
 conflicts and its lambda runs again. `cluster up` was stopped ten times, by SIGTERM and by Ctrl-C's signal in turn. It left no
 process, and started again at once.
 
+### After the fix for finding 8
+
+Each ran on 7a97d07, once, inside an 8-core virtual machine of its own.
+
+| Store | Members | `--rate` | Seed | Seconds | Answered | Faults | Wrong answers | Other violations |
+|---|---|---|---|---|---|---|---|---|
+| 3 shards, p | 8 | 8,000 | 12001 | 420 | 3,154,064 | 93 | 0 | |
+| PostgreSQL, p | 6 | 4,000 | 12002 | 420 | 1,859,898 | 112 | 0 | |
+
+The simulation passed 100,000 fresh seeds, from 12000001, and gave up ten searches. Reading the fix showed no way to lose an
+update or to keep a key past a timeout, but it showed [finding 9](#found).
+
 ### The upgrade from 0.2.0
 
 A scratch copy of the audit chose a build for each process. 0.2.0 loaded 50,000 random values of 16 KB beside the audit's
@@ -228,15 +240,29 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
    **Fixed in cf0a5e9.** Two members with caps of 1 MiB updated values of 1 and 4 MiB, with lambdas of 0, 100 and 600 ms, under each
    policy. All 72 updates applied once; with the fix taken out, the 48 slow ones failed. Five lambdas of 800 ms on a key that the other
    member owned each ran once. Under `ALWAYS_MOVE`, two members' slow lambdas on one key can still void each other: two updates took
-   24 runs, and one of them 2.6 s.
-8. **Since cf0a5e9, a retried lambda keeps its key for a whole timeout.** Open in 44ac334. Only a new write or the deadline ends the wait
+   24 runs, and one of them 2.6 s. When the 72 were repeated on 7a97d07, **one of those two timed out** as not applied, and the two
+   took 46 runs. The other 71 applied once.
+8. **Since cf0a5e9, a retried lambda keeps its key for a whole timeout.** In 44ac334 only a new write or the deadline ends the wait
    for a lambda's result, and a retry that is answered from its receipt writes nothing. Until then the key cannot be evicted, and counts
    among the twice `maxInFlight` keys that may have work. One thread updated 1,000 keys under request ids, then retried each once:
 
-   | During the retries | Without cf0a5e9 | 44ac334 | Scratch build |
+   | During the retries | Without cf0a5e9 | 44ac334 | 7a97d07 |
    |---|---|---|---|
    | Most memory held, with values of 256 KiB and a cap of 16 MiB | 15.5 MiB | **177 MiB** | 15.5 MiB |
    | Calls not applied, with `maxInFlight` 64 and a cap of 100 kB | 0 | **691** | 0 |
 
-   No value was wrong, and the memory was free 4 s later. A longer `timeout` would hold more. The scratch build ends the wait as soon as
-   `Writer.run` gets a swap on the newest state, and also passes finding 7's 72 updates.
+   No value was wrong, and the memory was free 4 s later. A longer `timeout` would hold more.
+
+   **Fixed in 7a97d07**, as first tried in a scratch build: the wait ends as soon as `Writer.run` gets a swap on the newest state.
+9. **Since 7a97d07, one member's retry voids another's slow lambda.** Open in 7a97d07. A key has one wait for all lambdas on its
+   newest state, and the retry ends it. The key's work then ends, and with it the state's name, even with memory to spare. One member
+   updated a value of 200 kB with a lambda of 300 ms, while another called `update` on the key every 100 ms:
+
+   | The other member's calls | 44ac334 | 7a97d07 |
+   |---|---|---|
+   | Retries of one applied request | 6 of 6 applied, in one run each | **6 of 6 timed out**, after ten runs each |
+   | New writes | 3 of 3 timed out | 3 of 3 timed out |
+
+   No value was wrong. A retry now costs a slow lambda what a new write does, and functions must be quick, so no promise is
+   broken. In a scratch build a swap ends the wait only if no other member has reserved that state. There all 6 applied in one run, and
+   finding 8 stayed fixed. That build had no audit or simulation.
