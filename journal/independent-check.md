@@ -254,7 +254,7 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
    No value was wrong, and the memory was free 4 s later. A longer `timeout` would hold more.
 
    **Fixed in 7a97d07**, as first tried in a scratch build: the wait ends as soon as `Writer.run` gets a swap on the newest state.
-9. **Since 7a97d07, one member's retry voids another's slow lambda.** Open in 7a97d07. A key has one wait for all lambdas on its
+9. **Since 7a97d07, one member's retry voids another's slow lambda.** A key has one wait for all lambdas on its
    newest state, and the retry ends it. The key's work then ends, and with it the state's name, even with memory to spare. One member
    updated a value of 200 kB with a lambda of 300 ms, while another called `update` on the key every 100 ms:
 
@@ -265,4 +265,5 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
 
    No value was wrong. A retry now costs a slow lambda what a new write does, and functions must be quick, so no promise is
    broken. In a scratch build a swap ends the wait only if no other member has reserved that state. There all 6 applied in one run, and
-   finding 8 stayed fixed. That build had no audit or simulation.
+   finding 8 stayed fixed. That build was not taken, since the cause lay elsewhere: cf0a5e9 had moved the state's name from the key's entry to its
+   work, to save 8 bytes a key. **It is back in the entry**, so the wait now decides only whether the key may be evicted.

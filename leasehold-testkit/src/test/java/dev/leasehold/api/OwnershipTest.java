@@ -118,6 +118,31 @@ class OwnershipTest extends ClusterTest {
   }
 
   @Test
+  void aRetryThatWritesNothingDoesNotVoidAnotherMembersLambda() {
+    RequestId id = RequestId.of("order", Instant.now());
+    a.blobs().update("k", unused -> new byte[200_000], id);
+    CompletableFuture<Void> running = new CompletableFuture<>();
+    CompletableFuture<Void> retried = new CompletableFuture<>();
+    AtomicInteger runs = new AtomicInteger();
+    var slow =
+        b.blobs()
+            .async()
+            .update(
+                "k",
+                blob -> {
+                  runs.incrementAndGet();
+                  running.complete(null);
+                  retried.join();
+                  return blob;
+                });
+    running.join();
+    a.blobs().update("k", unused -> new byte[200_000], id);
+    retried.complete(null);
+    assertThat(slow.join()).hasSize(200_000);
+    assertThat(runs).hasValue(1);
+  }
+
+  @Test
   void theReceiptsInAKeysRowCountAsItsMemory() {
     Command<Long, Void, byte[]> report =
         new Command<>(

@@ -266,10 +266,7 @@ final class Dispatcher {
     work.heldSinceNanos = nowNanos;
     work.reservedUntilNanos = untilNanos;
     work.swapDueNanos = Math.max(work.swapDueNanos, job.expiresNanos);
-    if (work.lastWrite == 0) {
-      work.lastWrite = context.nextNumber();
-    }
-    jobs.answer(job, new Result.Reserved(work.lastWrite, work.draft().value));
+    jobs.answer(job, new Result.Reserved(work.entry.lastWrite, work.draft().value));
   }
 
   /** Borrows a transaction's next key. The key that it runs on goes on working meanwhile. */

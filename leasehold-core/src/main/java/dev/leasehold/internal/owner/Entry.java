@@ -50,6 +50,9 @@ public final class Entry {
 
   long version;
 
+  /** Names the newest write, for conditional swaps. */
+  long lastWrite;
+
   /** The encoded {@link Ledger} while there is no work; null until the key is loaded. */
   byte @Nullable [] ledger;
 

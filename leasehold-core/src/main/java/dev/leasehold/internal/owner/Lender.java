@@ -59,7 +59,7 @@ final class Lender {
       work.entry.publish(work.entry.committed());
     } else {
       work.replaceLedger(entries, row.ledger());
-      work.wrote(0);
+      work.wrote(context.nextNumber());
       entries.publish(work.entry, row.version(), Value.of(row.value()));
     }
     agenda.wake(work);

@@ -94,6 +94,7 @@ final class Ownership {
     if (row.ledger().length == 0) {
       row = new Row(row.version(), 0, Ledger.blank(claim.horizonMillis()), row.value());
     }
+    work.entry.lastWrite = context.nextNumber();
     entries.load(work.key, work.entry, row);
     agenda.wake(work);
   }

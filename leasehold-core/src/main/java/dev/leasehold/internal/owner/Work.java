@@ -71,9 +71,6 @@ final class Work extends Roster.Item {
    */
   long reservationNanos = SHORTEST_RESERVATION_NANOS;
 
-  /** Names the newest state, for conditional swaps; 0 if nobody has been told of it. */
-  long lastWrite;
-
   /**
    * Until when a lambda's result on the newest state may still come, or 0. The key is not idle
    * before that, since an eviction would void the result, and might do so on every try.
@@ -127,7 +124,7 @@ final class Work extends Roster.Item {
 
   /** Notes a new state, which voids the lambdas that are running on the one before. */
   void wrote(long name) {
-    lastWrite = name;
+    entry.lastWrite = name;
     swapDueNanos = 0;
   }
 

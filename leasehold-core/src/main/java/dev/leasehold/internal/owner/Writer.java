@@ -52,7 +52,7 @@ final class Writer {
 
   /** Runs a job that has all of its loans. {@code work} is null if it has borrowed every key. */
   void run(Job job, Ask.Write write, @Nullable Work work) {
-    if (work != null && write instanceof Ask.Swap swap && swap.after() == work.lastWrite) {
+    if (work != null && write instanceof Ask.Swap swap && swap.after() == work.entry.lastWrite) {
       // A retry that is answered from its receipt writes nothing, and must free the key too.
       work.swapDueNanos = 0;
     }
@@ -120,7 +120,7 @@ final class Writer {
   }
 
   private void swap(Job job, Ask.Swap swap, Work work) {
-    if (swap.after() != 0 && swap.after() != work.lastWrite) {
+    if (swap.after() != 0 && swap.after() != work.entry.lastWrite) {
       jobs.answer(job, Result.Plain.CONFLICT);
       return;
     }
