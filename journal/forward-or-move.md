@@ -66,6 +66,21 @@ Write p99 in ms and cores, in alternate steps of one run on 8 cores:
 
 With 8 members the machine was saturated, and the steps showed no difference.
 
+## Sweeps that measured the disk
+
+A sweep keeps its records in `/dev/shm` only if there is ample room, and otherwise puts them on the servers' disk without saying so. From `--rate 250000`, 16 GiB is too little.
+The first sweeps of 0.3.0 ran so, with a gigabyte of dirty pages. Rates that held for 5 s then failed over 30 s, with write p99s of hundreds of milliseconds.
+Both workloads were started again with 28 GiB; `unsticky`, from 100,000, had fitted. Thousands a second, where a dash held no rate:
+
+| Records on disk | `pingpong`, `adaptive` | `never-move` | `roaming`, `adaptive` | `never-move` |
+|---|---|---|---|---|
+| 0.3.0 | –, 333 | –, – | 333, 333, 302 | 302, 293, 281 |
+
+The sweeps of 69f72d2 used the same command, so they probably had this fault too. They gave 107% on `pingpong` (78% in the first five pairs of nine), 114% on `roaming` and 96% on `unsticky`.
+
+The second set gave 86% on `pingpong`. Its six pairs were fixed beforehand, and none was added. One machine's rates fell from 689 to 187 within a pair, and stayed at 237 for both
+policies; the median of the pairs' own ratios is 94%. At 250,000 a second the default used a median of 4.6 cores, and `never-move` 4.5. So the sweeps cannot tell a small real cost from noise.
+
 ## Nothing for `unsticky`
 
 With 4 members an operation costs 0.76 forwards and 0.02 to 0.06 look-ups at the directory. With 8, system calls were over a third of the engines' time. A computed home could
