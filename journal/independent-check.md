@@ -71,38 +71,44 @@ call. Its set-up gives members 5 s to join, and a new coordinator admits nobody 
 1.7 s, as one in a hundred of the model's quorum rounds may. In a scratch copy that waits longer, both seeds pass, and 0.2.0
 fails the first one too. The limit was left as it is. Ten searches for an order were given up, and so prove nothing.
 
-### After the fix for finding 7
+### After the fixes for findings 7 to 9
 
-Each ran on 44ac334, once, inside an 8-core virtual machine of its own.
+Each ran once, inside an 8-core virtual machine of its own.
 
-| Store | Members | `--rate` | Seed | Seconds | Answered | Faults | Wrong answers | Other violations |
-|---|---|---|---|---|---|---|---|---|
-| 3 shards, p | 8 | 8,000 | 11001 | 600 | 4,592,196 | 129 | 0 | |
-| 3 shards, p | 8 | 8,000 | 11002 | 600 | 4,395,917 | 123 | 0 | |
-| PostgreSQL, p | 6 | 4,000 | 11003 | 600 | 2,509,280 | 158 | 0 | |
-| 2 shards | 48 | 1,000 | 11004 | 600 | 955,493 | 149 | 0 | |
+| Commit | Store | Members | `--rate` | Seed | Seconds | Answered | Faults | Wrong answers | Other violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 44ac334 | 3 shards, p | 8 | 8,000 | 11001 | 600 | 4,592,196 | 129 | 0 | |
+| 44ac334 | 3 shards, p | 8 | 8,000 | 11002 | 600 | 4,395,917 | 123 | 0 | |
+| 44ac334 | PostgreSQL, p | 6 | 4,000 | 11003 | 600 | 2,509,280 | 158 | 0 | |
+| 44ac334 | 2 shards | 48 | 1,000 | 11004 | 600 | 955,493 | 149 | 0 | |
+| 7a97d07 | 3 shards, p | 8 | 8,000 | 12001 | 420 | 3,154,064 | 93 | 0 | |
+| 7a97d07 | PostgreSQL, p | 6 | 4,000 | 12002 | 420 | 1,859,898 | 112 | 0 | |
+| 478c25b | 3 shards, p | 8 | 8,000 | 13001 | 420 | 2,847,888 | 87 | 0 | None by the rules, but a lasting backlog: see below |
+| 478c25b | PostgreSQL, p | 6 | 4,000 | 13002 | 420 | 1,690,477 | 108 | 0 | |
 
-The last rate is lower than those of the 48-member runs for 0.1.0, so that run does not clear findings 3 and 5.
+The rate of seed 11004 is lower than those of the 48-member runs for 0.1.0, so that run does not clear findings 3 and 5.
 
-The simulation passed 100,000 fresh seeds, from 11000001, and gave up seven searches. Of 100,000 more, from 11100001, on the scratch
-build of [finding 8](#found), seed 11120466 failed, and ten searches were given up. That seed fails on 44ac334 too, in the set-up
-like the two above: a join was still waiting at 5 s.
+With seed 13001 at least 314 requests were open at every report, and at least 2,266 in the last three minutes; with 12001 they kept
+falling to about 25. All were answered once the load stopped. It looks like finding 5 on a slower machine, which took 20 s to start
+the cluster and not 13, but that was not traced. For comparison, two more machines each ran that seed for 70 s on 478c25b, and on a
+scratch build without the wait for a lambda's result, which acts as cf26f42 does. The reports' medians were 121 and 244 open requests
+with the wait, and 145 and 113 without; only the run with 244 lost a shard's disks under load. These four short runs had no wrong
+answer, but **each failed its last probe**: [finding 10](#found).
 
-Reading the fix showed no way to lose an update. A key whose work has ended has no name for its state, so a late result
-conflicts and its lambda runs again. `cluster up` was stopped ten times, by SIGTERM and by Ctrl-C's signal in turn. It left no
-process, and started again at once.
+The simulation ran 100,000 fresh seeds on each build:
 
-### After the fix for finding 8
+| Build | First seed | Failed | Searches given up |
+|---|---|---|---|
+| 44ac334 | 11000001 | None | 7 |
+| The scratch build of [finding 8](#found) | 11100001 | 11120466, which fails on 44ac334 too | 10 |
+| 7a97d07 | 12000001 | None | 10 |
+| 478c25b | 13000001 | 13022052 | 11 |
 
-Each ran on 7a97d07, once, inside an 8-core virtual machine of its own.
+Both failed in the set-up, like the two above: a join was still waiting at 5 s.
 
-| Store | Members | `--rate` | Seed | Seconds | Answered | Faults | Wrong answers | Other violations |
-|---|---|---|---|---|---|---|---|---|
-| 3 shards, p | 8 | 8,000 | 12001 | 420 | 3,154,064 | 93 | 0 | |
-| PostgreSQL, p | 6 | 4,000 | 12002 | 420 | 1,859,898 | 112 | 0 | |
-
-The simulation passed 100,000 fresh seeds, from 12000001, and gave up ten searches. Reading the fix showed no way to lose an
-update or to keep a key past a timeout, but it showed [finding 9](#found).
+Reading the fixes showed no way to lose an update or to keep a key past a timeout. In 478c25b every load, write and committed loan
+gives the key's state a new name, so a late result conflicts and its lambda runs again. On 44ac334, `cluster up` was stopped ten times,
+by SIGTERM and by Ctrl-C's signal in turn. It left no process, and started again at once.
 
 ### The upgrade from 0.2.0
 
@@ -241,7 +247,7 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
    policy. All 72 updates applied once; with the fix taken out, the 48 slow ones failed. Five lambdas of 800 ms on a key that the other
    member owned each ran once. Under `ALWAYS_MOVE`, two members' slow lambdas on one key can still void each other: two updates took
    24 runs, and one of them 2.6 s. When the 72 were repeated on 7a97d07, **one of those two timed out** as not applied, and the two
-   took 46 runs. The other 71 applied once.
+   took 46 runs. The other 71 applied once. On 478c25b one such update timed out again, and 71 applied once.
 8. **Since cf0a5e9, a retried lambda keeps its key for a whole timeout.** In 44ac334 only a new write or the deadline ends the wait
    for a lambda's result, and a retry that is answered from its receipt writes nothing. Until then the key cannot be evicted, and counts
    among the twice `maxInFlight` keys that may have work. One thread updated 1,000 keys under request ids, then retried each once:
@@ -254,6 +260,7 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
    No value was wrong, and the memory was free 4 s later. A longer `timeout` would hold more.
 
    **Fixed in 7a97d07**, as first tried in a scratch build: the wait ends as soon as `Writer.run` gets a swap on the newest state.
+   On 478c25b the figures were the same as on 7a97d07.
 9. **Since 7a97d07, one member's retry voids another's slow lambda.** A key has one wait for all lambdas on its
    newest state, and the retry ends it. The key's work then ends, and with it the state's name, even with memory to spare. One member
    updated a value of 200 kB with a lambda of 300 ms, while another called `update` on the key every 100 ms:
@@ -267,3 +274,12 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
    broken. In a scratch build a swap ends the wait only if no other member has reserved that state. There all 6 applied in one run, and
    finding 8 stayed fixed. That build was not taken, since the cause lay elsewhere: cf0a5e9 had moved the state's name from the key's entry to its
    work, to save 8 bytes a key. **It is back in the entry**, so the wait now decides only whether the key may be evicted.
+
+   **478c25b fixes this while there is memory to spare.** With a cap of 16 MiB, 3 of 3 updates applied in one run each. With a cap of
+   100 kB, below the value's size, **3 of 3 still timed out**: the retry ends the wait, and the key is evicted. That is what remains of
+   finding 7. Without the wait, as in cf26f42, those time out with or without the retries.
+10. **A wide `getAll` seems to fail under a small `maxInFlight`.** In four short runs of seed 13001, the member that probes the limits
+    drew a `maxInFlight` of 1,000. It ended with "This process has reached its limit of 1000 calls in flight", which the audit reports as a
+    crash. The log names no call, but the probe reads 10,000 keys at once, and `getAll` starts a call for each key that it cannot read locally.
+    The guide gives both limits, and does not say that one bounds the other. That code is the same in cf26f42, and the default of 32,768
+    leaves room. Not fixed.
