@@ -282,4 +282,4 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
     drew a `maxInFlight` of 1,000. It ended with "This process has reached its limit of 1000 calls in flight", which the audit reports as a
     crash. The log names no call, but the probe reads 10,000 keys at once, and `getAll` starts a call for each key that it cannot read locally.
     The guide gives both limits, and does not say that one bounds the other. That code is the same in cf26f42, and the default of 32,768
-    leaves room. Not fixed.
+    leaves room. **Fixed:** `getAll` now reads in rounds of half of `maxInFlight`, which by default is one round.

@@ -69,7 +69,7 @@ A first run with 345 steady seconds was lost. Its records did not all reach the 
 test had overwritten them before that was seen. The one host whose summary had been read showed no false expiry in ten minutes. The run was
 repeated with 45 steady seconds.
 
-Doubling the shards gave 1.74 times the writes on 2-core machines with one replica each, and now gives 2.1 times on 8-core machines with
+Doubling the shards gave 1.74 times the writes on 2-core machines with one replica each, and on 0.2.0 gave 2.1 times on 8-core machines with
 three each. The method changed as well as the code, and the halves differed by 38%, so this does not show that the code scales better.
 
 ## 46 violations that were the lab's

@@ -34,6 +34,8 @@ public interface Table<V> {
 
   /**
    * Returns the keys that are present. Each read is linearizable, but they are not one snapshot.
+   * More keys than half of {@code maxInFlight} are read in several rounds, each with its own
+   * timeout.
    */
   Map<String, V> getAll(Collection<String> keys);
 

@@ -28,6 +28,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("ReferenceEquality") // Sharing one instance is what a test here looks for.
 class TableTest extends ClusterTest {
+  @Test
+  void getAllTakesMoreKeysThanMayBeInFlight() {
+    Game narrow = Game.of(cluster.member(builder -> builder.maxInFlight(8)));
+    List<String> keys = IntStream.range(0, 301).mapToObj(i -> "k" + i).toList();
+    keys.stream()
+        .map(key -> a.banks().async().put(key, 7L))
+        .toList()
+        .forEach(put -> assertThat(put).succeedsWithin(Duration.ofMinutes(1)));
+
+    assertThat(narrow.banks().getAll(keys).keySet()).containsExactlyElementsOf(keys);
+    assertThat(narrow.banks().async().getAll(keys).join().keySet()).containsExactlyElementsOf(keys);
+  }
+
   private Game caller(boolean atOwner) {
     a.banks().prefer("k");
     a.inventories().prefer("k");

@@ -12,6 +12,7 @@ import dev.leasehold.internal.owner.Entry;
 import dev.leasehold.internal.value.Value;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,14 +58,19 @@ final class BlockingTable<V> implements Table<V> {
 
   @Override
   public Map<String, V> getAll(Collection<String> keys) {
-    List<String> distinct = FutureTable.checked(orders, keys);
-    List<Supplier<@Nullable V>> reads = new ArrayList<>(distinct.size());
-    for (String key : distinct) {
+    Map<String, V> found = new LinkedHashMap<>();
+    FutureTable.parts(gate, orders, keys).forEach(part -> read(part, found));
+    return found;
+  }
+
+  private void read(List<String> keys, Map<String, V> found) {
+    List<Supplier<@Nullable V>> reads = new ArrayList<>(keys.size());
+    for (String key : keys) {
       V value = local(key);
       Pending<Value, Value> pending = value == Entry.HIDDEN ? gate.begin(orders.get(key)) : null;
       reads.add(() -> pending == null ? value : gate.await(pending).decode(codec));
     }
-    return FutureTable.present(distinct, i -> reads.get(i).get());
+    FutureTable.addPresent(found, keys, i -> reads.get(i).get());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.leasehold.Limits;
 import dev.leasehold.Owner;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.owner.Entry;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,22 +46,37 @@ final class FutureTable<V> implements AsyncTable<V> {
 
   @Override
   public CompletableFuture<Map<String, V>> getAll(Collection<String> keys) {
-    List<String> distinct = checked(orders, keys);
-    List<CompletableFuture<@Nullable V>> reads = distinct.stream().map(this::get).toList();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
-        .thenApply(unused -> present(distinct, i -> reads.get(i).join()));
+    CompletableFuture<Map<String, V>> all =
+        CompletableFuture.completedFuture(new LinkedHashMap<>());
+    for (List<String> part : parts(gate, orders, keys)) {
+      all = all.thenCompose(found -> read(part, found));
+    }
+    return all;
   }
 
-  static List<String> checked(Orders<?> orders, Collection<String> keys) {
+  private CompletableFuture<Map<String, V>> read(List<String> keys, Map<String, V> found) {
+    List<CompletableFuture<@Nullable V>> reads = keys.stream().map(this::get).toList();
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+        .thenApply(unused -> addPresent(found, keys, i -> reads.get(i).join()));
+  }
+
+  /** Checks a {@code getAll}'s keys, and divides them into parts that the gate has room for. */
+  static List<List<String>> parts(Gate gate, Orders<?> orders, Collection<String> keys) {
     if (keys.size() > Limits.MAX_GET_ALL_KEYS) {
       throw new IllegalArgumentException(
           "getAll takes at most " + Limits.MAX_GET_ALL_KEYS + " keys, not " + keys.size());
     }
-    return keys.stream().distinct().map(key -> orders.key(key).name()).toList();
+    List<String> distinct = keys.stream().distinct().map(key -> orders.key(key).name()).toList();
+    List<List<String>> parts = new ArrayList<>(1);
+    int size = gate.readsAtOnce();
+    for (int from = 0; from < distinct.size(); from += size) {
+      parts.add(distinct.subList(from, Math.min(distinct.size(), from + size)));
+    }
+    return parts;
   }
 
-  static <V> Map<String, V> present(List<String> keys, IntFunction<@Nullable V> values) {
-    Map<String, V> present = new LinkedHashMap<>();
+  static <V> Map<String, V> addPresent(
+      Map<String, V> present, List<String> keys, IntFunction<@Nullable V> values) {
     for (int i = 0; i < keys.size(); i++) {
       V value = values.apply(i);
       if (value != null) {

@@ -182,6 +182,11 @@ public final class Gate {
     return null;
   }
 
+  /** Returns how many reads one {@code getAll} may have out, leaving room for other calls. */
+  int readsAtOnce() {
+    return Math.max(1, context.settings.maxInFlight() / 2);
+  }
+
   /** Returns the calls that have entered and not yet ended, by weight. */
   public int inFlight() {
     return inFlight.get();
