@@ -34,6 +34,9 @@ busy host. On `trades`, `valkey-replicas` gave 1,515 violations in 16 million op
 time, searches ended at 62,000 for `valkey`, 358,000 for `valkey-replicas`, and 32,000 (tight) and 142,000 (loose) for `postgres`.
 Hazelcast missed the loose limits at 28,000. A ratio means something only between runs made back to back.
 
+It cuts both ways. In one quiet quarter of an hour, with steps of 12 s, `postgres` held the tight limits at 500,000 (1.1 / 4.5 ms) and `valkey` the loose ones at 900,000. Leasehold 0.3.0 held
+2,000,000 and 3,200,000 just before, and used 7.7 cores at 300,000 against Valkey's 8.3. Half an hour later `postgres` missed 400,000. The tight ratio stayed near 4.
+
 The tables below are single runs of 4 to 8 s of `tidewater` with 16 members. Those at 250,000/s or less for 500,000 keys or fewer were
 made at a load average of 17 to 190, and separate only set-ups that collapse from those that do not. Commit 79327dc has each of those
 behind a system property. The later variants were changes of a constant or a setting, and were not kept.
