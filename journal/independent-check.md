@@ -71,7 +71,7 @@ call. Its set-up gives members 5 s to join, and a new coordinator admits nobody 
 1.7 s, as one in a hundred of the model's quorum rounds may. In a scratch copy that waits longer, both seeds pass, and 0.2.0
 fails the first one too. The limit was left as it is. Ten searches for an order were given up, and so prove nothing.
 
-### After the fixes for findings 7 to 9
+### After the fixes for findings 7 to 10
 
 Each ran once, inside an 8-core virtual machine of its own.
 
@@ -85,6 +85,9 @@ Each ran once, inside an 8-core virtual machine of its own.
 | 7a97d07 | PostgreSQL, p | 6 | 4,000 | 12002 | 420 | 1,859,898 | 112 | 0 | |
 | 478c25b | 3 shards, p | 8 | 8,000 | 13001 | 420 | 2,847,888 | 87 | 0 | None by the rules, but a lasting backlog: see below |
 | 478c25b | PostgreSQL, p | 6 | 4,000 | 13002 | 420 | 1,690,477 | 108 | 0 | |
+| a7910ed | 3 shards, p | 8 | 8,000 | 13001 | 70 | 584,764 | 17 | 0 | |
+| a7910ed | 3 shards, p | 8 | 8,000 | 15001 | 420 | 2,980,913 | 85 | 0 | |
+| a7910ed | PostgreSQL, p | 6 | 4,000 | 15002 | 420 | 1,781,188 | 103 | 0 | |
 
 The rate of seed 11004 is lower than those of the 48-member runs for 0.1.0, so that run does not clear findings 3 and 5.
 
@@ -94,6 +97,7 @@ the cluster and not 13, but that was not traced. For comparison, two more machin
 scratch build without the wait for a lambda's result, which acts as cf26f42 does. The reports' medians were 121 and 244 open requests
 with the wait, and 145 and 113 without; only the run with 244 lost a shard's disks under load. These four short runs had no wrong
 answer, but **each failed its last probe**: [finding 10](#found).
+With seed 15001 the open requests peaked at 10,254, and were 220 at the last report.
 
 The simulation ran 100,000 fresh seeds on each build:
 
@@ -103,8 +107,9 @@ The simulation ran 100,000 fresh seeds on each build:
 | The scratch build of [finding 8](#found) | 11100001 | 11120466, which fails on 44ac334 too | 10 |
 | 7a97d07 | 12000001 | None | 10 |
 | 478c25b | 13000001 | 13022052 | 11 |
+| a7910ed | 15000001 | 15002508, **15084689** | 5 |
 
-Both failed in the set-up, like the two above: a join was still waiting at 5 s.
+Seed 15084689 is [finding 12](#found). The other three failed in the set-up, like the two above: a join was still waiting at 5 s.
 
 Reading the fixes showed no way to lose an update or to keep a key past a timeout. In 478c25b every load, write and committed loan
 gives the key's state a new name, so a late result conflicts and its lambda runs again. On 44ac334, `cluster up` was stopped ten times,
@@ -278,8 +283,19 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
    **478c25b fixes this while there is memory to spare.** With a cap of 16 MiB, 3 of 3 updates applied in one run each. With a cap of
    100 kB, below the value's size, **3 of 3 still timed out**: the retry ends the wait, and the key is evicted. That is what remains of
    finding 7. Without the wait, as in cf26f42, those time out with or without the retries.
-10. **A wide `getAll` seems to fail under a small `maxInFlight`.** In four short runs of seed 13001, the member that probes the limits
+10. **A wide `getAll` failed under a small `maxInFlight`.** In four short runs of seed 13001, the member that probes the limits
     drew a `maxInFlight` of 1,000. It ended with "This process has reached its limit of 1000 calls in flight", which the audit reports as a
     crash. The log names no call, but the probe reads 10,000 keys at once, and `getAll` starts a call for each key that it cannot read locally.
     The guide gives both limits, and does not say that one bounds the other. That code is the same in cf26f42, and the default of 32,768
-    leaves room. **Fixed:** `getAll` now reads in rounds of half of `maxInFlight`, which by default is one round.
+    leaves room.
+
+    **Fixed in a7910ed:** `getAll` reads in rounds of half of `maxInFlight`, which by default is one round. The short run of seed 13001 passed,
+    and its probe's member again drew 1,000. With seven limits from 1 to 32,768, both forms of `getAll` read 10,000 keys, a third of them
+    absent, correctly and in order.
+11. **A `getAll` of several rounds can outlast `timeout`.** With a `maxInFlight` of 1 to 3, those reads returned after 3.3 to 3.5 s on an idle
+    cluster, with a timeout of 3 s. A limit of 1,000 allows 20 rounds, so up to 60 s. The Javadoc and the guide's row for `maxInFlight` say that each
+    round has its own timeout, but P4 and the row for `timeout` make no exception. The default is not affected. Not fixed in a7910ed.
+12. **The simulation's checker can reject a correct history.** Seed 15084689 fails as "P2/P7". A member ended with two deletes unanswered, both
+    landed, and a transfer then saw both keys absent. `Serializer` places an unanswered write of one key only where that alone lets an answered
+    call fit, and here it takes both. In a scratch copy whose second search tries every unanswered write, the same history has an order, and the search
+    finishes. So no answer was wrong. The gap can raise a false alarm, but cannot hide a violation. Not fixed in a7910ed, where the seed still fails.
