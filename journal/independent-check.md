@@ -294,7 +294,7 @@ machine, with `--partitions`. At 20,000 calls a second the machine is saturated.
     absent, correctly and in order.
 11. **A `getAll` of several rounds can outlast `timeout`.** With a `maxInFlight` of 1 to 3, those reads returned after 3.3 to 3.5 s on an idle
     cluster, with a timeout of 3 s. A limit of 1,000 allows 20 rounds, so up to 60 s. The Javadoc and the guide's row for `maxInFlight` say that each
-    round has its own timeout, but P4 and the row for `timeout` make no exception. The default is not affected. Not fixed in a7910ed.
+    round has its own timeout, but P4 and the row for `timeout` make no exception. The default is not affected. Both now say so; the rounds still do not share a deadline.
 12. **The simulation's checker can reject a correct history.** Seed 15084689 fails as "P2/P7". A member ended with two deletes unanswered, both
     landed, and a transfer then saw both keys absent. `Serializer` places an unanswered write of one key only where that alone lets an answered
     call fit, and here it takes both. In a scratch copy whose second search tries every unanswered write, the same history has an order, and the search
