@@ -73,7 +73,7 @@ fails the first one too. The limit was left as it is. Ten searches for an order 
 
 ### After the fixes for findings 7 to 10
 
-Each ran once, inside an 8-core virtual machine of its own.
+Each ran once, inside an 8-core virtual machine of its own; that of 400 members had 32 cores.
 
 | Commit | Store | Members | `--rate` | Seed | Seconds | Answered | Faults | Wrong answers | Other violations |
 |---|---|---|---|---|---|---|---|---|---|
@@ -88,6 +88,7 @@ Each ran once, inside an 8-core virtual machine of its own.
 | a7910ed | 3 shards, p | 8 | 8,000 | 13001 | 70 | 584,764 | 17 | 0 | |
 | a7910ed | 3 shards, p | 8 | 8,000 | 15001 | 420 | 2,980,913 | 85 | 0 | |
 | a7910ed | PostgreSQL, p | 6 | 4,000 | 15002 | 420 | 1,781,188 | 103 | 0 | |
+| a7910ed | 3 shards | 400 | 4,000 | 14001 | 150 | 1,181,194 | 37 | 0 | |
 
 The rate of seed 11004 is lower than those of the 48-member runs for 0.1.0, so that run does not clear findings 3 and 5.
 
