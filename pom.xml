@@ -10,16 +10,16 @@
   <description>An in-process key-value cache whose owners hold leases on their keys.</description>
 
   <modules>
-    <module>leasehold-processes</module>
+    <module>testing/processes</module>
     <module>leasehold-core</module>
     <module>leasehold-server</module>
     <module>leasehold-testkit</module>
-    <module>leasehold-local-postgres</module>
+    <module>testing/local-postgres</module>
     <module>leasehold-postgres</module>
     <module>leasehold-spring</module>
-    <module>leasehold-sim</module>
-    <module>leasehold-audit</module>
-    <module>leasehold-lab</module>
+    <module>testing/sim</module>
+    <module>testing/audit</module>
+    <module>testing/lab</module>
   </modules>
 
   <properties>

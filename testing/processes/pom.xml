@@ -6,6 +6,7 @@
     <groupId>dev.leasehold</groupId>
     <artifactId>leasehold-parent</artifactId>
     <version>0.3.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
 
   <artifactId>leasehold-processes</artifactId>
