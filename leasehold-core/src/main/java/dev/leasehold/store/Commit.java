@@ -20,8 +20,18 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
    *     there already may be given again.
    * @param margins what is cut off the row's value; none unless the store {@linkplain
    *     Store#takesPatches takes patches}
+   * @param erases whether every receipt that was archived for the key before this write becomes
+   *     {@link Receipt#erased()}. Those in {@code archive} are then added as they are. False unless
+   *     the store {@linkplain Store#canErase can erase}. Such a write is never a patch, and no byte
+   *     of an earlier value may remain in what the store shows or backs up.
    */
-  public record Write(Key key, long epoch, Row row, List<Receipt> archive, Margins margins) {
+  public record Write(
+      Key key, long epoch, Row row, List<Receipt> archive, Margins margins, boolean erases) {
+    /** Writes a row or a patch, and erases nothing. */
+    public Write(Key key, long epoch, Row row, List<Receipt> archive, Margins margins) {
+      this(key, epoch, row, archive, margins, false);
+    }
+
     /** Writes a whole row. */
     public Write(Key key, long epoch, Row row, List<Receipt> archive) {
       this(key, epoch, row, archive, Margins.NONE);
@@ -30,6 +40,15 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
     public boolean isPatch() {
       return margins.bytes() > 0;
     }
+  }
+
+  public boolean erases() {
+    for (Write write : writes) {
+      if (write.erases()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasPatch() {

@@ -49,6 +49,11 @@ public interface Store extends AutoCloseable {
     return false;
   }
 
+  /** Whether it honours {@link Commit.Write#erases}. If not, {@code Table.erase} is refused. */
+  default boolean canErase() {
+    return false;
+  }
+
   /** Sends what has been batched. The engine calls it at the end of each turn. */
   void flush();
 

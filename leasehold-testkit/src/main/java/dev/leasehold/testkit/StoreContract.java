@@ -2,6 +2,7 @@ package dev.leasehold.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
@@ -10,6 +11,7 @@ import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Commit.Write;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
@@ -273,6 +275,49 @@ public abstract class StoreContract {
   }
 
   @Test
+  void erasingLeavesOnlyTheOutcomesOfTheKeysEarlierReceipts() throws Exception {
+    StoreClient store = connect(LONG);
+    assumeTrue(store.store().canErase());
+    Instant now = Instant.now();
+    Receipt before = receipt("before", now);
+    Receipt datedAhead = receipt("dated ahead", now.plusSeconds(600));
+    Receipt alongside = receipt("alongside", now);
+    Receipt datedBack = receipt("dated back", now.minusSeconds(600));
+    Write first = archiving(firstWrite(store, ada, "sword"), before, datedAhead);
+    Write neighbour = archiving(firstWrite(store, key("bo"), "shield"), before);
+    assertThat(store.commit(commit(first, neighbour))).isTrue();
+
+    Write erase = erasing(archiving(next(first, null), alongside));
+    Commit erasure = commit(erase);
+    assertThat(store.commit(erasure)).isTrue();
+    assertThat(store.commit(erasure)).isTrue();
+    Write reborn = archiving(next(erase, "bow"), datedBack);
+    assertThat(store.commit(commit(reborn))).isTrue();
+
+    assertArchived(store, ada, before.erased(), datedAhead.erased(), alongside, datedBack);
+    assertArchived(store, neighbour.key(), before);
+
+    // A key that is written again in the erasing commit has a value, and may share that commit.
+    assertThat(store.commit(commit(next(neighbour, "axe"), erasing(next(reborn, "club")))))
+        .isTrue();
+    assertArchived(store, ada, before.erased(), alongside.erased(), datedBack.erased());
+    assertArchived(store, neighbour.key(), before);
+    assertThat(valueOf(store, ada)).isEqualTo("club");
+  }
+
+  @Test
+  void aRefusedCommitErasesNothing() throws Exception {
+    StoreClient store = connect(LONG);
+    assumeTrue(store.store().canErase());
+    Receipt receipt = receiptOfNow();
+    Write first = archiving(firstWrite(store, ada, "sword"), receipt);
+    assertThat(store.commit(commit(first))).isTrue();
+    Write unclaimed = write(key("unclaimed"), epoch, 1, "x");
+    assertThat(store.commit(commit(erasing(next(first, null)), unclaimed))).isFalse();
+    assertArchived(store, ada, receipt);
+  }
+
+  @Test
   void aRefusedCommitArchivesNothing() throws Exception {
     StoreClient store = connect(LONG);
     Receipt receipt = receiptOfNow();
@@ -368,6 +413,22 @@ public abstract class StoreContract {
 
   private static Write archiving(Write write, Receipt... receipts) {
     return new Write(write.key(), write.epoch(), write.row(), List.of(receipts));
+  }
+
+  private static Write erasing(Write write) {
+    return new Write(write.key(), write.epoch(), write.row(), write.archive(), Margins.NONE, true);
+  }
+
+  private static void assertArchived(StoreClient store, Key key, Receipt... receipts) {
+    for (Receipt receipt : receipts) {
+      assertThat(store.findReceipt(key, receipt.id()).receipt())
+          .usingRecursiveComparison()
+          .isEqualTo(receipt);
+    }
+  }
+
+  private static Receipt receipt(String name, Instant issuedAt) {
+    return new Receipt(RequestId.of(name, issuedAt), 7, Receipt.Outcome.APPLIED, bytes(name));
   }
 
   private static Receipt receiptOfNow() {
