@@ -3,6 +3,7 @@ package dev.leasehold.testkit;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,6 +32,11 @@ final class Network {
       @Override
       public Address self() {
         return env.self();
+      }
+
+      @Override
+      public Level level(Address peer) {
+        return env.level(peer);
       }
 
       @Override

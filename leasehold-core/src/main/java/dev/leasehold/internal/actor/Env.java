@@ -1,5 +1,6 @@
 package dev.leasehold.internal.actor;
 
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -20,6 +21,15 @@ public interface Env extends Executor {
    * Sends a message at the end of this turn, if it can. It never blocks, and never calls the actor.
    */
   void send(Address to, Message message);
+
+  /**
+   * Returns what a peer can read, or {@link Level#OLDEST} while there is no connection to it. The
+   * peer may restart as another release at any time, so this only helps to choose: {@link
+   * Message#at} is what keeps a message from a peer that cannot read it.
+   */
+  default Level level(Address peer) {
+    return Level.CURRENT;
+  }
 
   /** Runs a task in one of the actor's turns, in order, and never inside this call. */
   @Override

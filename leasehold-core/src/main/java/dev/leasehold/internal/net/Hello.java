@@ -1,7 +1,9 @@
 package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Release;
 import dev.leasehold.internal.wire.Wire;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * more until it has the answer.
  *
  * @param refusal why the listener turns the dialler away; empty if it does not
+ * @param level what both ends can read
  */
-record Hello(String clusterId, Address sender, String refusal) {
+record Hello(String clusterId, Address sender, String refusal, String release, Level level) {
   static final String NO_CLUSTER = "";
   static final int WIRE_VERSION = 1;
 
@@ -22,12 +25,18 @@ record Hello(String clusterId, Address sender, String refusal) {
   private static final int TLS_ALERT = 21;
   private static final int TLS_HANDSHAKE = 22;
 
+  Hello(String clusterId, Address sender, String refusal) {
+    this(clusterId, sender, refusal, Release.NAME, Level.CURRENT);
+  }
+
   void write(ByteBuf out) {
     out.writeInt(MAGIC).writeByte(WIRE_VERSION).writeShort(0);
     int start = out.writerIndex();
     Wire.putString(out, clusterId);
     Address.put(out, sender);
     Wire.putString(out, refusal);
+    Wire.putString(out, release);
+    out.writeByte(level.ordinal());
     out.setShort(start - Short.BYTES, out.writerIndex() - start);
   }
 
@@ -55,6 +64,13 @@ record Hello(String clusterId, Address sender, String refusal) {
       return null;
     }
     ByteBuf body = in.skipBytes(HEADER_BYTES).readSlice(length);
-    return new Hello(Wire.getString(body), Address.get(body), Wire.getString(body));
+    String clusterId = Wire.getString(body);
+    Address sender = Address.get(body);
+    String refusal = Wire.getString(body);
+    // Every release ignores what follows the fields that it knows, so later ones can add more.
+    return body.isReadable()
+        ? new Hello(
+            clusterId, sender, refusal, Wire.getString(body), Level.common(body.readUnsignedByte()))
+        : new Hello(clusterId, sender, refusal, Release.UNNAMED, Level.OLDEST);
   }
 }

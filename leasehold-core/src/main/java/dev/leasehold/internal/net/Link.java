@@ -1,6 +1,7 @@
 package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -51,6 +52,10 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
   /** Returns the other end's hello, or null if the two have not accepted each other yet. */
   @Nullable Hello hello() {
     return hello;
+  }
+
+  Level level() {
+    return hello == null ? Level.OLDEST : hello.level();
   }
 
   /** Returns the address that the actor knows the other end by, if it is known. */

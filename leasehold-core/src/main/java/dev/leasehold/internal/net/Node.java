@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
@@ -97,6 +98,17 @@ public final class Node implements AutoCloseable {
     turns.execute(board::dropStrangers);
   }
 
+  /** From now on talks only to processes that have this level, and tells the others why. */
+  public void requireLevel(Level level) {
+    board.leastLevel = level;
+    turns.execute(board::dropStrangers);
+  }
+
+  /** Returns the release that a connected peer runs. Only the node's thread may ask. */
+  public Optional<String> releaseOf(Address peer) {
+    return Optional.ofNullable(board.helloOf(peer)).map(Hello::release);
+  }
+
   /** Returns why the latest connection that failed did so, for an error message. */
   public Optional<String> lastProblem() {
     return Optional.ofNullable(board.lastProblem);
@@ -187,6 +199,12 @@ public final class Node implements AutoCloseable {
       } else {
         board.send(to, message);
       }
+    }
+
+    @Override
+    public Level level(Address peer) {
+      Hello hello = board.helloOf(peer);
+      return hello != null ? hello.level() : peer.equals(self) ? Level.CURRENT : Level.OLDEST;
     }
 
     @Override

@@ -1,10 +1,13 @@
 package dev.leasehold.internal.net;
 
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The encoded messages for one peer that no connection has been given yet. */
@@ -20,12 +23,60 @@ final class Outbox {
   private long largeBytes;
   private int usualBytes = FIRST_BYTES;
 
+  /** The newest level that a waiting message was encoded for. */
+  private Level encodedFor = Level.OLDEST;
+
+  /** What was added while the peer's level was unknown, in case it must be encoded again. */
+  private final List<Message> provisional = new ArrayList<>(0);
+
+  /** Whether a waiting message is not among the provisional ones. */
+  private boolean holdsOthers;
+
   Outbox(ByteBufAllocator allocator) {
     this.allocator = allocator;
   }
 
-  /** Adds a message, and returns its size. If it throws, the others are unharmed. */
-  int add(Message message) {
+  /**
+   * Adds a message, and returns its size. If it throws, the others are unharmed.
+   *
+   * @param level what the peer can read, or null if there is no connection to tell
+   */
+  int add(Message message, @Nullable Level level) {
+    Level assumed = level == null ? Level.CURRENT : level;
+    Message readable = message.at(assumed);
+    if (readable == null) {
+      return 0;
+    }
+    if (bytes() == 0) {
+      encodedFor = assumed;
+      holdsOthers = false;
+    } else if (assumed.has(encodedFor)) {
+      encodedFor = assumed;
+    }
+    int length = encode(readable);
+    if (level == null) {
+      provisional.add(message);
+    } else {
+      holdsOthers = true;
+    }
+    return length;
+  }
+
+  /** Leaves only what a peer of that level can read, and returns false if more than that went. */
+  boolean fitTo(Level level) {
+    boolean whole = true;
+    if (!level.has(encodedFor) && bytes() > 0) {
+      whole = !holdsOthers;
+      List<Message> again = List.copyOf(provisional);
+      clear();
+      again.forEach(message -> add(message, level));
+    }
+    provisional.clear();
+    holdsOthers = true;
+    return whole;
+  }
+
+  private int encode(Message message) {
     if (frames == null) {
       frames = allocator.directBuffer(usualBytes);
     }
@@ -84,6 +135,7 @@ final class Outbox {
     }
     large.forEach(ByteBuf::release);
     large.clear();
+    provisional.clear();
     largeBytes = 0;
   }
 }

@@ -3,6 +3,7 @@ package dev.leasehold.internal.net;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -48,6 +49,7 @@ final class Switchboard {
   private boolean leaving;
 
   volatile String clusterId;
+  volatile Level leastLevel = Level.OLDEST;
   volatile @Nullable String lastProblem;
 
   Switchboard(NodeSettings settings, Address self, Turns turns, Sockets sockets) {
@@ -66,7 +68,7 @@ final class Switchboard {
     if (isFull(peer)) {
       reportLoss(peer);
     } else {
-      addedBytes += peer.outbox.add(message);
+      addedBytes += peer.outbox.add(message, peer.link == null ? null : peer.link.level());
       flushSoon(peer);
     }
   }
@@ -123,6 +125,9 @@ final class Switchboard {
   }
 
   private void flush(Peer peer, Link link) {
+    if (!peer.outbox.fitTo(link.level())) {
+      reportLoss(peer);
+    }
     if (link.midMessage() || peer.outbox.bytes() > 0) {
       link.flush(peer.outbox);
     }
@@ -168,6 +173,12 @@ final class Switchboard {
     turns.wantTurn();
   }
 
+  /** Returns the greeting on the connection that messages to a peer take, if there is one. */
+  @Nullable Hello helloOf(Address address) {
+    Peer peer = peers.get(address);
+    return peer == null || peer.link == null ? null : peer.link.hello();
+  }
+
   Hello hello(String refusal) {
     return new Hello(clusterId, self, refusal);
   }
@@ -177,6 +188,10 @@ final class Switchboard {
     String mine = clusterId;
     if (!other.refusal().isEmpty()) {
       return other.refusal();
+    }
+    if (!other.level().has(leastLevel)) {
+      return "the group of %s has been upgraded to %s, and cannot go back; run that or later at %s, not %s"
+          .formatted(self, leastLevel, other.sender(), other.release());
     }
     if (mine.equals(Hello.NO_CLUSTER)) {
       return dialled ? "" : self + " has not joined a cluster yet";
@@ -191,7 +206,7 @@ final class Switchboard {
             : self + " belongs to cluster " + mine + ", and the caller to another";
   }
 
-  /** Closes what was dialled before the cluster id was known and proves to be another's. */
+  /** Closes what would be refused now that the cluster id or the least level has changed. */
   void dropStrangers() {
     for (Link link : List.copyOf(links)) {
       Hello hello = link.hello();

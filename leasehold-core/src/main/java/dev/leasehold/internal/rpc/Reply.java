@@ -1,8 +1,10 @@
 package dev.leasehold.internal.rpc;
 
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /** The answer that ends a call. */
 public record Reply(long call, Message body) implements Answer {
@@ -16,5 +18,12 @@ public record Reply(long call, Message body) implements Answer {
   @Override
   public void write(ByteBuf out) {
     Messages.put(out.writeLong(call), body);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Saves a copy; equal bodies would be right too.
+  public @Nullable Message at(Level level) {
+    Message readable = body.at(level);
+    return readable == body ? this : readable == null ? null : new Reply(call, readable);
   }
 }

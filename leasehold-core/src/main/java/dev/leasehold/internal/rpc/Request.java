@@ -1,8 +1,10 @@
 package dev.leasehold.internal.rpc;
 
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /** A call to a replica. The same call may arrive many times, and at several replicas. */
 public record Request(long call, Message body) implements Message {
@@ -16,5 +18,12 @@ public record Request(long call, Message body) implements Message {
   @Override
   public void write(ByteBuf out) {
     Messages.put(out.writeLong(call), body);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Saves a copy; equal bodies would be right too.
+  public @Nullable Message at(Level level) {
+    Message readable = body.at(level);
+    return readable == body ? this : readable == null ? null : new Request(call, readable);
   }
 }

@@ -3,6 +3,7 @@ package dev.leasehold.internal.rpc;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import io.netty.util.collection.LongObjectHashMap;
@@ -130,6 +131,12 @@ public final class Rpc {
   public interface Group {
     /** Calls the leader. */
     Call call(Message body, Consumer<Message> reply);
+
+    /**
+     * Returns what the present leader can read, or {@link Level#OLDEST} if that is not known. A
+     * call whose body has no older form waits for a leader that can read it.
+     */
+    Level level();
 
     /** Hears that a replica has just acted as the leader, which saves looking for it. */
     void heardFromLeader(Address replica);

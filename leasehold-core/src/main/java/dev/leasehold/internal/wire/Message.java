@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Something that one actor sends another. It is immutable, arrays included.
  *
  * <p>Each family of messages has a range of tags: calls 1-15, members' peers 16-47, coordinator
- * 48-79, store 80-111, replication 112-143, operations 144-175.
+ * 48-79, store 80-111 and 176-207, replication 112-143, operations 144-175.
  */
 public interface Message {
   /** The most bytes in one encoded message. */
@@ -18,6 +18,16 @@ public interface Message {
 
   /** Writes the fields, without the tag. */
   void write(ByteBuf out);
+
+  /**
+   * Returns what a peer of that level is sent in place of this message: the message itself, an
+   * older form of it, or null for nothing, which looks like a loss. The shell asks once it knows
+   * the connection, so no peer gets what it cannot read. A new form has a tag of its own, and a
+   * message that holds others passes the question on.
+   */
+  default @Nullable Message at(Level level) {
+    return this;
+  }
 
   /** Whether later messages may pass this one if it is large. If not, they wait behind it. */
   default boolean mayBeOvertaken() {

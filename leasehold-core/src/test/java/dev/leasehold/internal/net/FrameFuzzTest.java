@@ -32,7 +32,7 @@ class FrameFuzzTest implements FrameReader.Listener {
 
   private static byte[] stream(List<Note> notes) {
     Outbox outbox = new Outbox(UnpooledByteBufAllocator.DEFAULT);
-    notes.forEach(outbox::add);
+    notes.forEach(note -> outbox.add(note, null));
     ByteBuf frames = outbox.takeFrames();
     byte[] bytes =
         Wire.toBytes(((Consumer<ByteBuf>) HELLO::write).andThen(out -> out.writeBytes(frames)));

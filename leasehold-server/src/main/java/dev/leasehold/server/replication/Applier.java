@@ -116,7 +116,7 @@ final class Applier<T> extends StateMachineAdapter {
     host.env.execute(
         () -> {
           AtomicReference<Role.@Nullable Snapshot> captured = new AtomicReference<>();
-          host.guard(() -> captured.set(host.role().snapshot()));
+          host.guard(() -> captured.set(host.groupLevel.addTo(host.role().snapshot())));
           background.execute(() -> write.accept(captured.get()));
         });
   }

@@ -118,7 +118,9 @@ public final class Replica<T> implements AutoCloseable {
     String name = settings.group() + "-" + STARTS.incrementAndGet();
     ThreadPoolsFactory.registerThreadPool(name, pool);
     this.raft = new NodeImpl(name, Peers.id(settings.self()));
-    this.host = new RoleHost<>(roleNode.env(), settings, raft, log, votes, this::fail);
+    this.host =
+        new RoleHost<>(
+            roleNode.env(), settings, raft, log, votes, raftNode::requireLevel, this::fail);
     this.reception = new Reception(host, witness, this::trustDisk);
     Applier<T> applier =
         new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), pool, this::fail);

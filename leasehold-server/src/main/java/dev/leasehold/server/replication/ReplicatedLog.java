@@ -1,6 +1,7 @@
 package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Level;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,4 +31,13 @@ public interface ReplicatedLog<T> {
 
   /** Returns the group's replicas, this one included. */
   List<Address> replicas();
+
+  /**
+   * Returns what every replica can read, and so which entries may be appended. It rises soon after
+   * all have been seen at the new level, and never falls. {@link Role#apply} must not depend on it.
+   * A log that no other process reads is at this build's level.
+   */
+  default Level level() {
+    return Level.CURRENT;
+  }
 }

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.replication.log.FileLog;
 import dev.leasehold.server.replication.log.VoteFile;
 import java.io.IOException;
@@ -25,6 +26,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   final Env env;
   final CompletableFuture<Void> ready = new CompletableFuture<>();
   final Succession succession;
+  final GroupLevel groupLevel;
 
   private final ReplicaSettings settings;
   private final NodeImpl raft;
@@ -53,7 +55,9 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
       NodeImpl raft,
       FileLog log,
       VoteFile votes,
+      Consumer<Level> levelRaised,
       Consumer<Throwable> onFailure) {
+    this.groupLevel = new GroupLevel(env, levelRaised);
     this.env = env;
     this.settings = settings;
     this.raft = raft;
@@ -92,10 +96,13 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
       stoppedLeading();
     }
     appliedIndex = index;
-    role().apply(index, entry, proposal == null ? null : proposal.attachment());
+    if (!groupLevel.apply(entry)) {
+      role().apply(index, entry, proposal == null ? null : proposal.attachment());
+    }
   }
 
   void restore(long index, Path folder) throws IOException {
+    groupLevel.restore(folder);
     role().restore(folder);
     appliedIndex = index;
     LOG.info("{} loaded the snapshot at index {}", settings.name(), index);
@@ -114,6 +121,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     leader = settings.self();
     reign = new Reign<>(term, raft, env.clock()::nanos, task -> whileLeading(term, task));
     succession.startedLeading(term);
+    groupLevel.startedLeading();
     role().startedLeading();
     caughtUp();
   }
@@ -207,6 +215,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   private void endRoleTurn() throws IOException {
     nextTurnNanos = role().endTurn();
     if (reign != null && !succession.holdsProposals()) {
+      nextTurnNanos = Math.min(nextTurnNanos, groupLevel.lead(this));
       long unsynced = Math.max(0, appliedIndex - log.getLastLogIndex());
       nextTurnNanos = Math.min(nextTurnNanos, reign.endTurn(unsynced));
     }
@@ -269,5 +278,10 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   @Override
   public List<Address> replicas() {
     return replicas;
+  }
+
+  @Override
+  public Level level() {
+    return groupLevel.get();
   }
 }

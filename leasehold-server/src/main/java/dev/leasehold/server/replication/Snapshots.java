@@ -58,7 +58,7 @@ final class Snapshots {
     Path root = Path.of(writer.getPath());
     snapshot.writeTo(Folders.create(root.resolve(ROLE_FOLDER)));
     long total = 0;
-    try (Stream<Path> paths = Files.walk(root.resolve(ROLE_FOLDER))) {
+    try (Stream<Path> paths = Files.walk(root)) {
       for (Path path : paths.toList()) {
         if (Files.isDirectory(path)) {
           Folders.sync(path);

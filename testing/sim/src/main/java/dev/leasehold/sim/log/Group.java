@@ -2,6 +2,7 @@ package dev.leasehold.sim.log;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.sim.world.Machine;
@@ -25,6 +26,9 @@ public final class Group<T> {
   final Factory<T> factory;
   final Path folder;
   final List<Address> addresses;
+
+  /** Rises once all replicas are up at the new level, and never falls. */
+  Level level = Level.OLDEST;
 
   /** The committed entries. Each term starts with one that roles never see. */
   final List<Entry<T>> log = new ArrayList<>();
@@ -208,5 +212,11 @@ public final class Group<T> {
         && other.running()
         && network.reaches(one.machine(), other.machine())
         && network.reaches(other.machine(), one.machine());
+  }
+
+  void started() {
+    if (replicas.stream().allMatch(Replica::isUpgraded)) {
+      level = Level.CURRENT;
+    }
   }
 }

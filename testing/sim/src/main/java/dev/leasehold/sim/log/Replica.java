@@ -1,6 +1,7 @@
 package dev.leasehold.sim.log;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.sim.world.Machine;
@@ -46,6 +47,7 @@ public final class Replica<T> {
       world.trace(() -> "START " + address);
       life = new Life();
       life.restore(saved);
+      group.started();
     }
   }
 
@@ -64,6 +66,10 @@ public final class Replica<T> {
     if (taker != null) {
       taker.node.execute(taker::snapshot);
     }
+  }
+
+  boolean isUpgraded() {
+    return life != null && life.node.ownLevel() == Level.CURRENT;
   }
 
   boolean running() {
@@ -157,6 +163,11 @@ public final class Replica<T> {
     @Override
     public List<Address> replicas() {
       return group.addresses;
+    }
+
+    @Override
+    public Level level() {
+      return group.level;
     }
 
     void learn(int committed, long term, @Nullable Replica<T> leader) {

@@ -1,6 +1,7 @@
 package dev.leasehold.sim.world;
 
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.wire.Level;
 import java.util.function.LongSupplier;
 
 /** A host with two clocks of its own, which can be paused with all that runs on it. */
@@ -17,6 +18,7 @@ public final class Machine implements Clock {
   private long stalledUntil;
   private long stallNanos;
   private int readsBeforeStall;
+  private Level level = Level.CURRENT;
 
   /** Creates one whose monotonic clock runs at {@code rate} times the true speed. */
   public Machine(World world, String name, double rate) {
@@ -113,5 +115,14 @@ public final class Machine implements Clock {
   @Override
   public String toString() {
     return name;
+  }
+
+  /** Makes the nodes that start here from now on play that level, as an older release would. */
+  public void install(Level level) {
+    this.level = level;
+  }
+
+  public Level level() {
+    return level;
   }
 }

@@ -3,6 +3,7 @@ package dev.leasehold.sim.world;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -105,6 +106,20 @@ public final class Network {
 
   void send(Node sender, Address to, Message message) {
     Node receiver = nodes.get(to);
+    Level level = sender.ownLevel();
+    if (receiver != null && level.has(receiver.ownLevel())) {
+      level = receiver.ownLevel();
+    }
+    Message readable = message.at(level);
+    if (readable == null) {
+      world.trace(() -> sender.self() + " -x " + to + " (too new) " + Printer.print(message));
+    } else {
+      carry(sender, to, readable, level);
+    }
+  }
+
+  private void carry(Node sender, Address to, Message message, Level level) {
+    Node receiver = nodes.get(to);
     if (receiver == null
         || !reaches(sender.machine(), receiver.machine())
         || world.chance(weather.lost)) {
@@ -130,7 +145,7 @@ public final class Network {
       if (!weather.shuffled && delayNanos < weather.usualNanos) {
         delayNanos = sender.lastArrivals.merge(to, sentNanos + delayNanos, Math::max) - sentNanos;
       }
-      world.after(delayNanos, () -> arrive(sender, to, decode(tag, bytes), sentNanos));
+      world.after(delayNanos, () -> arrive(sender, to, decode(tag, bytes), level, sentNanos));
     } while (world.chance(weather.repeated));
   }
 
@@ -150,7 +165,7 @@ public final class Network {
   }
 
   /** The message goes to whoever has the address by now, which may be a later process. */
-  private void arrive(Node sender, Address to, Message message, long sentNanos) {
+  private void arrive(Node sender, Address to, Message message, Level level, long sentNanos) {
     Node receiver = Objects.requireNonNull(nodes.get(to));
     long tookMillis = (world.now() - sentNanos) / World.MILLISECOND;
     world.trace(
@@ -160,16 +175,27 @@ public final class Network {
                 + to
                 + (tookMillis > 10 ? " (" + tookMillis + " ms late) " : " ")
                 + Printer.print(message));
-    if (receiver.dead()) {
+    if (receiver.dead() || !receiver.ownLevel().has(level)) {
       mayNotice(sender, to, 0.5);
     } else {
-      receiver.deliver(actor -> actor.receive(sender.self(), message));
+      receiver.deliver(
+          actor -> {
+            receiver.peerLevels.put(sender.self(), sender.ownLevel());
+            actor.receive(sender.self(), message);
+          });
     }
   }
 
   private void mayNotice(Node sender, Address peer, double probability) {
     if (world.chance(probability)) {
-      world.after(drawDelay(), () -> sender.deliver(actor -> actor.disconnected(peer)));
+      world.after(
+          drawDelay(),
+          () ->
+              sender.deliver(
+                  actor -> {
+                    sender.peerLevels.remove(peer);
+                    actor.disconnected(peer);
+                  }));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,10 +22,14 @@ public final class Node implements Env {
   /** When the last message to each address arrives, so that the next can stay behind it. */
   final Map<Address, Long> lastArrivals = new HashMap<>();
 
+  /** What each peer could read when it was last heard from, as a connection would tell. */
+  final Map<Address, Level> peerLevels = new HashMap<>();
+
   private final World world;
   private final Network network;
   private final Machine machine;
   private final Address address;
+  private final Level ownLevel;
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
   private final List<Runnable> outbox = new ArrayList<>();
@@ -43,6 +48,7 @@ public final class Node implements Env {
     this.network = network;
     this.machine = machine;
     this.address = address;
+    this.ownLevel = machine.level();
     this.random = world.random().split();
     network.attach(this);
   }
@@ -72,6 +78,17 @@ public final class Node implements Env {
   /** Sets whether messages reach the actor. */
   public void listen(boolean listening) {
     this.listening = listening;
+  }
+
+  /** Returns what this node can read and write, which is its machine's level at its start. */
+  public Level ownLevel() {
+    return ownLevel;
+  }
+
+  @Override
+  public Level level(Address peer) {
+    Level other = peer.equals(address) ? ownLevel : peerLevels.getOrDefault(peer, Level.OLDEST);
+    return other.has(ownLevel) ? ownLevel : other;
   }
 
   public long turns() {

@@ -1,0 +1,121 @@
+package dev.leasehold.server.replication;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Probe;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.server.replication.log.DamagedDiskException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What every replica of a group can read. The leader raises it with an entry of its own once it is
+ * connected to all of them at the new level. The entry, and its copy in each later snapshot, make
+ * the level last while a replica is down, and from then on an older replica is turned away.
+ */
+final class GroupLevel {
+  /** No role's entry starts with this. The level's ordinal follows. */
+  private static final byte[] MARK = "\u00ffgroup level ".getBytes(StandardCharsets.ISO_8859_1);
+
+  private static final String FILE = "group-level";
+  private static final long FIRST_PAUSE_NANOS = 5 * Timing.MILLISECOND_NANOS;
+  private static final long LONGEST_PAUSE_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+
+  private final Env env;
+  private final Consumer<Level> raised;
+  private Level level = Level.OLDEST;
+  private boolean proposed;
+  private long pauseNanos;
+  private long probeNanos;
+
+  GroupLevel(Env env, Consumer<Level> raised) {
+    this.env = env;
+    this.raised = raised;
+  }
+
+  Level get() {
+    return level;
+  }
+
+  void startedLeading() {
+    proposed = false;
+    pauseNanos = FIRST_PAUSE_NANOS;
+    probeNanos = 0;
+  }
+
+  /** Ends a leader's turn, and returns when another is needed. */
+  long lead(ReplicatedLog<?> log) {
+    if (proposed || level == Level.CURRENT) {
+      return Long.MAX_VALUE;
+    }
+    List<Address> behind =
+        log.replicas().stream().filter(replica -> env.level(replica) != Level.CURRENT).toList();
+    if (behind.isEmpty()) {
+      proposed = true;
+      log.append(entry(Level.CURRENT), null);
+      return Long.MAX_VALUE;
+    }
+    long now = env.clock().nanos();
+    if (now >= probeNanos) {
+      // The answer does not matter: the connection's greeting tells the level.
+      behind.forEach(replica -> env.send(replica, new Probe(0)));
+      probeNanos = now + pauseNanos;
+      pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
+    }
+    return probeNanos;
+  }
+
+  private static byte[] entry(Level level) {
+    byte[] entry = Arrays.copyOf(MARK, MARK.length + 1);
+    entry[MARK.length] = (byte) level.ordinal();
+    return entry;
+  }
+
+  /** Applies the entry if it is one that raises the level, and returns whether it was. */
+  boolean apply(byte[] entry) {
+    if (entry.length != MARK.length + 1
+        || !Arrays.equals(entry, 0, MARK.length, MARK, 0, MARK.length)) {
+      return false;
+    }
+    int ordinal = Byte.toUnsignedInt(entry[MARK.length]);
+    if (ordinal > Level.CURRENT.ordinal()) {
+      throw new IllegalStateException(
+          "This group has been upgraded past " + Level.CURRENT + ", and cannot go back");
+    }
+    if (ordinal > level.ordinal()) {
+      level = Level.common(ordinal);
+      raised.accept(level);
+    }
+    return true;
+  }
+
+  /** Adds the present level to a role's snapshot. */
+  Role.Snapshot addTo(Role.Snapshot snapshot) {
+    Level captured = level;
+    return folder -> {
+      snapshot.writeTo(folder);
+      if (captured != Level.OLDEST) {
+        Files.write(
+            folder.resolveSibling(FILE),
+            entry(captured),
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.SYNC);
+      }
+    };
+  }
+
+  /** Reads the level that lies beside a role's snapshot folder. */
+  void restore(Path folder) throws IOException {
+    Path file = folder.resolveSibling(FILE);
+    if (Files.exists(file) && !apply(Files.readAllBytes(file))) {
+      throw new DamagedDiskException("The snapshot file " + file + " is damaged");
+    }
+  }
+}
