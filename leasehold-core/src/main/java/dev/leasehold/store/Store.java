@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * durable.
  *
  * <p>The store keeps archived receipts for its retention time, counted from their issue time. Its
- * <i>horizon</i> is the issue time up to which it may have dropped them, and never goes back once a
- * commit has landed. It may purge an idle row that has no value and whose {@link
+ * <i>horizon</i> is the issue time up to which it may have dropped them, and never goes back past
+ * one that it has dropped. It may purge an idle row that has no value and whose {@link
  * Row#newestRequestMillis} is not past the horizon, provided that no claim or commit at or below
  * that row's epoch succeeds afterwards.
  */

@@ -7,6 +7,8 @@ import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.process.ShardCount;
+import dev.leasehold.server.replication.StartedGroups;
 import dev.leasehold.server.store.Backups;
 import dev.leasehold.server.store.ShardRole;
 import java.io.IOException;
@@ -30,7 +32,8 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
     this.cluster = cluster;
     this.node =
         Node.bind(
-            new NodeSettings("shard-client", Envelopes.reader(ShardRole.READER))
+            new NodeSettings(
+                    "shard-client", Envelopes.reader(ShardRole.READER.or(StartedGroups.READER)))
                 .clusterId(cluster.clusterId())
                 .security(cluster.protection().load()));
     this.rpc = new Rpc(node.env());
@@ -38,8 +41,22 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
     node.start(rpc.asActor());
   }
 
-  Backups backups() {
+  Backups backups() throws IOException {
+    requireSameShards();
     return new Backups(cluster.clusterId(), shards.size(), this, Clock.SYSTEM);
+  }
+
+  /** With a shard too few in the file, a backup would lack its keys and look whole. */
+  private void requireSameShards() throws IOException {
+    for (int shard = 0; shard < shards.size(); shard++) {
+      Message answer = call(Map.of(shard, new StartedGroups(List.of()))).get(shard);
+      if (answer instanceof StartedGroups heard
+          && ShardCount.differs(shards.size(), heard.names())) {
+        throw new IOException(
+            "The cluster file lists %d shards, but the servers at %s have %s. Use the servers' own file"
+                .formatted(shards.size(), cluster.shards().get(shard), heard.names()));
+      }
+    }
   }
 
   @Override

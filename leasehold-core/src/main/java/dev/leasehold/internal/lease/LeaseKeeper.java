@@ -42,6 +42,7 @@ public final class LeaseKeeper implements Actor {
   private final List<Address> givenCoordinators;
   private Rpc.Group coordinators;
   private String clusterId = "";
+  private boolean hasShards;
   private @Nullable Held held;
   private @Nullable Call waiting;
   private long dueNanos;
@@ -138,6 +139,7 @@ public final class LeaseKeeper implements Actor {
     Layout layout = joined.layout();
     if (clusterId.isEmpty()) {
       clusterId = layout.clusterId();
+      hasShards = !layout.shards().isEmpty();
       // The given list may name only one replica, which must not become the only way in.
       if (!givenCoordinators.containsAll(layout.coordinators())) {
         coordinators = rpc.group(layout.coordinators());
@@ -145,6 +147,10 @@ public final class LeaseKeeper implements Actor {
     } else if (!clusterId.equals(layout.clusterId())) {
       LOG.error(
           "Refusing to join cluster {}: this process belongs to {}", layout.clusterId(), clusterId);
+      return;
+    } else if (hasShards == layout.shards().isEmpty()) {
+      LOG.error(
+          "Refusing to join: the coordinator's cluster file names another store than the one that holds this cluster's keys");
       return;
     }
     Lease lease = new Lease(new Member(joined.member(), memberAddress));

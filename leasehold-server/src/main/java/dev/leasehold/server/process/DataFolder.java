@@ -81,10 +81,20 @@ final class DataFolder implements Closeable {
       String line = i < found.size() ? found.get(i) : "nothing";
       if (!line.equals(identity.get(i))) {
         throw new IOException(
-            "%s was written with %s, but this server has %s. Give it its own folder, or an empty one."
-                .formatted(path, line, identity.get(i)));
+            "%s was written with %s, but this server has %s. %s."
+                .formatted(path, line, identity.get(i), remedy(identity.get(i))));
       }
     }
+  }
+
+  /** An empty folder would get the server started, but it mends no edit of the cluster file. */
+  private static String remedy(String line) {
+    return switch (line.substring(0, line.indexOf('='))) {
+      case "shards" -> ShardCount.REMEDY;
+      case "group", "replicas", "directories" ->
+          "Give it its own folder. If the cluster file's lines have been changed or reordered, put them back as they were";
+      default -> "Give it its own folder, or an empty one";
+    };
   }
 
   private static IOException inUse(Path path) {

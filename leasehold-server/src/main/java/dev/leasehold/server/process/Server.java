@@ -67,11 +67,18 @@ public final class Server implements AutoCloseable {
                   .map(replica -> replica.ready().thenRun(() -> witness.sawStart(replica.group())))
                   .toArray(CompletableFuture<?>[]::new));
       witness.start();
+      var unused = witness.refusal.thenAcceptAsync(server::refuse);
       return server;
     } catch (IOException | RuntimeException e) {
       server.abort();
       throw e;
     }
+  }
+
+  private void refuse(IOException reason) {
+    ready.completeExceptionally(reason);
+    failure.complete(reason);
+    abort();
   }
 
   /** The numbers of shards and partitions decide where each key is, so they may never change. */

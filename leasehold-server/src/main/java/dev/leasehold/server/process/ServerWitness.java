@@ -23,9 +23,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the names of the groups that have started in a server's folder, and trades them with the
@@ -40,7 +44,14 @@ final class ServerWitness implements Witness, Actor, Closeable {
   /** The shards' servers know too, in case the coordinators are empty, but need not be running. */
   private static final long WAIT_FOR_SHARDS_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
+  private static final Logger LOG = LoggerFactory.getLogger(ServerWitness.class);
+
+  /** Completes with the reason if this server's cluster file has the wrong number of shards. */
+  final CompletableFuture<IOException> refusal = new CompletableFuture<>();
+
   private final ClusterFile cluster;
+  private final ShardCount shardCount;
+  private final Address self;
   private final Path file;
   private final Node node;
   private final List<String> witnessed;
@@ -48,12 +59,15 @@ final class ServerWitness implements Witness, Actor, Closeable {
   private final Set<String> started = new ConcurrentSkipListSet<>();
   private final Set<Address> answered = ConcurrentHashMap.newKeySet();
   private volatile long waitEndNanos = Long.MAX_VALUE;
+  private final AtomicBoolean warned = new AtomicBoolean();
   private int saved;
   private long sendNanos;
 
   ServerWitness(ClusterFile cluster, Address self, Path data, Consumer<Throwable> onFailure)
       throws IOException {
     this.cluster = cluster;
+    this.shardCount = new ShardCount(cluster, self);
+    this.self = self;
     this.file = data.resolve(FILE);
     // A coordinator may start again from nothing, provided that all of it does. So nobody vouches
     // for the lease group, and only the coordinators do for the partitions.
@@ -106,20 +120,42 @@ final class ServerWitness implements Witness, Actor, Closeable {
     }
     // Read first, since an answer's names are taken in before it counts as an answer.
     boolean heardAll =
-        answered.containsAll(cluster.servers()) || Clock.SYSTEM.nanos() >= waitEndNanos;
+        (answered.containsAll(cluster.servers()) || Clock.SYSTEM.nanos() >= waitEndNanos)
+            && (cluster.coordinators().contains(self) || shardCount.awaited().isEmpty());
     return started.contains(group) ? Past.STARTED : heardAll ? Past.NEW : Past.UNKNOWN;
   }
 
   @Override
   public StartedGroups exchange(StartedGroups heard) {
-    heard.names().forEach(this::sawStart);
-    return new StartedGroups(List.copyOf(started));
+    takeIn(heard.names());
+    return new StartedGroups(shardCount.addedTo(started));
+  }
+
+  /** Returns whether the names came from a server with the same number of shards. */
+  private boolean takeIn(List<String> names) {
+    if (!ShardCount.differs(cluster.shards().size(), names)) {
+      names.forEach(this::sawStart);
+      return true;
+    }
+    String difference =
+        "This server's cluster file lists %d shards, but another server of the cluster has %s. "
+            .formatted(cluster.shards().size(), names);
+    if (ShardCount.outranks(names, started)) {
+      refusal.complete(
+          new IOException(
+              difference + ShardCount.REMEDY + ", and start the server on the folder that it had"));
+    } else if (!warned.getAndSet(true)) {
+      LOG.warn("{}That server is ignored. Give every server the same file", difference);
+    }
+    return false;
   }
 
   @Override
   public void receive(Address from, Message message) {
-    if (message instanceof Reply reply && reply.body() instanceof StartedGroups heard) {
-      heard.names().forEach(this::sawStart);
+    if (message instanceof Reply reply
+        && reply.body() instanceof StartedGroups heard
+        && takeIn(heard.names())) {
+      shardCount.answered(from, heard.names());
       if (answered.add(from) && answered.containsAll(cluster.coordinators())) {
         waitEndNanos = Math.min(waitEndNanos, Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS);
       }
@@ -127,14 +163,17 @@ final class ServerWitness implements Witness, Actor, Closeable {
   }
 
   @Override
-  public void disconnected(Address peer) {}
+  public void disconnected(Address peer) {
+    // A coordinator that comes back empty, or with another file, must hear from this one at once.
+    sendNanos = Math.min(sendNanos, Clock.SYSTEM.nanos() + ASK_NANOS);
+  }
 
   @Override
   public long endTurn() {
     long now = Clock.SYSTEM.nanos();
     if (now >= sendNanos) {
-      StartedGroups known = new StartedGroups(List.copyOf(started));
-      save(known.names());
+      save(List.copyOf(started));
+      StartedGroups known = new StartedGroups(shardCount.addedTo(started));
       boolean asking = !started.containsAll(own);
       for (Address server : asking ? cluster.servers() : cluster.coordinators()) {
         node.env().send(server, new Request(0, known));

@@ -85,7 +85,8 @@ final class CatchUp {
           settings.name());
     } else {
       LOG.info(
-          "{} is empty, and waits for every coordinator to say that it is new", settings.name());
+          "{} is empty, and waits for every coordinator, and a shard also for a server of every other shard, to say that it is new",
+          settings.name());
     }
   }
 }

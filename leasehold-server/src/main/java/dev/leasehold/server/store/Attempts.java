@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
@@ -8,6 +9,7 @@ import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.Steps.Decide;
 import dev.leasehold.server.store.Steps.Forget;
+import dev.leasehold.server.store.Steps.Tick;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import java.util.ArrayList;
@@ -19,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The commits that span shards and have their home here. The other shards prepare their parts; then
@@ -36,6 +40,8 @@ final class Attempts {
   private static final long MOST_OPEN_BYTES = 128 << 20;
   private static final int MOST_ASKERS = 64;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Attempts.class);
+
   private final ShardState state;
   private final Proposals proposals;
   private final LockWaits lockWaits;
@@ -46,6 +52,8 @@ final class Attempts {
   private final Map<CommitId, Open> byCommit = new HashMap<>();
   private long openBytes;
   private long reign;
+
+  /** Starts at random, since a home that has lost its log repeats the reigns of old attempts. */
   private long lastNumber;
 
   Attempts(
@@ -54,13 +62,14 @@ final class Attempts {
       LockWaits lockWaits,
       List<Rpc.Group> shards,
       int home,
-      Clock clock) {
+      Env env) {
     this.state = state;
     this.proposals = proposals;
     this.lockWaits = lockWaits;
     this.shards = shards;
     this.home = home;
-    this.clock = clock;
+    this.clock = env.clock();
+    this.lastNumber = env.random().nextLong(1L << 41);
   }
 
   /** Takes over the decisions of earlier leaders, when this one's first entry is applied. */
@@ -193,8 +202,17 @@ final class Attempts {
    */
   void resolve(Caller caller, Attempt attempt) {
     Open undecided = open.get(attempt);
-    if (attempt.reign() > reign) {
+    if (reign == 0) {
       caller.busy();
+    } else if (attempt.reign() > reign) {
+      // If this replica still leads afterwards, that later leader was in a log that has been lost.
+      proposals.propose(
+          Tick.BARRIER,
+          outcome -> {
+            LOG.warn(
+                "Shard {} has lost the outcome of a commit that spans shards, and aborts it", home);
+            caller.verdict(false);
+          });
     } else if (undecided == null) {
       caller.verdict(state.summary.decided.containsKey(attempt));
     } else {

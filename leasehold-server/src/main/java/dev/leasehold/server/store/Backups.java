@@ -100,6 +100,7 @@ public final class Backups {
       floors.horizonMillis = Math.max(floors.horizonMillis, summary.horizonMillis);
       page = scan(shard, tickets.get(shard), Records.KEYS);
       while (!page.isEmpty()) {
+        requireOwn(shard, page);
         put(file, new Page(page)::write);
         rows += rowsIn(page);
         page = scan(shard, tickets.get(shard), page.get(page.size() - 1).nextKey());
@@ -108,6 +109,14 @@ public final class Backups {
     put(file, new Page(List.of())::write);
     put(file, out -> out.writeBytes(floors.toBytes()));
     return rows;
+  }
+
+  private void requireOwn(int shard, List<Entry> page) throws IOException {
+    if (Records.keyOf(page.get(0).key()).slot(shardCount) != shard) {
+      throw new IOException(
+          "The servers that the cluster file lists as shard.%d hold another shard. Use the servers' own file"
+              .formatted(shard));
+    }
   }
 
   /** Has every shard keep a view of the same moment, and returns their tickets. */
@@ -213,8 +222,8 @@ public final class Backups {
   private void load(IntFunction<Message> request) throws IOException {
     if (!allAccept(request)) {
       throw new IOException(
-          "The store has been used, or holds another backup, or its clock is far ahead of this one."
-              + " Make a new cluster with init, and restore into it before any member starts");
+          "The store has been used, or holds another backup, or its clock is far ahead of this one,"
+              + " or this cluster file orders the shards otherwise than the servers' own. Make a new cluster with init, and restore into it before any member starts");
     }
   }
 

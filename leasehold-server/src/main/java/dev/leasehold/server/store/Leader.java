@@ -86,7 +86,7 @@ final class Leader {
     List<Rpc.Group> groups = shards.stream().map(rpc::group).toList();
     this.proposals = new Proposals(log);
     this.lockWaits = new LockWaits(state, proposals, groups, env.clock());
-    this.attempts = new Attempts(state, proposals, lockWaits, groups, shard, env.clock());
+    this.attempts = new Attempts(state, proposals, lockWaits, groups, shard, env);
     this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();
@@ -113,11 +113,13 @@ final class Leader {
       query(
           caller,
           find.key(),
-          () -> new ReceiptFound(state.rows.findReceipt(find.key(), find.id())));
+          () ->
+              new ReceiptFound(
+                  state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis())));
     } else if (proposals.isFull() || state.storage.congested()) {
       turnAway(caller);
-    } else if (request instanceof Load) {
-      proposals.propose(request, outcome -> caller.verdict(outcome.accepted()));
+    } else if (request instanceof Load load) {
+      load(caller, load);
     } else if (state.summary.loading) {
       caller.busy();
     } else if (request instanceof CommitWrites commit) {
@@ -140,6 +142,18 @@ final class Leader {
     }
   }
 
+  private void load(Caller caller, Load load) {
+    // The check carries the caller's time. A horizon past that would drop every receipt loaded.
+    boolean late =
+        load.stage() == Load.Stage.CHECK && upkeep.horizonMillis() >= load.horizonMillis();
+    if (late
+        || load.entries().stream().anyMatch(e -> isMisrouted(caller, Records.keyOf(e.key())))) {
+      caller.verdict(false);
+    } else {
+      proposals.propose(load, outcome -> caller.verdict(outcome.accepted()));
+    }
+  }
+
   private void turnAway(Caller caller) {
     turnedAway++;
     caller.busy();
@@ -156,7 +170,9 @@ final class Leader {
           } else if (state.summary.loading) {
             caller.busy();
           } else {
-            caller.reply(new Claimed(state.rows.claimed(claim.key(), outcome.accepted())));
+            caller.reply(
+                new Claimed(
+                    state.rows.claimed(claim.key(), outcome.accepted(), upkeep.horizonMillis())));
           }
         });
   }

@@ -55,12 +55,12 @@ final class Rows {
   }
 
   /** Returns the answer to a claim that was just applied. */
-  Store.Claim claimed(Key key, boolean accepted) {
+  Store.Claim claimed(Key key, boolean accepted, long horizonMillis) {
     Head head = head(key);
     return new Store.Claim(
         accepted ? rowOf(head, stored(head)) : null,
         head == null ? summary.epochFloor : head.epoch(),
-        summary.horizonMillis);
+        horizonMillis);
   }
 
   /** Returns the heads of a commit's keys if all are at its epochs and versions, or else null. */
@@ -134,15 +134,13 @@ final class Rows {
     return new Store.Reading(rowOf(head, last), waitNanos);
   }
 
-  Store.Lookup findReceipt(Key key, RequestId id) {
+  Store.Lookup findReceipt(Key key, RequestId id, long horizonMillis) {
     // Replicas drop expired receipts at different times, and all give the same answer.
     byte[] stored =
-        id.issuedAtMillis() > summary.horizonMillis
-            ? storage.get(Records.receiptKey(key, id))
-            : null;
+        id.issuedAtMillis() > horizonMillis ? storage.get(Records.receiptKey(key, id)) : null;
     return new Store.Lookup(
         stored == null ? null : Encodings.getReceipt(Unpooled.wrappedBuffer(stored)),
-        summary.horizonMillis);
+        horizonMillis);
   }
 
   /** Removes a key that is at this version, has no value, and was last used before the horizon. */

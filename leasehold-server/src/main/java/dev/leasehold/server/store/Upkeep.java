@@ -58,8 +58,24 @@ final class Upkeep {
     if (state.summary.timeMillis != 0) {
       time = Math.min(time, state.summary.timeMillis + 2 * millisSinceTick(now));
     }
+    long ageMillis = state.summary.horizonMillis + millisSinceTick(now);
     tickedNanos = now;
-    return new Tick(time, time - retentionMillis);
+    // The first leader's clock has nothing to be checked against. But no receipt needs dropping
+    // until the shard has run for the retention time, so until then the horizon only counts its
+    // age.
+    long horizon = time - retentionMillis;
+    return new Tick(time, ageMillis < retentionMillis ? Math.min(ageMillis, horizon) : horizon);
+  }
+
+  /**
+   * Returns the horizon that members are told. In a young shard it is ahead of what has been
+   * dropped, and goes back if the clock is put back.
+   */
+  long horizonMillis() {
+    long time = Math.min(state.summary.timeMillis, env.clock().wallMillis());
+    return state.summary.horizonMillis < retentionMillis
+        ? Math.max(state.summary.horizonMillis, time - retentionMillis)
+        : state.summary.horizonMillis;
   }
 
   private long millisSinceTick(long now) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.BackupMessages.Cut;
 import dev.leasehold.server.store.BackupMessages.Load;
@@ -198,19 +199,26 @@ class BackupTest {
           return answers;
         };
     String id = cluster.equals(source) ? "old" : "new";
-    return new Backups(id, cluster.shards.size(), shards, cluster.env().clock());
+    return new Backups(id, cluster.shards.size(), shards, source.env().clock());
   }
 
   @Test
   void aRestoreRefusesAShardWhoseClockWouldDropTheReceipts() throws IOException {
     backups(source, request -> {}).write(file);
     try (TestShards ahead = new TestShards(1, Duration.ofDays(365).toMillis())) {
-      ahead.wallSkewMillis = 0;
       assertThatThrownBy(() -> backups(ahead, request -> {}).restore(file))
           .hasMessageContaining("clock is far ahead");
-      ahead.pass(12_500);
+      ahead.wallSkewMillis = 0;
       backups(ahead, request -> {}).restore(file);
       assertThat(ahead.shards.get(0).summary().backup).isNotZero();
     }
+  }
+
+  @Test
+  void aShardLoadsNoKeyOfAnother() {
+    Storage.Entry foreign =
+        record(Records.rowKey(Records.claimKey(target.key(1, "x"))), 1, "v", Margins.NONE);
+    Load load = new Load(5, List.of(foreign), Load.Stage.ADD, 0, 0);
+    assertThat(target.call(0, load).join()).isEqualTo(new Verdict(false));
   }
 }

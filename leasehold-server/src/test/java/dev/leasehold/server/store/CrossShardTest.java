@@ -230,11 +230,14 @@ class CrossShardTest {
 
   @Test
   void aDeposedHomeLeaderDoesNotCallItsSuccessorsAttemptAborted() {
+    // A deposed leader can commit nothing.
+    home.pause();
     Attempt later = new Attempt(0, Long.MAX_VALUE, 1);
     var answer = cluster.call(0, new Resolve(later));
     cluster.pass(500);
     assertThat(answer.reply).isNull();
     answer.call.cancel();
+    home.changeLeader(false);
   }
 
   @Test
@@ -257,5 +260,31 @@ class CrossShardTest {
     assertThat(home.summary().decided).hasSize(1);
     other.changeLeader(false);
     assertThat(cluster.versions(a, b, c)).containsOnly(1L);
+  }
+
+  @Test
+  void aHomeThatHasLostItsDisksFreesTheKeysThatItHadLocked() {
+    home.changeLeader(false);
+    cluster.stop(Finish.class::isInstance);
+    cluster.commit(1, a, b);
+    cluster.stopped.clear();
+    home.loseAllDisks();
+
+    assertThat(cluster.versions(b)).containsExactly(0L);
+    assertThat(cluster.commit(1, b).join()).isTrue();
+  }
+
+  @Test
+  void aHomeThatHasLostItsDisksRepeatsNoAttempt() {
+    cluster.stop(Finish.class::isInstance);
+    cluster.commit(1, a, b);
+    cluster.stopped.clear();
+    cluster.pass(10);
+    home.loseAllDisks();
+    cluster.resume();
+
+    Key fresh = cluster.claimed(1, "fresh");
+    assertThat(cluster.commit(1, cluster.claimed(0, "a"), fresh).join()).isTrue();
+    assertThat(cluster.versions(fresh, b)).containsExactly(1L, 0L);
   }
 }

@@ -233,10 +233,12 @@ class ShardTest {
   @Test
   void aWallClockThatJumpsNeitherRushesTheHorizonNorTurnsItBack() {
     cluster.commit(1, key);
+    cluster.pass(IDLE_MILLIS);
     cluster.wallSkewMillis = Duration.ofDays(365).toMillis();
     cluster.pass(12_500);
     long horizon = shard.summary().horizonMillis;
-    assertThat(horizon).isLessThan(TestShards.START_MILLIS - 30_000);
+    assertThat(horizon)
+        .isBetween(TestShards.START_MILLIS, TestShards.START_MILLIS + IDLE_MILLIS - 30_000);
     cluster.wallSkewMillis = -Duration.ofDays(365).toMillis();
     shard.changeLeader(false);
     cluster.pass(12_500);
@@ -261,5 +263,34 @@ class ShardTest {
       fresh.pass(12_500);
       assertThat(fresh.findReceipt(early, id).join().receipt()).isNotNull();
     }
+  }
+
+  @Test
+  void aNewShardThatWasWrittenWithItsClockAheadRecoversWithTheClock() {
+    long skew = Duration.ofDays(2).toMillis();
+    try (TestShards fresh = new TestShards(1, skew)) {
+      Key early = fresh.claimed(0, "early");
+      RequestId ahead = RequestId.of(1, Instant.ofEpochMilli(TestShards.START_MILLIS + skew));
+      RequestId right = RequestId.of(2, Instant.ofEpochMilli(TestShards.START_MILLIS + 20_000));
+      fresh.commit(withReceipt(fresh, early, 1, ahead));
+      fresh.pass(20_000);
+
+      fresh.wallSkewMillis = 0;
+      assertThat(fresh.findReceipt(early, right).join().horizonMillis())
+          .isLessThan(right.issuedAtMillis());
+      fresh.commit(withReceipt(fresh, early, 2, right));
+      fresh.shards.get(0).changeLeader(false);
+      fresh.pass(55_000);
+
+      assertThat(fresh.findReceipt(early, ahead).join().receipt()).isNotNull();
+      assertThat(fresh.findReceipt(early, right).join().receipt()).isNotNull();
+      fresh.pass(20_000);
+      assertThat(fresh.shards.get(0).count(Records.RECEIPTS, Records.END)).isOne();
+    }
+  }
+
+  private static Commit withReceipt(TestShards shards, Key key, long version, RequestId id) {
+    Row row = new Row(version, id.issuedAtMillis(), new byte[0], new byte[1]);
+    return shards.commitOf(row, List.of(new Receipt(id, 0, Receipt.Outcome.APPLIED, null)), key);
   }
 }

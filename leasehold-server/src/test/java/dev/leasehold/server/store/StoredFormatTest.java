@@ -63,7 +63,7 @@ class StoredFormatTest {
         rows -> {
           assertThat(rows.read(ADA).row().value()).asString(UTF_8).isEqualTo("axe");
           assertThat(rows.read(BO).row().value()).asString(UTF_8).isEqualTo("helmet");
-          assertThat(rows.findReceipt(ADA, ORDER).receipt().fingerprint()).isEqualTo(9);
+          assertThat(rows.findReceipt(ADA, ORDER, 0).receipt().fingerprint()).isEqualTo(9);
           assertThat(rows.head(CY)).extracting(Head::epoch, Head::version).containsExactly(4L, 1L);
           assertThat(rows.fences(null, 3)).isTrue();
         });

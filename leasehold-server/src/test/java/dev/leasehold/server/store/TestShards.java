@@ -294,6 +294,15 @@ final class TestShards implements AutoCloseable {
       changeLeader(false);
     }
 
+    /** Puts a shard with empty disks in this one's place, as an operator who accepts the loss. */
+    Shard loseAllDisks() {
+      roles.forEach(ShardRole::close);
+      Shard empty = new Shard(number);
+      shards.set(number, empty);
+      settle();
+      return empty;
+    }
+
     /** Returns the follower's summary. */
     Summary summary() {
       roles.get(1 - leader).snapshot();
@@ -360,7 +369,7 @@ final class TestShards implements AutoCloseable {
 
     TestEnv(Address self) {
       this.self = self;
-      this.random = new SplittableRandom(self.hashCode());
+      this.random = new SplittableRandom(self.hashCode() + nanos);
     }
 
     @Override
