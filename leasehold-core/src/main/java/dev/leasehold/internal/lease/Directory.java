@@ -42,5 +42,11 @@ public interface Directory {
      * Others cannot reach this member for the key: it must stop serving it and release this epoch.
      */
     void recalled(Key key, long epoch);
+
+    /**
+     * The directory is nearly full: the member should release about this many idle keys. It recalls
+     * keys, idle or not, if that does not help.
+     */
+    default void crowded(int keys) {}
   }
 }

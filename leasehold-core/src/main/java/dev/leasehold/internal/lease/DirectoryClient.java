@@ -1,7 +1,10 @@
 package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.Directory.Placement;
+import dev.leasehold.internal.lease.Directory.Terms;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.lease.DirectoryMessages.Crowded;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.lease.DirectoryMessages.Recall;
 import dev.leasehold.internal.lease.DirectoryMessages.Release;
@@ -71,8 +74,14 @@ public final class DirectoryClient implements Directory {
     tell(noticePartitions, key, new Release(key, epoch));
   }
 
-  /** Handles the message if it is a recall, and returns whether it was. */
+  /** Handles the message if the directory sent it unasked, and returns whether it was. */
   public boolean receive(Address from, Message message) {
+    if (message instanceof Crowded crowded) {
+      if (crowded.member() == self.id() && !closed) {
+        listener.crowded((int) Math.min(crowded.keys(), MAX_NOTICES - notices));
+      }
+      return true;
+    }
     if (!(message instanceof Recall recall)) {
       return false;
     }

@@ -5,6 +5,7 @@ import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.Directory.Terms;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -23,6 +24,8 @@ public final class DirectoryMessages {
   private static final int RECALL = 70;
   private static final int COUNT_KEYS = 71;
   private static final int KEY_COUNTS = 72;
+  private static final int CROWDED = 73;
+  private static final int GUESS = 74;
 
   private DirectoryMessages() {}
 
@@ -39,6 +42,8 @@ public final class DirectoryMessages {
       case DONE -> new Done();
       case STOP_WAITING -> new StopWaiting(getKey(in), Wire.getNumber(in), Wire.getNumber(in));
       case RECALL -> new Recall(getKey(in), Wire.getNumber(in), Wire.getNumber(in));
+      case CROWDED -> new Crowded(Wire.getNumber(in), Wire.getNumber(in));
+      case GUESS -> new Guess(getKey(in));
       case COUNT_KEYS -> new CountKeys();
       case KEY_COUNTS ->
           new KeyCounts(
@@ -85,7 +90,7 @@ public final class DirectoryMessages {
     }
   }
 
-  /** See {@link Directory#locate}. It is answered with {@link Placed}. */
+  /** See {@link Locator#locate}. It is answered with {@link Placed}. */
   public record Locate(Key key) implements Message {
     @Override
     public int tag() {
@@ -98,7 +103,25 @@ public final class DirectoryMessages {
     }
   }
 
-  /** Who has the key. Only a {@link Locate} can be told that nobody does. */
+  /** See {@link Locator#guess}. Any replica answers it, with {@link Placed}. */
+  public record Guess(Key key) implements Message {
+    @Override
+    public int tag() {
+      return GUESS;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+    }
+
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_4) ? this : new Locate(key);
+    }
+  }
+
+  /** Who has the key. Only a look-up can be told that nobody does. */
   public record Placed(@Nullable Placement placement) implements Message {
     @Override
     public int tag() {
@@ -175,6 +198,25 @@ public final class DirectoryMessages {
       Encodings.putKey(out, key);
       Wire.putNumber(out, member);
       Wire.putNumber(out, epoch);
+    }
+  }
+
+  /** See {@link Directory.Listener#crowded}. No envelope. */
+  public record Crowded(long member, long keys) implements Message {
+    @Override
+    public int tag() {
+      return CROWDED;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Wire.putNumber(out, member);
+      Wire.putNumber(out, keys);
+    }
+
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_4) ? this : null;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.lease.Directory.Placement;
+import dev.leasehold.internal.lease.DirectoryMessages.Guess;
 import dev.leasehold.internal.lease.DirectoryMessages.Locate;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.protocol.Layout;
@@ -24,5 +25,12 @@ public final class Locator {
     return partitions
         .get(key.slot(partitions.size()))
         .call(new Locate(key), answer -> reply.accept(((Placed) answer).placement()));
+  }
+
+  /** Like {@link #locate}, but any replica answers, so the hint may lack the last few grants. */
+  public Call guess(Key key, Consumer<@Nullable Placement> reply) {
+    return partitions
+        .get(key.slot(partitions.size()))
+        .callAny(new Guess(key), answer -> reply.accept(((Placed) answer).placement()));
   }
 }

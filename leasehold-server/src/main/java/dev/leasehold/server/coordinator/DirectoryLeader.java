@@ -7,6 +7,7 @@ import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.lease.DirectoryMessages.CountKeys;
 import dev.leasehold.internal.lease.DirectoryMessages.Done;
+import dev.leasehold.internal.lease.DirectoryMessages.Guess;
 import dev.leasehold.internal.lease.DirectoryMessages.KeyCounts;
 import dev.leasehold.internal.lease.DirectoryMessages.Locate;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
@@ -14,6 +15,7 @@ import dev.leasehold.internal.lease.DirectoryMessages.Release;
 import dev.leasehold.internal.lease.DirectoryMessages.StopWaiting;
 import dev.leasehold.internal.lease.LeaseMessages.AskRoster;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
+import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.Waiters.Waiter;
@@ -52,11 +54,14 @@ final class DirectoryLeader {
   private final Generation generation;
   private final DirectoryTable table;
   private final Waiters waiters;
+  private final Shedder shedder;
+  private final long mostUnansweredBytes;
   private final Recalls recaller = new Recalls();
   private final Map<Key, Change> changing = new HashMap<>();
 
   private List<Change> batch = new ArrayList<>();
   private int unanswered;
+  private long unansweredBytes;
   private long[] appliedEpochs = {};
   private long proposedRosterVersion;
   private long askedRosterNanos = -ROSTER_NANOS;
@@ -82,15 +87,19 @@ final class DirectoryLeader {
   DirectoryLeader(
       Env env,
       ReplicatedLog<Runnable> log,
-      List<Address> coordinators,
+      Layout layout,
       Generation generation,
-      DirectoryTable table) {
+      DirectoryTable table,
+      DirectoryMemory memory) {
     this.env = env;
     this.log = log;
-    this.coordinators = coordinators;
+    this.coordinators = layout.coordinators();
     this.generation = generation;
     this.table = table;
-    this.waiters = new Waiters(table);
+    int partitions = layout.directories().size();
+    this.mostUnansweredBytes = memory.requestBytes() / partitions;
+    this.waiters = new Waiters(table, 2 * mostUnansweredBytes);
+    this.shedder = new Shedder(env, coordinators, table, () -> memory.keyBytes() / partitions);
     this.proposedRosterVersion = table.rosterVersion();
   }
 
@@ -100,8 +109,9 @@ final class DirectoryLeader {
     } else if (body instanceof Release release) {
       release(caller, release);
     } else if (body instanceof Locate locate) {
-      lookups++;
-      caller.reply(env, new Placed(table.find(locate.key())));
+      locate(caller, locate.key());
+    } else if (body instanceof Guess guess) {
+      locate(caller, guess.key());
     } else if (body instanceof StopWaiting stop) {
       waiters.withdraw(stop, env.clock().nanos());
       caller.reply(env, DONE);
@@ -110,9 +120,18 @@ final class DirectoryLeader {
     }
   }
 
+  private void locate(Caller caller, Key key) {
+    lookups++;
+    caller.reply(env, new Placed(table.find(key)));
+  }
+
   List<Figure> figures() {
     return List.of(
         new Figure("directory_keys", "Keys that have a live owner", table.ownedKeys()),
+        new Figure(
+            "directory_full_percent",
+            "Memory that keys take, of their limit; shed from 80",
+            Math.round(100 * shedder.fullness())),
         new Figure("directory_waiters", "Requests that wait for a silent owner", waiters.size()),
         new Figure("directory_grants_total", "Keys granted", grants),
         new Figure("directory_lookups_total", "Questions answered from memory", lookups),
@@ -133,7 +152,9 @@ final class DirectoryLeader {
       return;
     }
     Placement placement = table.find(acquire.key());
-    if (placement == null || DirectoryTable.grantable(placement, acquire)) {
+    if (placement == null && !shedder.hasRoomFor(member)) {
+      caller.busy(env);
+    } else if (placement == null || DirectoryTable.grantable(placement, acquire)) {
       propose(acquire.key(), caller, acquire);
     } else if (placement.owner().id() != acquire.terms().silentMember()) {
       lookups++;
@@ -151,6 +172,7 @@ final class DirectoryLeader {
     if (placement != null && placement.epoch() == release.epoch()) {
       recaller.released(
           waiters.released(placement.owner().id(), release.key()), env.clock().nanos());
+      shedder.released(placement.owner().id());
       propose(release.key(), caller, release);
     } else {
       caller.reply(env, DONE);
@@ -185,12 +207,19 @@ final class DirectoryLeader {
 
   /** An owner's answer to a recall is let in even so, or overload would get it expired. */
   private boolean admit(Key key, Caller caller) {
-    if (unanswered >= (waiters.has(key) ? 2 * MAX_UNANSWERED : MAX_UNANSWERED)) {
+    if (backlog() >= (waiters.has(key) ? 2 : 1)) {
       caller.busy(env);
       return false;
     }
     unanswered++;
+    unansweredBytes += DirectoryMemory.bytesOfRequest(key);
     return true;
+  }
+
+  /** Returns the requests that wait for the log, as a fraction of their limit. */
+  private double backlog() {
+    return Math.max(
+        (double) unanswered / MAX_UNANSWERED, (double) unansweredBytes / mostUnansweredBytes);
   }
 
   void learn(Roster roster) {
@@ -227,6 +256,7 @@ final class DirectoryLeader {
   private void answer(Change change, long epoch) {
     changing.remove(change.key);
     unanswered -= 1 + change.behind.size();
+    unansweredBytes -= (1L + change.behind.size()) * DirectoryMemory.bytesOfRequest(change.key);
     Caller caller = change.ask.caller;
     if (epoch != 0 && change.ask.body instanceof Acquire acquire) {
       grants++;
@@ -253,7 +283,7 @@ final class DirectoryLeader {
   long endTurn() {
     long now = env.clock().nanos();
     // A share at a time, to leave room for all other keys. Each applied entry brings another turn.
-    while (waiters.hasOrphans() && unanswered < MAX_UNANSWERED / 4) {
+    while (waiters.hasOrphans() && backlog() < 0.25) {
       wake(waiters.nextOrphan(), null);
     }
     if (!batch.isEmpty()) {
@@ -273,7 +303,8 @@ final class DirectoryLeader {
       coordinators.forEach(replica -> env.send(replica, new AskRoster(proposedRosterVersion)));
     }
     return Math.min(
-        askedRosterNanos + rosterPauseNanos, waiting ? nextRecallsNanos : Long.MAX_VALUE);
+        Math.min(askedRosterNanos + rosterPauseNanos, shedder.run(now)),
+        waiting ? nextRecallsNanos : Long.MAX_VALUE);
   }
 
   private void recall(long now) {

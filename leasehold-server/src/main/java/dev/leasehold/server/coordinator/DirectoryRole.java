@@ -2,6 +2,8 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.DirectoryMessages.Guess;
+import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Timing;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Snapshot;
 
 /**
  * One replica of a directory partition. It keeps the {@link DirectoryTable}, and passes requests to
@@ -29,27 +32,50 @@ public final class DirectoryRole implements Role<Runnable> {
   private final Layout layout;
   private final Generation generation;
   private final Audit audit;
+  private final DirectoryMemory memory;
   private DirectoryTable table;
   private @Nullable DirectoryLeader leader;
   private long nextSweepNanos;
 
+  /** Makes a replica that has its process's heap to itself. */
   public DirectoryRole(
       Env env, ReplicatedLog<Runnable> log, Layout layout, int generation, Audit audit) {
+    this(
+        env,
+        log,
+        layout,
+        generation,
+        audit,
+        new DirectoryMemory(Runtime.getRuntime().maxMemory(), null));
+  }
+
+  public DirectoryRole(
+      Env env,
+      ReplicatedLog<Runnable> log,
+      Layout layout,
+      int generation,
+      Audit audit,
+      DirectoryMemory memory) {
+    this.memory = memory;
     this.env = env;
     this.log = log;
     this.layout = layout;
     this.generation = new Generation(generation);
     this.audit = audit;
-    this.table = new DirectoryTable(env.random().nextLong());
+    this.table = new DirectoryTable(memory, env.random().nextLong());
   }
 
   @Override
   public void receive(Address from, Message message) {
     if (message instanceof Request request) {
-      if (leader == null) {
-        env.send(from, new NotLeader(request.call(), log.leader()));
+      Caller caller = new Caller(from, request.call());
+      if (leader != null) {
+        leader.serve(caller, request.body());
+      } else if (request.body() instanceof Guess guess && log.leader() != null) {
+        // A replica that hears from no leader could be out of date by any amount.
+        caller.reply(env, new Placed(table.find(guess.key())));
       } else {
-        leader.serve(new Caller(from, request.call()), request.body());
+        env.send(from, new NotLeader(request.call(), log.leader()));
       }
     } else if (message instanceof Probe probe) {
       env.send(from, probe.answer(leader != null, log.leader()));
@@ -89,7 +115,7 @@ public final class DirectoryRole implements Role<Runnable> {
 
   @Override
   public void startedLeading() {
-    leader = new DirectoryLeader(env, log, layout.coordinators(), generation, table);
+    leader = new DirectoryLeader(env, log, layout, generation, table, memory);
   }
 
   @Override
@@ -104,9 +130,13 @@ public final class DirectoryRole implements Role<Runnable> {
 
   @Override
   public void restore(Path directory) throws IOException {
-    table = DirectoryTable.restore(directory);
+    // The heap may not hold both.
+    table.discard();
+    table = DirectoryTable.restore(directory, memory);
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    table.discard();
+  }
 }

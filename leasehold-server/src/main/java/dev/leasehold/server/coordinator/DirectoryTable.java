@@ -4,6 +4,7 @@ import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.lease.DirectoryMessages.Release;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
+import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -16,6 +17,7 @@ import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,20 +38,22 @@ final class DirectoryTable {
   private Roster roster = new Roster(0, 1, List.of());
   private long lastEpoch;
   private long ownedKeys;
+  private long ownedBytes;
   private boolean sweeping;
 
   /** A live member that has been granted a key here. */
   private static final class Holder {
     final Member member;
     long keys;
+    long bytes;
 
     Holder(Member member) {
       this.member = member;
     }
   }
 
-  DirectoryTable(long seed) {
-    keys = new KeyTable(seed, holders::containsKey);
+  DirectoryTable(DirectoryMemory memory, long seed) {
+    keys = new KeyTable(memory, seed, holders::containsKey);
   }
 
   /** Returns who owns the key, or null if it is free. */
@@ -89,12 +93,8 @@ final class DirectoryTable {
     if (expired(member.id()) || !grantable(old, acquire)) {
       return 0;
     }
-    if (old != null) {
-      count(old.owner(), -1);
-    }
-    count(member, 1);
     lastEpoch = Math.max(lastEpoch, acquire.terms().above()) + 1;
-    keys.put(member.id(), lastEpoch);
+    place(old, member, lastEpoch);
     audit.record(
         new Audit.Granted(
             wallMillis, acquire.key(), member.id(), lastEpoch, old == null ? 0 : old.epoch()));
@@ -104,8 +104,7 @@ final class DirectoryTable {
   private void release(Release release, long wallMillis, Audit audit) {
     Placement old = find(release.key());
     if (old != null && old.epoch() == release.epoch()) {
-      count(old.owner(), -1);
-      keys.put(0, 0);
+      place(old, null, 0);
       audit.record(new Audit.Released(wallMillis, release.key(), old.owner().id(), old.epoch()));
     }
   }
@@ -116,18 +115,36 @@ final class DirectoryTable {
       if (newer.expired(holder.member.id())) {
         holders.remove(holder.member.id());
         ownedKeys -= holder.keys;
+        ownedBytes -= holder.bytes;
       }
     }
   }
 
-  private void count(Member member, long change) {
+  /** Gives the key that was last looked up to a member, or frees it. */
+  private void place(@Nullable Placement old, @Nullable Member owner, long epoch) {
+    if (old != null) {
+      count(holder(old.owner()), -1, -keys.bytes());
+    }
+    if (owner != null) {
+      count(holder(owner), 1, keys.bytes());
+    }
+    keys.put(owner == null ? 0 : owner.id(), epoch);
+  }
+
+  private Holder holder(Member member) {
     Holder holder = holders.get(member.id());
     if (holder == null) {
       holder = new Holder(member);
       holders.put(member.id(), holder);
     }
-    holder.keys += change;
-    ownedKeys += change;
+    return holder;
+  }
+
+  private void count(Holder holder, int moreKeys, int moreBytes) {
+    holder.keys += moreKeys;
+    holder.bytes += moreBytes;
+    ownedKeys += moreKeys;
+    ownedBytes += moreBytes;
   }
 
   boolean expired(long member) {
@@ -151,8 +168,38 @@ final class DirectoryTable {
     return holders.size();
   }
 
-  long heapBytes() {
-    return keys.heapBytes();
+  List<Member> members() {
+    return holders.values().stream().map(holder -> holder.member).toList();
+  }
+
+  /** Returns the memory that the owned keys need. */
+  long ownedBytes() {
+    return ownedBytes;
+  }
+
+  /** Whether a member's keys take as much memory as the average member's, or more. */
+  boolean holdsMuch(long member) {
+    Holder holder = holders.get(member);
+    return holder != null && holder.bytes * holders.size() >= ownedBytes;
+  }
+
+  /** Visits the owned keys in one of the {@link KeyTable#SEGMENTS}. */
+  void forEachIn(int segment, BiConsumer<Key, Placement> visitor) {
+    keys.forEachIn(
+        segment,
+        (key, owner, epoch) -> {
+          Holder holder = holders.get(owner);
+          if (holder != null) {
+            visitor.accept(
+                Encodings.getKey(Unpooled.wrappedBuffer(key)),
+                new Placement(holder.member, epoch, false));
+          }
+        });
+  }
+
+  /** Gives the memory back. The table is not used again. */
+  void discard() {
+    keys.clear();
   }
 
   /** Does a little sweeping if it is worth it, and returns whether there is more to do. */
@@ -185,17 +232,33 @@ final class DirectoryTable {
     };
   }
 
-  static DirectoryTable restore(Path directory) throws IOException {
+  static DirectoryTable restore(Path directory, DirectoryMemory memory) throws IOException {
     try (Blocks file = Blocks.read(directory.resolve(FILE), FORMAT)) {
       ByteBuf head = file.require();
-      DirectoryTable table = new DirectoryTable(0);
+      DirectoryTable table = new DirectoryTable(memory, 0);
       table.lastEpoch = Wire.getNumber(head);
       table.roster = Roster.get(head);
       for (int left = Wire.getCount(head); left > 0; left--) {
-        table.count(Member.get(head), Wire.getNumber(head));
+        table.holder(Member.get(head));
+        // Its number of keys, which is counted again along with their bytes.
+        Wire.getNumber(head);
       }
-      table.keys = KeyTable.read(file, table.holders::containsKey);
+      table.keys = KeyTable.read(file, memory, table.holders::containsKey);
+      table.recount();
       return table;
+    }
+  }
+
+  private void recount() {
+    for (int segment = 0; segment < KeyTable.SEGMENTS; segment++) {
+      keys.forEachIn(
+          segment,
+          (key, owner, epoch) -> {
+            Holder holder = holders.get(owner);
+            if (holder != null) {
+              count(holder, 1, Segment.OVERHEAD_BYTES + key.remaining());
+            }
+          });
     }
   }
 }

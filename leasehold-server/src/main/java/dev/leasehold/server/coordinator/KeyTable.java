@@ -4,9 +4,9 @@ import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.store.Key;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
@@ -19,21 +19,20 @@ import java.util.function.LongPredicate;
  * <p>{@link #seek} selects the key that the other calls are about.
  */
 final class KeyTable {
-  private static final int SEGMENTS = 4096;
+  static final int SEGMENTS = 4096;
 
   /** Snapshots are synced in steps, since one large flush would stall the log's own syncs. */
   private static final int SYNC_BYTES = 4 << 20;
 
   private final Segment[] segments = new Segment[SEGMENTS];
   private final ByteBuf scratch = Unpooled.buffer();
+  private final DirectoryMemory memory;
   private final long seed;
   private final LongPredicate live;
   private long size;
   private int sweepCursor;
 
-  private byte[] key = {};
-  private int keyStart;
-  private int keyLength;
+  private ByteBuffer key = ByteBuffer.allocate(0);
   private int hash;
   private int segment;
   private int slot;
@@ -44,30 +43,31 @@ final class KeyTable {
    * @param seed random, so that nobody can choose keys that collide
    * @param live whether an owner's keys still count; never true for zero, or again once false
    */
-  KeyTable(long seed, LongPredicate live) {
+  KeyTable(DirectoryMemory memory, long seed, LongPredicate live) {
+    this.memory = memory;
     this.seed = seed;
     this.live = live;
-    Arrays.fill(segments, new Segment());
+    Arrays.fill(segments, Segment.EMPTY);
   }
 
   /** Selects a key, and returns its last owner, who may have expired, or zero. */
   long seek(Key sought) {
     Encodings.putKey(scratch.clear(), sought);
-    return seek(scratch.array(), scratch.arrayOffset(), scratch.writerIndex());
+    return seek(scratch.nioBuffer());
   }
 
-  private long seek(byte[] bytes, int start, int length) {
+  /** Selects a key by its encoding. */
+  long seek(ByteBuffer bytes) {
     long mixed = seed;
-    for (int i = start; i < start + length; i++) {
-      mixed = Long.rotateLeft((mixed ^ bytes[i]) * 0x9E3779B97F4A7C15L, 29);
+    for (int i = bytes.position(); i < bytes.limit(); i++) {
+      mixed = Long.rotateLeft((mixed ^ bytes.get(i)) * 0x9E3779B97F4A7C15L, 29);
     }
     mixed *= 0xBF58476D1CE4E5B9L;
     key = bytes;
-    keyStart = start;
-    keyLength = length;
+
     hash = (int) (mixed >>> 20);
     segment = (int) (mixed >>> 52);
-    slot = segments[segment].find(hash, key, keyStart, keyLength);
+    slot = segments[segment].find(hash, key);
     return segments[segment].owner(slot);
   }
 
@@ -76,12 +76,17 @@ final class KeyTable {
     return segments[segment].epoch(slot);
   }
 
+  /** Returns what the selected key takes while it has an owner. */
+  int bytes() {
+    return Segment.OVERHEAD_BYTES + key.remaining();
+  }
+
   /** Sets the selected key. An owner of zero frees it. */
   void put(long owner, long epoch) {
     size -= segments[segment].size();
-    while (!segments[segment].put(slot, hash, key, keyStart, keyLength, owner, epoch)) {
-      segments[segment] = segments[segment].compact(live, keyLength);
-      slot = segments[segment].find(hash, key, keyStart, keyLength);
+    while (!segments[segment].put(slot, hash, key, owner, epoch)) {
+      segments[segment] = segments[segment].compact(memory, live, key.remaining());
+      slot = segments[segment].find(hash, key);
     }
     size += segments[segment].size();
   }
@@ -91,7 +96,7 @@ final class KeyTable {
     for (int visited = 0, swept = 0; visited < SEGMENTS && swept < keys; visited++) {
       Segment old = segments[sweepCursor];
       if (old.size() > 0) {
-        segments[sweepCursor] = old.compact(live, 0);
+        segments[sweepCursor] = old.compact(memory, live, 0);
         size += segments[sweepCursor].size() - old.size();
         swept += old.size();
       }
@@ -104,8 +109,16 @@ final class KeyTable {
     return size;
   }
 
-  long heapBytes() {
-    return Arrays.stream(segments).mapToLong(Segment::heapBytes).sum();
+  /** Visits the keys of one of the {@link #SEGMENTS}. A key never changes its segment. */
+  void forEachIn(int part, Segment.Visitor visitor) {
+    segments[part].forEach(visitor);
+  }
+
+  /** Empties the table, and gives its memory back. */
+  void clear() {
+    Arrays.stream(segments).forEach(part -> part.free(memory));
+    Arrays.fill(segments, Segment.EMPTY);
+    size = 0;
   }
 
   /** Captures the table as it is now, without copying it. */
@@ -136,18 +149,27 @@ final class KeyTable {
   }
 
   /** Reads what {@link Frozen} wrote. With the same seed, it fills one segment after another. */
-  static KeyTable read(Blocks file, LongPredicate live) throws IOException {
+  static KeyTable read(Blocks file, DirectoryMemory memory, LongPredicate live) throws IOException {
     ByteBuf head = file.require();
-    KeyTable table = new KeyTable(head.readLong(), live);
+    KeyTable table = new KeyTable(memory, head.readLong(), live);
     for (int left = head.readInt(); left > 0; left--) {
-      byte[] records = ByteBufUtil.getBytes(file.require());
-      for (int offset = 0; offset < records.length; ) {
-        int length = Segment.keyLength(records, offset);
-        table.seek(records, offset + Segment.HEADER_BYTES, length);
-        table.put(Segment.owner(records, offset), Segment.epoch(records, offset));
-        offset += Segment.HEADER_BYTES + length;
-      }
+      table.load(file.require().nioBuffer());
     }
     return table;
+  }
+
+  private void load(ByteBuffer records) {
+    int keys = 0;
+    for (int offset = 0; offset < records.limit(); offset += Segment.recordBytes(records, offset)) {
+      keys++;
+    }
+    for (int offset = 0; offset < records.limit(); offset += Segment.recordBytes(records, offset)) {
+      seek(Segment.key(records, offset));
+      if (segments[segment].size() == 0) {
+        segments[segment] = Segment.withRoom(memory, keys, records.limit());
+        slot = segments[segment].find(hash, key);
+      }
+      put(Segment.owner(records, offset), Segment.epoch(records, offset));
+    }
   }
 }

@@ -39,7 +39,9 @@ final class Waiters {
 
   private final Map<Long, Queue<Key>> orphans = new LinkedHashMap<>();
   private final Map<Long, Integer> wins = new HashMap<>();
+  private final long mostBytes;
   private int size;
+  private long bytes;
 
   record Waiter(Caller caller, Acquire acquire, long sinceNanos) {
     long member() {
@@ -76,27 +78,39 @@ final class Waiters {
     }
   }
 
-  Waiters(DirectoryTable table) {
+  Waiters(DirectoryTable table, long mostBytes) {
+    this.mostBytes = mostBytes;
     this.table = table;
   }
 
   /** Adds a waiter, and returns whether there was room. A resend takes no more. */
   boolean add(Caller caller, Acquire acquire, Placement placement, long now) {
-    if (size >= MAX_WAITERS || waits.size() >= MAX_WAITERS) {
+    if (size >= MAX_WAITERS || waits.size() >= MAX_WAITERS || bytes >= mostBytes) {
       return false;
     }
     Wait wait = waits.get(acquire.key());
     if (wait == null) {
       wait = new Wait(acquire.key(), placement, now);
       waits.put(wait.key, wait);
+      bytes += bytesOf(wait);
       byOwner.computeIfAbsent(placement.owner().id(), owner -> new Awaited()).waits.add(wait);
     }
     wait.wantedNanos = now;
     if (wait.waiters.stream().noneMatch(waiter -> waiter.caller.equals(caller))) {
       wait.waiters.add(new Waiter(caller, acquire, now));
-      size++;
+      count(wait, 1);
     }
     return true;
+  }
+
+  private void count(Wait wait, int moreWaiters) {
+    size += moreWaiters;
+    bytes += (long) moreWaiters * DirectoryMemory.bytesOfRequest(wait.key);
+  }
+
+  /** A wait outlasts its waiters, and has fewer objects than a request. */
+  private static int bytesOf(Wait wait) {
+    return DirectoryMemory.bytesOfRequest(wait.key) / 2;
   }
 
   /** Removes the member's oldest wait for the key, since it may already have begun another. */
@@ -111,7 +125,7 @@ final class Waiters {
         wait.wantedNanos = now;
         // A waiter withdraws when the owner answers it, so that owner is only slow.
         wait.recalls = wait.waiters.isEmpty() ? 0 : wait.recalls;
-        size--;
+        count(wait, -1);
         return;
       }
     }
@@ -147,6 +161,7 @@ final class Waiters {
   }
 
   private void forget(Wait wait) {
+    bytes -= bytesOf(wait);
     long owner = wait.placement.owner().id();
     Awaited ofOwner = byOwner.get(owner);
     if (ofOwner != null && ofOwner.waits.remove(wait) && ofOwner.waits.isEmpty()) {
@@ -166,7 +181,7 @@ final class Waiters {
     }
     forget(wait);
     List<Waiter> woken = wait.waiters;
-    size -= woken.size();
+    count(wait, -woken.size());
     woken.removeIf(waiter -> table.expired(waiter.member()));
     if (woken.size() > 1) {
       Waiter winner =
@@ -188,7 +203,7 @@ final class Waiters {
         Waiter waiter = each.next();
         if (table.expired(waiter.member()) || now - waiter.sinceNanos >= LONGEST_WAIT_NANOS) {
           each.remove();
-          size--;
+          count(wait, -1);
           wait.wantedNanos = now;
           giveUp.accept(waiter.caller, wait.placement);
         }

@@ -7,6 +7,7 @@ import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.PreferredLeaders;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.AuditFile;
+import dev.leasehold.server.coordinator.DirectoryMemory;
 import dev.leasehold.server.coordinator.DirectoryRole;
 import dev.leasehold.server.coordinator.LeaseRole;
 import dev.leasehold.server.replication.Network;
@@ -55,12 +56,14 @@ final class Roles {
       return;
     }
     Audit audit = auditFile == null ? Audit.NONE : opened(AuditFile.open(auditFile));
+    DirectoryMemory memory = new DirectoryMemory(Runtime.getRuntime().maxMemory(), data);
     for (Group group : groups) {
       Replica.RoleFactory<Runnable> role =
           group.kind() == Group.Kind.LEASES
               ? (env, log) -> new LeaseRole(env, log, cluster.layout(), cluster.generation(), audit)
               : (env, log) ->
-                  new DirectoryRole(env, log, cluster.layout(), cluster.generation(), audit);
+                  new DirectoryRole(
+                      env, log, cluster.layout(), cluster.generation(), audit, memory);
       ReplicaSettings settings = settings(group, server, data);
       started.accept(
           Replica.start(settings, network, witness, CoordinatorMessages.READER, role, onFailure));

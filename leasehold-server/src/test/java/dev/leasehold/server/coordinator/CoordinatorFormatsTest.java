@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CoordinatorFormatsTest {
   private static final Path SAMPLES = Path.of("src/test/resources/coordinator-v1");
   private static final long TIME = 1_800_000_000_000L;
+  private static final DirectoryMemory MEMORY = new DirectoryMemory(1 << 30, null);
   private static final Member ADA = new Member(1, new Address("ada", 7001));
   private static final Member BO = new Member(2, new Address("bo", 7002));
   private static final Key NORTH = new Key("bank", "north");
@@ -76,7 +77,7 @@ class CoordinatorFormatsTest {
 
   @Test
   void directorySnapshot() throws IOException {
-    DirectoryTable table = DirectoryTable.restore(SAMPLES);
+    DirectoryTable table = DirectoryTable.restore(SAMPLES, MEMORY);
     assertThat(table.find(NORTH)).isEqualTo(new Placement(ADA, 41, false));
     assertThat(table.find(SOUTH)).isNull();
     assertThat(table.expired(2)).isTrue();
@@ -93,7 +94,7 @@ class CoordinatorFormatsTest {
     Path file = Files.write(folder.resolve("audit"), Arrays.copyOf(whole, whole.length - 3));
     assertThat(events(file)).isEqualTo(EVENTS.subList(0, 3));
     try (AuditFile audit = AuditFile.open(file)) {
-      new DirectoryTable(0).apply(DIRECTORY_ENTRY, audit);
+      new DirectoryTable(MEMORY, 0).apply(DIRECTORY_ENTRY, audit);
     }
     assertThat(events(file)).isEqualTo(EVENTS);
   }
@@ -113,7 +114,8 @@ class CoordinatorFormatsTest {
       changed[i] ^= 0x10;
       for (byte[] damaged : List.of(changed, Arrays.copyOf(whole, i))) {
         Files.write(folder.resolve("directory"), damaged);
-        assertThatThrownBy(() -> DirectoryTable.restore(folder)).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> DirectoryTable.restore(folder, MEMORY))
+            .isInstanceOf(IOException.class);
       }
     }
   }

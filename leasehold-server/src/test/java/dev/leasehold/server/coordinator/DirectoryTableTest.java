@@ -14,6 +14,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.store.Key;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DirectoryTableTest {
   private static final int KEYS = 50_000;
 
-  private final DirectoryTable table = new DirectoryTable(7);
+  private final DirectoryMemory memory = new DirectoryMemory(1 << 30, null);
+  private DirectoryTable table = new DirectoryTable(memory, 7);
   private final Map<Key, Placement> model = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -45,7 +47,7 @@ class DirectoryTableTest {
     snapshot.writeTo(folder);
 
     assertHolds(table, model);
-    assertHolds(DirectoryTable.restore(folder), captured);
+    assertHolds(DirectoryTable.restore(folder, memory), captured);
   }
 
   @Test
@@ -54,13 +56,31 @@ class DirectoryTableTest {
     for (int i = 0; i < keys; i++) {
       apply(new Acquire(new Key("inventory", new UUID(i, i).toString()), member(1), Terms.PLAIN));
     }
-    long bytes = table.heapBytes();
+    long bytes = memory.allocatedBytes();
     assertThat(bytes / keys).isLessThan(100);
 
     apply(new Roster(1, 2, List.of()));
     assertThat(table.ownedKeys()).isZero();
     while (table.sweep()) {}
-    assertThat(table.heapBytes()).isLessThan(bytes / 20);
+    assertThat(memory.allocatedBytes()).isLessThan(bytes / 20);
+  }
+
+  @Test
+  void aSnapshotAndALogThatOutgrowTheHeapAreHeldWhole(@TempDir Path folder) throws IOException {
+    churn();
+    table.snapshot().writeTo(folder);
+    long ownedBytes = table.ownedBytes();
+    DirectoryMemory small = new DirectoryMemory(memory.allocatedBytes(), folder);
+    table = DirectoryTable.restore(folder, small);
+    assertThat(table.ownedBytes()).isEqualTo(ownedBytes);
+    churn();
+
+    assertHolds(table, model);
+    assertThat(small.allocatedBytes()).isLessThanOrEqualTo(memory.allocatedBytes() * 3 / 5);
+    table.snapshot().writeTo(Files.createDirectory(folder.resolve("next")));
+    assertHolds(DirectoryTable.restore(folder.resolve("next"), memory), model);
+    table.discard();
+    assertThat(small.allocatedBytes()).isZero();
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.server.coordinator.Audit;
+import dev.leasehold.server.coordinator.DirectoryMemory;
 import dev.leasehold.server.coordinator.DirectoryRole;
 import dev.leasehold.server.coordinator.LeaseRole;
 import dev.leasehold.sim.log.Group;
@@ -55,8 +56,14 @@ final class Fleet {
   Group<Runnable> leases;
   Group<Runnable> directory;
   private final Path folder;
+  private final long heapBytes;
 
   Fleet(Path folder) {
+    this(folder, 2L << 30);
+  }
+
+  Fleet(Path folder, long heapBytes) {
+    this.heapBytes = heapBytes;
     this.folder = folder;
     build(layout, 1);
   }
@@ -74,7 +81,14 @@ final class Fleet {
     directory =
         group(
             directoryMachines,
-            (env, log, first) -> new DirectoryRole(env, log, cluster, generation, this::audit));
+            (env, log, first) ->
+                new DirectoryRole(
+                    env,
+                    log,
+                    cluster,
+                    generation,
+                    this::audit,
+                    new DirectoryMemory(heapBytes, null)));
   }
 
   private Group<Runnable> group(List<Machine> machines, Group.Factory<Runnable> roles) {

@@ -2,6 +2,7 @@ package dev.leasehold.sim.coordinator;
 
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.Directory.Terms;
 import dev.leasehold.internal.lease.DirectoryClient;
@@ -19,14 +20,19 @@ import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** A member process with the real lease keeper and directory client, and no engine. */
-final class Service implements Membership, Actor {
+final class Service implements Membership, Actor, Directory.Listener {
   final Machine machine;
   final LeaseKeeper keeper;
   final List<Lease> leases = new ArrayList<>();
   final List<Key> recalled = new ArrayList<>();
+
+  /** The keys, with their epochs, that it gives up when the directory is crowded. */
+  final ArrayDeque<Map.Entry<Key, Long>> idle = new ArrayDeque<>();
+
   boolean working = true;
   boolean obeysRecalls = true;
   int renewals;
@@ -136,6 +142,12 @@ final class Service implements Membership, Actor {
     };
   }
 
+  Reply guess(Key key) {
+    Reply reply = new Reply();
+    execute(() -> locator.guess(key, reply::set));
+    return reply;
+  }
+
   Placement locate(Key key) {
     Reply reply = new Reply();
     execute(() -> locator.locate(key, reply::set));
@@ -159,10 +171,19 @@ final class Service implements Membership, Actor {
   public void joined(Lease lease, Layout layout) {
     leases.add(lease);
     execute(() -> locator = new Locator(rpc, layout));
-    execute(() -> directory = new DirectoryClient(rpc, layout, lease.member(), this::recalled));
+    execute(() -> directory = new DirectoryClient(rpc, layout, lease.member(), this));
   }
 
-  private void recalled(Key key, long epoch) {
+  @Override
+  public void crowded(int keys) {
+    for (int left = keys; left > 0 && !idle.isEmpty(); left--) {
+      Map.Entry<Key, Long> oldest = idle.remove();
+      directory.release(oldest.getKey(), oldest.getValue());
+    }
+  }
+
+  @Override
+  public void recalled(Key key, long epoch) {
     recalled.add(key);
     if (obeysRecalls) {
       directory.release(key, epoch);
