@@ -1,5 +1,6 @@
 package dev.leasehold;
 
+import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Sideline;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one member. Each setter rejects a bad value with a message that names it. */
@@ -162,7 +162,7 @@ public final class LeaseholdBuilder {
    */
   public Leasehold start() {
     require(!coordinators.isEmpty(), "coordinators(...) is required, such as \"127.0.0.1:7400\"");
-    Executor executor = callbacks != null ? callbacks : CallbackPool.INSTANCE;
+    Executor executor = callbacks != null ? callbacks : new CallbackPool();
     return MemberProcess.start(
         new Launch(
             coordinators,
@@ -187,16 +187,5 @@ public final class LeaseholdBuilder {
     if (!condition) {
       throw new IllegalArgumentException(message);
     }
-  }
-
-  /**
-   * It starts threads only when needed, adds one while a callback waits on a future, and ends idle
-   * ones.
-   */
-  private static final class CallbackPool {
-    static final Executor INSTANCE =
-        new ForkJoinPool(2, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
-
-    private CallbackPool() {}
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RequestId;
@@ -100,7 +101,7 @@ public final class Gate {
   }
 
   <A, T> CompletableFuture<T> async(Order<A, T> order) {
-    return submit(order, order.decode(), context.settings.callbacks()).future;
+    return submit(order, order.decode(), CallbackPool.forCall(context.settings.callbacks())).future;
   }
 
   /** Makes a call and waits. The answer is decoded on the caller's thread. */

@@ -1,0 +1,122 @@
+package dev.leasehold.internal.callback;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads on which one member's futures complete. Two run at a time, and one is added while a
+ * callback waits for a future or a blocking call, up to {@link #MOST_THREADS}. Idle ones end.
+ *
+ * <p>A bound alone would deadlock once every thread waited for a future whose completion is queued
+ * behind them. So a callback that is still running when one of its own calls ends gets one helper
+ * thread for that. It keeps its place until the helper is done, which bounds the helpers too.
+ */
+public final class CallbackPool implements Executor {
+  static final int MOST_THREADS = 64;
+
+  private static final int RUNNING_THREADS = 2;
+  private static final long IDLE_SECONDS = 2;
+  private static final ThreadLocal<@Nullable Running> RUNNING = new ThreadLocal<>();
+
+  private final Executor workers;
+  private final Executor helpers;
+
+  /** Callbacks get the context class loader of the thread that calls this. */
+  public CallbackPool() {
+    ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    workers =
+        new ForkJoinPool(
+            RUNNING_THREADS,
+            pool -> prepare(new ForkJoinWorkerThread(pool) {}, loader),
+            null,
+            true,
+            0,
+            MOST_THREADS,
+            1,
+            full -> true,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS);
+    helpers =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            task -> prepare(new Thread(task), loader));
+  }
+
+  private static <T extends Thread> T prepare(T thread, @Nullable ClassLoader loader) {
+    thread.setName("leasehold-callback");
+    thread.setDaemon(true);
+    thread.setContextClassLoader(loader);
+    return thread;
+  }
+
+  /** Returns where to complete a call that this thread is making, given the member's executor. */
+  public static Executor forCall(Executor callbacks) {
+    if (!(callbacks instanceof CallbackPool pool)) {
+      return callbacks;
+    }
+    Running caller = RUNNING.get();
+    return caller == null ? pool : completion -> pool.completeFor(caller, completion);
+  }
+
+  @Override
+  public void execute(Runnable completion) {
+    workers.execute(() -> run(completion));
+  }
+
+  private void completeFor(Running caller, Runnable completion) {
+    synchronized (caller) {
+      if (caller.returned) {
+        execute(completion);
+        return;
+      }
+      // The helper may itself be waiting for this, so whichever thread comes first runs it.
+      AtomicBoolean taken = new AtomicBoolean();
+      Runnable once =
+          () -> {
+            if (!taken.getAndSet(true)) {
+              completion.run();
+            }
+          };
+      execute(once);
+      caller.helped =
+          caller.helped == null
+              ? CompletableFuture.runAsync(() -> run(once), helpers)
+              : caller.helped.whenCompleteAsync((done, failure) -> run(once), helpers);
+    }
+  }
+
+  private static void run(Runnable completion) {
+    Running running = new Running();
+    RUNNING.set(running);
+    try {
+      completion.run();
+    } finally {
+      RUNNING.set(null);
+      CompletableFuture<Void> helped;
+      synchronized (running) {
+        running.returned = true;
+        helped = running.helped;
+      }
+      if (helped != null) {
+        helped.join();
+      }
+    }
+  }
+
+  /** One callback, from its start until its helper has finished. */
+  private static final class Running {
+    boolean returned;
+    @Nullable CompletableFuture<Void> helped;
+  }
+}

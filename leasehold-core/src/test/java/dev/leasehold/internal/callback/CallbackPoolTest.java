@@ -1,0 +1,65 @@
+package dev.leasehold.internal.callback;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CallbackPoolTest {
+  private static final Executor ENGINE =
+      CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run);
+
+  private final CallbackPool pool = new CallbackPool();
+  private final AtomicInteger waiting = new AtomicInteger();
+  private final AtomicInteger mostWaiting = new AtomicInteger();
+
+  /** Stands for an asynchronous call with a callback. */
+  private CompletableFuture<Void> call(Runnable callback) {
+    Executor completer = CallbackPool.forCall(pool);
+    return CompletableFuture.runAsync(callback, task -> ENGINE.execute(() -> completer.execute(task)));
+  }
+
+  private void await(CompletableFuture<Void> future) {
+    mostWaiting.accumulateAndGet(waiting.incrementAndGet(), Math::max);
+    future.join();
+    waiting.decrementAndGet();
+  }
+
+  private void flood(Runnable callback) {
+    Stream.generate(() -> call(callback)).limit(2000).toList().forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void callbacksThatMakeBlockingCallsShareABoundedNumberOfThreads() {
+    flood(() -> await(CompletableFuture.runAsync(() -> {}, ENGINE)));
+    assertThat(mostWaiting.get()).isBetween(3, CallbackPool.MOST_THREADS);
+  }
+
+  @Test
+  void callbacksThatWaitForTheirOwnFuturesDoNotDeadlock() {
+    flood(() -> await(call(() -> await(call(() -> {})))));
+    assertThat(mostWaiting.get()).isBetween(3, 2 * CallbackPool.MOST_THREADS);
+  }
+
+  @Test
+  void callbacksHaveTheClassLoaderOfWhoeverStartedTheMember() throws Exception {
+    Thread thread = Thread.currentThread();
+    ClassLoader usual = thread.getContextClassLoader();
+    try (URLClassLoader application = new URLClassLoader(new URL[0])) {
+      thread.setContextClassLoader(application);
+      CallbackPool own = new CallbackPool();
+      thread.setContextClassLoader(usual);
+
+      assertThat(CompletableFuture.supplyAsync(() -> Thread.currentThread().getContextClassLoader(), own).join())
+          .isSameAs(application);
+    }
+  }
+}
