@@ -1,5 +1,6 @@
 package dev.leasehold.server.replication;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.util.Endpoint;
@@ -8,6 +9,8 @@ import java.util.List;
 
 /** Turns replicas' addresses into JRaft's names for them, and back. */
 final class Peers {
+  private static final char HIDDEN_COLON = '~';
+
   private Peers() {}
 
   static PeerId id(Address replica) {
@@ -18,7 +21,7 @@ final class Peers {
   static Address address(Endpoint endpoint) {
     String host = endpoint.getIp();
     return new Address(
-        host.startsWith("[") ? host.substring(1, host.length() - 1) : host, endpoint.getPort());
+        host.startsWith("[") ? host.substring(1, host.length() - 1).replace(HIDDEN_COLON, ':') : host, endpoint.getPort());
   }
 
   static Configuration configuration(List<Address> replicas) {
@@ -36,5 +39,16 @@ final class Peers {
 
   static Address replicaAt(Address raftAddress) {
     return new Address(raftAddress.host(), raftAddress.port() - Replica.RAFT_PORT_OFFSET);
+  }
+
+  /** JRaft cuts a snapshot's URI at its first colon, so those of an IPv6 literal are hidden. */
+  static InstallSnapshotRequest withParsableSource(InstallSnapshotRequest request) {
+    String uri = request.getUri();
+    int start = uri.indexOf('[');
+    if (start < 0) {
+      return request;
+    }
+    String host = uri.substring(start, uri.indexOf(']'));
+    return request.toBuilder().setUri(uri.replace(host, host.replace(':', HIDDEN_COLON))).build();
   }
 }

@@ -1,5 +1,8 @@
 package dev.leasehold.server.replication;
 
+import java.net.NetworkInterface;
+import java.net.InetAddress;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static dev.leasehold.server.replication.TestGroup.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -117,9 +120,11 @@ class ReplicaGroupTest {
     assertThat(group.role(follower).restored).isTrue();
   }
 
-  @Test
-  void aWipedFollowerIsRefilledFromASnapshot() throws Exception {
-    group = new TestGroup(root, 3);
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1", "::1"})
+  void aWipedFollowerIsRefilledFromASnapshot(String host) throws Exception {
+    assumeTrue(NetworkInterface.getByInetAddress(InetAddress.getByName(host)) != null);
+    group = new TestGroup(root, TestPorts.servers(3).stream().map(a -> new Address(host, a.port())).toList());
     add(80, LARGE);
     Address follower = group.followers().get(0);
     group.kill(follower);

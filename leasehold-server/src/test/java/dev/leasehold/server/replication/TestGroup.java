@@ -34,8 +34,12 @@ final class TestGroup implements AutoCloseable {
 
   /** Starts the group, and waits until every replica has caught up. */
   TestGroup(Path root, int size) throws IOException {
+    this(root, TestPorts.servers(size));
+  }
+
+  TestGroup(Path root, List<Address> addresses) throws IOException {
     this.root = root;
-    this.addresses = TestPorts.servers(size);
+    this.addresses = addresses;
     startAll();
   }
 
