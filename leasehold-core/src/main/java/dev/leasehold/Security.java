@@ -1,6 +1,8 @@
 package dev.leasehold;
 
-import dev.leasehold.internal.net.PemFiles;
+import java.util.function.Supplier;
+import java.time.Instant;
+import dev.leasehold.internal.net.RenewedPemFiles;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -15,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * admitted, whatever names it holds. So give each cluster an authority of its own.
  */
 public final class Security {
-  private static final Security LOOPBACK_ONLY = new Security(null, false);
-  private static final Security PLAINTEXT = new Security(null, true);
+  private static final Security LOOPBACK_ONLY = new Security(null, null, false);
+  private static final Security PLAINTEXT = new Security(null, null, true);
 
-  private final @Nullable SSLContext context;
+  private final @Nullable Supplier<SSLContext> context;
+  private final @Nullable Supplier<Instant> expiry;
   private final boolean beyondLoopback;
 
-  private Security(@Nullable SSLContext context, boolean beyondLoopback) {
+  private Security(@Nullable Supplier<SSLContext> context, @Nullable Supplier<Instant> expiry, boolean beyondLoopback) {
+this.expiry = expiry;
     this.context = context;
     this.beyondLoopback = beyondLoopback;
   }
@@ -37,7 +41,8 @@ public final class Security {
   }
 
   /**
-   * Returns mutual TLS from PEM files, which are read now.
+   * Returns mutual TLS from PEM files, which are read now and again whenever they have changed. New connections then use
+   * the new files, and open ones go on. A change that cannot be used is logged and passed over.
    *
    * @param certificate this process's certificate, followed by any intermediate ones
    * @param key its private key, not encrypted
@@ -45,17 +50,24 @@ public final class Security {
    * @throws IllegalArgumentException if a file cannot be used; the message names it and the cause
    */
   public static Security pem(Path certificate, Path key, Path authority) {
-    return of(PemFiles.context(certificate, key, authority));
+    RenewedPemFiles files = new RenewedPemFiles(certificate, key, authority);
+    return new Security(files::context, files::expiry, true);
   }
 
   /** Returns mutual TLS from a context that has both a key and the authorities to trust. */
   public static Security of(SSLContext context) {
-    return new Security(Objects.requireNonNull(context, "context"), true);
+    Objects.requireNonNull(context, "context");
+    return new Security(() -> context, null, true);
+  }
+
+  /** Returns when this process's certificate expires, unless there is none or it is not known. */
+  public Optional<Instant> certificateExpiry() {
+    return Optional.ofNullable(expiry).map(Supplier::get);
   }
 
   /** Returns the TLS context, if TLS is on. */
   public Optional<SSLContext> sslContext() {
-    return Optional.ofNullable(context);
+    return Optional.ofNullable(context).map(Supplier::get);
   }
 
   /** Returns whether a process may listen on this address, or connect to it. */

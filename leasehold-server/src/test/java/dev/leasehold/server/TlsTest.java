@@ -1,5 +1,10 @@
 package dev.leasehold.server;
 
+import java.util.List;
+import java.time.temporal.ChronoUnit;
+import java.time.Duration;
+import java.time.Instant;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,6 +144,29 @@ class TlsTest {
   void mixingTlsAndPlaintextNamesTheCauseAtTheCaller() {
     assertThat(call(Security.loopbackOnly(), pem(ours, ours))).contains("failed", "TLS");
     assertThat(call(pem(ours, ours), Security.loopbackOnly())).contains("this process uses TLS");
+  }
+
+  @Test
+  void renewedFilesAreTakenUpButHalfRenewedOnesAreNot() throws Exception {
+    Security original = Security.of(pem(ours, ours).sslContext().orElseThrow());
+    Security renewing = pem(ours, ours);
+    SSLContext before = renewing.sslContext().orElseThrow();
+    assertThat(renewing.certificateExpiry().orElseThrow())
+        .isCloseTo(Instant.now().plus(Duration.ofDays(365)), within(1, ChronoUnit.HOURS));
+
+    Files.write(ours.resolve("tls.crt"), Files.readAllBytes(theirs.resolve("tls.crt")));
+    Thread.sleep(1100);
+    assertThat(call(renewing, original)).isEqualTo("delivered");
+    for (String name : List.of("tls.key", "ca.crt")) {
+      Files.write(ours.resolve(name), Files.readAllBytes(theirs.resolve(name)));
+    }
+    while (renewing.sslContext().orElseThrow().equals(before)) {
+      Thread.sleep(20);
+    }
+
+    assertThat(call(renewing, pem(theirs, theirs))).isEqualTo("delivered");
+    assertThat(call(pem(theirs, theirs), renewing)).isEqualTo("delivered");
+    assertThat(call(original, renewing)).startsWith("failed");
   }
 
   @Test

@@ -1,5 +1,10 @@
 package dev.leasehold.internal.net;
 
+import javax.security.auth.x500.X500Principal;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Optional;
+import java.time.Instant;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -28,7 +33,7 @@ import javax.net.ssl.TrustManagerFactory;
  * Reads a TLS context from PEM files. What would fail in every handshake, where the cause is hard
  * to see, fails here with the file's name.
  */
-public final class PemFiles {
+final class PemFiles {
   private static final Pattern BLOCK =
       Pattern.compile("-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----", Pattern.DOTALL);
 
@@ -42,7 +47,10 @@ public final class PemFiles {
 
   private PemFiles() {}
 
-  public static SSLContext context(Path certificate, Path key, Path authority) {
+  /** A context, and when its certificate, an intermediate one or their authority expires. */
+  record Loaded(SSLContext context, Instant issued, Instant expiry) {}
+
+  static Loaded load(Path certificate, Path key, Path authority) {
     List<X509Certificate> chain = certificates(certificate);
     List<X509Certificate> trusted = certificates(authority);
     X509Certificate own = chain.get(0);
@@ -63,10 +71,23 @@ public final class PemFiles {
       trust.init(authorities);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-      return context;
+      return new Loaded(context, own.getNotBefore().toInstant(), expiry(chain, trusted));
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalArgumentException("Cannot use " + certificate + ": " + e.getMessage(), e);
     }
+  }
+
+  private static Instant expiry(List<X509Certificate> chain, List<X509Certificate> trusted) {
+    X500Principal issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
+    Optional<Instant> authority =
+        trusted.stream()
+            .filter(each -> each.getSubjectX500Principal().equals(issuer))
+            .map(each -> each.getNotAfter().toInstant())
+            .max(Comparator.naturalOrder());
+    return Stream.concat(
+            chain.stream().map(each -> each.getNotAfter().toInstant()), authority.stream())
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
   }
 
   private static KeyStore emptyStore() throws GeneralSecurityException, IOException {

@@ -56,6 +56,7 @@ final class Sockets {
   private final EventLoop loop;
   private @Nullable Switchboard board;
   private @Nullable Channel listener;
+  private long certificateNanos;
 
   Sockets(NodeSettings settings, EventLoop loop) {
     this.settings = settings;
@@ -115,6 +116,14 @@ final class Sockets {
     board = switchboard;
     if (listener != null) {
       listener.config().setAutoRead(true);
+    }
+  }
+
+  /** Has the certificate looked at, so that its end is warned of even if nobody connects. */
+  void watchCertificate(long nowNanos) {
+    if (nowNanos >= certificateNanos) {
+      certificateNanos = nowNanos + TimeUnit.MINUTES.toNanos(1);
+      var unused = settings.security.certificateExpiry();
     }
   }
 

@@ -119,6 +119,7 @@ final class Switchboard {
     if (now >= sweepNanos) {
       sweepNanos = now + settings.sweepNanos;
       List.copyOf(links).forEach(Link::sweep);
+      sockets.watchCertificate(now);
       peers.values().removeIf(peer -> unused(peer, now));
     }
     return !toFlush.isEmpty() ? now : isIdle() ? Long.MAX_VALUE : sweepNanos;

@@ -1,5 +1,6 @@
 package dev.leasehold.server.monitor;
 
+import java.time.Instant;
 import com.sun.net.httpserver.HttpExchange;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.process.Server;
@@ -34,7 +35,7 @@ public final class Monitor implements AutoCloseable {
   public Monitor(Address address, Path data) throws IOException {
     PrometheusRegistry registry = new PrometheusRegistry();
     JvmMetrics.builder().register(registry);
-    registry.register(new ServerMetrics(this::vitals, data));
+    registry.register(new ServerMetrics(this::vitals, this::certificateExpiry, data));
     try {
       http =
           HTTPServer.builder()
@@ -62,6 +63,10 @@ public final class Monitor implements AutoCloseable {
   private Map<String, Optional<Vitals>> vitals() {
     Server started = server;
     return started == null ? Map.of() : started.vitals();
+  }
+
+  private Optional<Instant> certificateExpiry() {
+    return Optional.ofNullable(server).flatMap(started -> started.security().certificateExpiry());
   }
 
   private void check(HttpExchange exchange) throws IOException {

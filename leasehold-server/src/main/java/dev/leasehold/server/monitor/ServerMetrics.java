@@ -1,5 +1,7 @@
 package dev.leasehold.server.monitor;
 
+import java.time.Duration;
+import java.time.Instant;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.replication.Vitals;
@@ -26,11 +28,13 @@ final class ServerMetrics implements MultiCollector {
   private static final String COUNTER_SUFFIX = "_total";
 
   private final Supplier<Map<String, Optional<Vitals>>> vitals;
+  private final Supplier<Optional<Instant>> certificateExpiry;
   private final Path data;
 
   private record Sample(Labels labels, Figure figure) {}
 
-  ServerMetrics(Supplier<Map<String, Optional<Vitals>>> vitals, Path data) {
+  ServerMetrics(Supplier<Map<String, Optional<Vitals>>> vitals, Supplier<Optional<Instant>> certificateExpiry, Path data) {
+this.certificateExpiry = certificateExpiry;
     this.vitals = vitals;
     this.data = data;
   }
@@ -49,6 +53,7 @@ final class ServerMetrics implements MultiCollector {
             "disk_free_bytes",
             "Room left on the data folder's disk",
             data.toFile().getUsableSpace()));
+    certificateExpiry.get().ifPresent(expiry -> add.accept(Labels.EMPTY, new Figure("certificate_seconds_left", "Time until this server's TLS certificate expires", Duration.between(Instant.now(), expiry).toSeconds())));
     vitals
         .get()
         .forEach(

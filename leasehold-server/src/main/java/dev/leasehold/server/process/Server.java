@@ -1,5 +1,6 @@
 package dev.leasehold.server.process;
 
+import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
@@ -26,7 +27,11 @@ public final class Server implements AutoCloseable {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private CompletableFuture<Void> ready = new CompletableFuture<>();
 
-  private Server() {}
+  private final Security security;
+
+  private Server(Security security) {
+ this.security = security;
+}
 
   /** Starts a server that listens on the host that it is listed with, and keeps no audit. */
   public static Server start(ClusterFile cluster, Address self, Path data) throws IOException {
@@ -50,7 +55,7 @@ public final class Server implements AutoCloseable {
     int generation = groups.get(0).kind() == Group.Kind.SHARD ? 0 : cluster.generation();
     Network network =
         new Network(cluster.clusterId(), generation, cluster.protection().load(), bindHost);
-    Server server = new Server();
+    Server server = new Server(network.security());
     try {
       DataFolder folder = DataFolder.take(data, identity(cluster, self, groups.get(0)));
       server.files.push(folder);
@@ -139,4 +144,8 @@ public final class Server implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
   }
+
+  public Security security() {
+ return security;
+}
 }
