@@ -1,5 +1,6 @@
 package dev.leasehold.internal.actor;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.wire.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -40,6 +41,17 @@ public record Address(String host, int port) {
 
   public static Address get(ByteBuf in) {
     return new Address(Wire.getString(in), in.readUnsignedShort());
+  }
+
+  // Every message looks an address up, and a record's own methods are slow until compiled.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Address address && port == address.port && host.equals(address.host);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * host.hashCode() + port;
   }
 
   @Override

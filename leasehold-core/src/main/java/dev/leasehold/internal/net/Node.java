@@ -1,5 +1,6 @@
 package dev.leasehold.internal.net;
 
+import java.util.function.Supplier;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
@@ -104,9 +105,15 @@ public final class Node implements AutoCloseable {
     turns.execute(board::dropStrangers);
   }
 
-  /** Returns the release that a connected peer runs. Only the node's thread may ask. */
+  /** Returns the release that a peer runs, if this node is connected to it. */
   public Optional<String> releaseOf(Address peer) {
-    return Optional.ofNullable(board.helloOf(peer)).map(Hello::release);
+    Supplier<Optional<String>> release =
+        () -> Optional.ofNullable(board.helloOf(peer)).map(Hello::release);
+    return inLoop()
+        ? release.get()
+        : CompletableFuture.supplyAsync(release, env)
+            .completeOnTimeout(Optional.empty(), STOP_MILLIS, TimeUnit.MILLISECONDS)
+            .join();
   }
 
   /** Returns why the latest connection that failed did so, for an error message. */

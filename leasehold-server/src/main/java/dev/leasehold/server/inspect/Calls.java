@@ -1,5 +1,6 @@
 package dev.leasehold.server.inspect;
 
+import java.util.Optional;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.InspectMessages;
@@ -95,6 +96,11 @@ final class Calls implements AutoCloseable {
         members,
         patience,
         (id, reply) -> members.forEach(member -> node.env().send(member, new Request(id, body))));
+  }
+
+  /** Returns the release that a process runs, if it has just answered. */
+  Optional<String> releaseOf(Address process) {
+    return node.releaseOf(process);
   }
 
   /** Sends a message that has no answer. */

@@ -25,11 +25,11 @@ public final class MembersCommand extends InspectCommand {
       long evictions,
       long expiries) {}
 
-  record MemberLine(long member, String address, long renewedMillisAgo, @Nullable Load load) {
+  record MemberLine(long member, String address, long renewedMillisAgo, @Nullable Load load, @Nullable String version) {
     List<?> cells() {
       String renewed = renewedMillisAgo + " ms ago";
       return load == null
-          ? row(member, address, renewed, null, null, null, null, null, null)
+          ? row(member, address, renewed, null, null, null, null, null, null, version)
           : row(
               member,
               address,
@@ -39,7 +39,7 @@ public final class MembersCommand extends InspectCommand {
               load.busyKeys,
               load.moves,
               load.evictions,
-              load.expiries);
+              load.expiries, version);
     }
   }
 
@@ -51,7 +51,7 @@ public final class MembersCommand extends InspectCommand {
         return;
       }
       terminal.table(
-          "MEMBER,ADDRESS,RENEWED,KEYS,MiB/CAP,BUSY KEYS,MOVES,EVICTIONS,EXPIRIES",
+          "MEMBER,ADDRESS,RENEWED,KEYS,MiB/CAP,BUSY KEYS,MOVES,EVICTIONS,EXPIRIES,VERSION",
           members,
           MemberLine::cells);
     }
@@ -83,7 +83,7 @@ public final class MembersCommand extends InspectCommand {
                   d.evictions(),
                   d.expiries());
       lines.add(
-          new MemberLine(member.id(), member.address().toString(), age.leaseAgeMillis(), load));
+          new MemberLine(member.id(), member.address().toString(), age.leaseAgeMillis(), load, load == null ? null : inquiry.calls.releaseOf(member.address()).orElse(null)));
     }
     return new MemberList(lines, answers.problems());
   }

@@ -1,5 +1,12 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.internal.inspect.InspectMessages.Description;
+import dev.leasehold.internal.inspect.InspectMessages.Describe;
+import dev.leasehold.internal.lease.LeaseMessages.MemberAge;
+import dev.leasehold.internal.protocol.Member;
+import java.time.Duration;
+import java.util.TreeMap;
+import java.util.Set;
 import static dev.leasehold.server.inspect.Terminal.row;
 
 import dev.leasehold.internal.actor.Address;
@@ -36,9 +43,10 @@ public final class StatusCommand extends InspectCommand {
       String address,
       String state,
       @Nullable Long term,
-      @Nullable Long appliedIndex) {}
+      @Nullable Long appliedIndex, @Nullable String version) {}
 
-  record Fleet(int members, long ownedKeys, long expiries) {}
+  /** {@code versions} counts the members that run each release, among those that answered. */
+  record Fleet(int members, long ownedKeys, long expiries, Map<String, Integer> versions) {}
 
   record Status(
       String cluster,
@@ -55,15 +63,17 @@ public final class StatusCommand extends InspectCommand {
         terminal.line(
             "Members: %d. Owned keys: %d. Leases that have expired: %d."
                 .formatted(fleet.members, fleet.ownedKeys, fleet.expiries));
+        fleet.versions.forEach(
+            (version, count) -> terminal.line("Members that run " + version + ": " + count + "."));
       }
       if (store.equals("external")) {
         terminal.line("Its store is external, and is not checked here.");
       }
       terminal.line("");
       terminal.table(
-          "GROUP,ADDRESS,STATE,TERM,APPLIED",
+          "GROUP,ADDRESS,STATE,TERM,APPLIED,VERSION",
           replicas,
-          r -> row(r.group, r.address, r.state, r.term, r.appliedIndex));
+          r -> row(r.group, r.address, r.state, r.term, r.appliedIndex, r.version));
     }
 
     @Override
@@ -80,7 +90,8 @@ public final class StatusCommand extends InspectCommand {
   Report ask(Inquiry inquiry) {
     ClusterFile cluster = inquiry.cluster;
     List<String> problems = new ArrayList<>();
-    Map<Address, ReplicaStatus> statuses = statuses(cluster, problems);
+    Map<Address, String> versions = new HashMap<>();
+    Map<Address, ReplicaStatus> statuses = statuses(cluster, versions, problems);
     List<ReplicaLine> lines = new ArrayList<>();
     boolean whole = true;
     List<Group> leaderless = new ArrayList<>();
@@ -92,13 +103,13 @@ public final class StatusCommand extends InspectCommand {
         whole &= status != null && status.state() != ReplicaStatus.State.CATCHING_UP;
         lines.add(
             status == null
-                ? new ReplicaLine(group.name(), replica.toString(), SILENT, null, null)
+                ? new ReplicaLine(group.name(), replica.toString(), SILENT, null, null, null)
                 : new ReplicaLine(
                     group.name(),
                     replica.toString(),
                     Terminal.word(status.state()),
                     status.term(),
-                    status.appliedIndex()));
+                    status.appliedIndex(), versions.get(replica)));
       }
       if (!led) {
         leaderless.add(group);
@@ -117,7 +128,7 @@ public final class StatusCommand extends InspectCommand {
     if (leaderless.stream().allMatch(group -> group.kind() == Group.Kind.SHARD)) {
       try {
         Members leases = inquiry.leases();
-        fleet = new Fleet(leases.members().size(), inquiry.ownedKeys(), leases.expiries());
+        fleet = new Fleet(leases.members().size(), inquiry.ownedKeys(), leases.expiries(), memberVersions(inquiry, leases));
       } catch (IOException e) {
         problems.add(String.valueOf(e.getMessage()));
         health = Health.DOWN;
@@ -132,7 +143,20 @@ public final class StatusCommand extends InspectCommand {
         problems);
   }
 
-  private static Map<Address, ReplicaStatus> statuses(ClusterFile cluster, List<String> problems) {
+  /** A member that is silent has no bearing on the cluster's health, so it is only left out. */
+  private static Map<String, Integer> memberVersions(Inquiry inquiry, Members leases) {
+    List<Member> members = leases.members().stream().map(MemberAge::member).toList();
+    Set<Long> answered =
+        inquiry.ask(members, new Describe(), Description.class, Duration.ZERO).byMember().keySet();
+    Map<String, Integer> versions = new TreeMap<>();
+    members.stream()
+        .filter(member -> answered.contains(member.id()))
+        .flatMap(member -> inquiry.calls.releaseOf(member.address()).stream())
+        .forEach(version -> versions.merge(version, 1, Integer::sum));
+    return versions;
+  }
+
+  private static Map<Address, ReplicaStatus> statuses(ClusterFile cluster, Map<Address, String> versions, List<String> problems) {
     List<Address> missing = new ArrayList<>();
     cluster.groups().forEach(group -> missing.addAll(group.replicas()));
     Map<Address, ReplicaStatus> statuses = new HashMap<>();
@@ -142,6 +166,9 @@ public final class StatusCommand extends InspectCommand {
         client.statuses(missing).forEach(status -> statuses.put(status.replica(), status));
         missing.removeIf(statuses::containsKey);
       }
+      for (Address replica : statuses.keySet()) {
+ client.releaseOf(replica).ifPresent(version -> versions.put(replica, version));
+}
       if (!missing.isEmpty()) {
         client.lastProblem().ifPresent(problems::add);
       }

@@ -97,6 +97,11 @@ public final class ReplicaClient implements AutoCloseable {
     return ask(replica, ReplicaOrder.Kind.TRUST_DISK, List.of()).join();
   }
 
+  /** Returns the release that a replica runs, if it has just answered. */
+  public Optional<String> releaseOf(Address replica) {
+    return node.releaseOf(replica);
+  }
+
   /** Returns why the latest connection that failed did so. */
   public Optional<String> lastProblem() {
     return node.lastProblem();

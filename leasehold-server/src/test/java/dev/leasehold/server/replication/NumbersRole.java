@@ -1,5 +1,6 @@
 package dev.leasehold.server.replication;
 
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.wire.Message;
@@ -40,6 +41,10 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
 
   CompletableFuture<Boolean> confirm() {
     return whileLeading(done -> log.confirm(() -> finish(done)));
+  }
+
+  Level level() {
+    return CompletableFuture.supplyAsync(log::level, env).join();
   }
 
   CompletableFuture<List<Long>> numbers() {

@@ -1,0 +1,59 @@
+package dev.leasehold.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Wire;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class GroupLevelTest {
+  @TempDir Path root;
+
+  @ParameterizedTest(name = "with a snapshot: {0}")
+  @ValueSource(booleans = {false, true})
+  void theLevelOutlastsARestartAndAReplicaCannotReturnOlder(boolean snapshot)
+      throws Exception {
+    try (TestGroup group = new TestGroup(root, 3)) {
+      while (group.role(group.leader()).level() != Level.CURRENT) {
+        Thread.sleep(10);
+      }
+      for (int i = 0; i < (snapshot ? 80 : 1); i++) {
+        group.add(i, TestGroup.SNAPSHOT_BYTES / 16);
+      }
+      group.killAll();
+      group.startAll();
+      Address absent = group.followers().get(0);
+      group.kill(absent);
+      group.add(100, Long.BYTES);
+      Address leader = group.leader();
+
+      assertThat(group.role(leader).level()).isEqualTo(Level.CURRENT);
+      assertThat(answerToOldGreeting(absent, leader)).contains("cannot go back", "not 0.3.0");
+    }
+  }
+
+  private static String answerToOldGreeting(Address from, Address to) throws Exception {
+    byte[] body =
+        Wire.toBytes(
+            out -> {
+              Wire.putString(out, "test/numbers/1");
+              Address.put(out, Peers.raftAddress(from));
+              Wire.putString(out, "");
+            });
+    ByteBuffer greeting = ByteBuffer.allocate(7 + body.length);
+    greeting.putInt(0x4C484C44).put((byte) 1).putShort((short) body.length).put(body);
+    try (Socket socket = new Socket(to.host(), Peers.raftAddress(to).port())) {
+      socket.getOutputStream().write(greeting.array());
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+    }
+  }
+}
