@@ -1,7 +1,7 @@
 package dev.leasehold;
 
-import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Sideline;
 import dev.leasehold.internal.runtime.Hooks;

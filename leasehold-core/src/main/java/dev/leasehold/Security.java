@@ -1,12 +1,12 @@
 package dev.leasehold;
 
-import java.util.function.Supplier;
-import java.time.Instant;
 import dev.leasehold.internal.net.RenewedPemFiles;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +24,11 @@ public final class Security {
   private final @Nullable Supplier<Instant> expiry;
   private final boolean beyondLoopback;
 
-  private Security(@Nullable Supplier<SSLContext> context, @Nullable Supplier<Instant> expiry, boolean beyondLoopback) {
-this.expiry = expiry;
+  private Security(
+      @Nullable Supplier<SSLContext> context,
+      @Nullable Supplier<Instant> expiry,
+      boolean beyondLoopback) {
+    this.expiry = expiry;
     this.context = context;
     this.beyondLoopback = beyondLoopback;
   }
@@ -41,8 +44,9 @@ this.expiry = expiry;
   }
 
   /**
-   * Returns mutual TLS from PEM files, which are read now and again whenever they have changed. New connections then use
-   * the new files, and open ones go on. A change that cannot be used is logged and passed over.
+   * Returns mutual TLS from PEM files, which are read now and again whenever they have changed. New
+   * connections then use the new files, and open ones go on. A change that cannot be used is logged
+   * and passed over.
    *
    * @param certificate this process's certificate, followed by any intermediate ones
    * @param key its private key, not encrypted

@@ -1,10 +1,10 @@
 package dev.leasehold.internal.actor;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.wire.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where an actor listens. Port 0 marks one that does not, and is reached only by its own

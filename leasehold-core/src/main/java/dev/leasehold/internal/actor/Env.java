@@ -6,8 +6,8 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
- * All that an {@link Actor} knows of the world. Only {@link #execute} may be called by other
- * threads.
+ * All that an {@link Actor} knows of the world. Only {@link #execute} and {@link #runOrExecute} may
+ * be called by other threads.
  */
 public interface Env extends Executor {
   /** Returns the address that others know this actor by. */
@@ -37,4 +37,20 @@ public interface Env extends Executor {
 
   /** Asks that the next message be delivered as soon as it comes, since much waits behind it. */
   default void hurry() {}
+
+  /**
+   * Like {@link #execute}, but if the actor is idle the calling thread may take the turn itself,
+   * before this returns. That saves waking the actor's thread. Tasks keep their order either way.
+   */
+  default void runOrExecute(Runnable task) {
+    execute(task);
+  }
+
+  /**
+   * Whether this turn is on a thread that called {@link #runOrExecute}. Such a turn must be short
+   * and run no unknown code; {@link Actor#endTurn} leaves the rest to the next by returning now.
+   */
+  default boolean inline() {
+    return false;
+  }
 }

@@ -1,11 +1,11 @@
 package dev.leasehold.internal.api;
 
-import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RequestId;
 import dev.leasehold.Stats;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.caller.Op;
 import dev.leasehold.internal.caller.Router;
 import dev.leasehold.internal.member.Context;

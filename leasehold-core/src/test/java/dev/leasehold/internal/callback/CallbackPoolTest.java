@@ -24,7 +24,8 @@ class CallbackPoolTest {
   /** Stands for an asynchronous call with a callback. */
   private CompletableFuture<Void> call(Runnable callback) {
     Executor completer = CallbackPool.forCall(pool);
-    return CompletableFuture.runAsync(callback, task -> ENGINE.execute(() -> completer.execute(task)));
+    return CompletableFuture.runAsync(
+        callback, task -> ENGINE.execute(() -> completer.execute(task)));
   }
 
   private void await(CompletableFuture<Void> future) {
@@ -58,7 +59,10 @@ class CallbackPoolTest {
       CallbackPool own = new CallbackPool();
       thread.setContextClassLoader(usual);
 
-      assertThat(CompletableFuture.supplyAsync(() -> Thread.currentThread().getContextClassLoader(), own).join())
+      assertThat(
+              CompletableFuture.supplyAsync(
+                      () -> Thread.currentThread().getContextClassLoader(), own)
+                  .join())
           .isSameAs(application);
     }
   }

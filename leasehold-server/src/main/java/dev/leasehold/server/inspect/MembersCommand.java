@@ -25,7 +25,12 @@ public final class MembersCommand extends InspectCommand {
       long evictions,
       long expiries) {}
 
-  record MemberLine(long member, String address, long renewedMillisAgo, @Nullable Load load, @Nullable String version) {
+  record MemberLine(
+      long member,
+      String address,
+      long renewedMillisAgo,
+      @Nullable Load load,
+      @Nullable String version) {
     List<?> cells() {
       String renewed = renewedMillisAgo + " ms ago";
       return load == null
@@ -39,7 +44,8 @@ public final class MembersCommand extends InspectCommand {
               load.busyKeys,
               load.moves,
               load.evictions,
-              load.expiries, version);
+              load.expiries,
+              version);
     }
   }
 
@@ -83,7 +89,12 @@ public final class MembersCommand extends InspectCommand {
                   d.evictions(),
                   d.expiries());
       lines.add(
-          new MemberLine(member.id(), member.address().toString(), age.leaseAgeMillis(), load, load == null ? null : inquiry.calls.releaseOf(member.address()).orElse(null)));
+          new MemberLine(
+              member.id(),
+              member.address().toString(),
+              age.leaseAgeMillis(),
+              load,
+              load == null ? null : inquiry.calls.releaseOf(member.address()).orElse(null)));
     }
     return new MemberList(lines, answers.problems());
   }

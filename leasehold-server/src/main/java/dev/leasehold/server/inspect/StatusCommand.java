@@ -1,26 +1,26 @@
 package dev.leasehold.server.inspect;
 
-import dev.leasehold.internal.inspect.InspectMessages.Description;
-import dev.leasehold.internal.inspect.InspectMessages.Describe;
-import dev.leasehold.internal.lease.LeaseMessages.MemberAge;
-import dev.leasehold.internal.protocol.Member;
-import java.time.Duration;
-import java.util.TreeMap;
-import java.util.Set;
 import static dev.leasehold.server.inspect.Terminal.row;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.inspect.InspectMessages.Describe;
+import dev.leasehold.internal.inspect.InspectMessages.Description;
+import dev.leasehold.internal.lease.LeaseMessages.MemberAge;
 import dev.leasehold.internal.lease.LeaseMessages.Members;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
@@ -43,7 +43,8 @@ public final class StatusCommand extends InspectCommand {
       String address,
       String state,
       @Nullable Long term,
-      @Nullable Long appliedIndex, @Nullable String version) {}
+      @Nullable Long appliedIndex,
+      @Nullable String version) {}
 
   /** {@code versions} counts the members that run each release, among those that answered. */
   record Fleet(int members, long ownedKeys, long expiries, Map<String, Integer> versions) {}
@@ -109,7 +110,8 @@ public final class StatusCommand extends InspectCommand {
                     replica.toString(),
                     Terminal.word(status.state()),
                     status.term(),
-                    status.appliedIndex(), versions.get(replica)));
+                    status.appliedIndex(),
+                    versions.get(replica)));
       }
       if (!led) {
         leaderless.add(group);
@@ -128,7 +130,12 @@ public final class StatusCommand extends InspectCommand {
     if (leaderless.stream().allMatch(group -> group.kind() == Group.Kind.SHARD)) {
       try {
         Members leases = inquiry.leases();
-        fleet = new Fleet(leases.members().size(), inquiry.ownedKeys(), leases.expiries(), memberVersions(inquiry, leases));
+        fleet =
+            new Fleet(
+                leases.members().size(),
+                inquiry.ownedKeys(),
+                leases.expiries(),
+                memberVersions(inquiry, leases));
       } catch (IOException e) {
         problems.add(String.valueOf(e.getMessage()));
         health = Health.DOWN;
@@ -156,7 +163,8 @@ public final class StatusCommand extends InspectCommand {
     return versions;
   }
 
-  private static Map<Address, ReplicaStatus> statuses(ClusterFile cluster, Map<Address, String> versions, List<String> problems) {
+  private static Map<Address, ReplicaStatus> statuses(
+      ClusterFile cluster, Map<Address, String> versions, List<String> problems) {
     List<Address> missing = new ArrayList<>();
     cluster.groups().forEach(group -> missing.addAll(group.replicas()));
     Map<Address, ReplicaStatus> statuses = new HashMap<>();
@@ -167,8 +175,8 @@ public final class StatusCommand extends InspectCommand {
         missing.removeIf(statuses::containsKey);
       }
       for (Address replica : statuses.keySet()) {
- client.releaseOf(replica).ifPresent(version -> versions.put(replica, version));
-}
+        client.releaseOf(replica).ifPresent(version -> versions.put(replica, version));
+      }
       if (!missing.isEmpty()) {
         client.lastProblem().ifPresent(problems::add);
       }

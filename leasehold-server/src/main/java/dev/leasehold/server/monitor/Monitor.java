@@ -1,6 +1,5 @@
 package dev.leasehold.server.monitor;
 
-import java.time.Instant;
 import com.sun.net.httpserver.HttpExchange;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.process.Server;
@@ -14,6 +13,7 @@ import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;

@@ -1,7 +1,5 @@
 package dev.leasehold.server.monitor;
 
-import java.time.Duration;
-import java.time.Instant;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.replication.Vitals;
@@ -14,6 +12,8 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +33,11 @@ final class ServerMetrics implements MultiCollector {
 
   private record Sample(Labels labels, Figure figure) {}
 
-  ServerMetrics(Supplier<Map<String, Optional<Vitals>>> vitals, Supplier<Optional<Instant>> certificateExpiry, Path data) {
-this.certificateExpiry = certificateExpiry;
+  ServerMetrics(
+      Supplier<Map<String, Optional<Vitals>>> vitals,
+      Supplier<Optional<Instant>> certificateExpiry,
+      Path data) {
+    this.certificateExpiry = certificateExpiry;
     this.vitals = vitals;
     this.data = data;
   }
@@ -53,7 +56,16 @@ this.certificateExpiry = certificateExpiry;
             "disk_free_bytes",
             "Room left on the data folder's disk",
             data.toFile().getUsableSpace()));
-    certificateExpiry.get().ifPresent(expiry -> add.accept(Labels.EMPTY, new Figure("certificate_seconds_left", "Time until this server's TLS certificate expires", Duration.between(Instant.now(), expiry).toSeconds())));
+    certificateExpiry
+        .get()
+        .ifPresent(
+            expiry ->
+                add.accept(
+                    Labels.EMPTY,
+                    new Figure(
+                        "certificate_seconds_left",
+                        "Time until this server's TLS certificate expires",
+                        Duration.between(Instant.now(), expiry).toSeconds())));
     vitals
         .get()
         .forEach(

@@ -30,8 +30,8 @@ public final class Server implements AutoCloseable {
   private final Security security;
 
   private Server(Security security) {
- this.security = security;
-}
+    this.security = security;
+  }
 
   /** Starts a server that listens on the host that it is listed with, and keeps no audit. */
   public static Server start(ClusterFile cluster, Address self, Path data) throws IOException {
@@ -146,6 +146,6 @@ public final class Server implements AutoCloseable {
   }
 
   public Security security() {
- return security;
-}
+    return security;
+  }
 }

@@ -1,8 +1,8 @@
 package dev.leasehold.server.replication;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import dev.leasehold.internal.actor.Address;
 import java.util.List;
@@ -21,7 +21,10 @@ final class Peers {
   static Address address(Endpoint endpoint) {
     String host = endpoint.getIp();
     return new Address(
-        host.startsWith("[") ? host.substring(1, host.length() - 1).replace(HIDDEN_COLON, ':') : host, endpoint.getPort());
+        host.startsWith("[")
+            ? host.substring(1, host.length() - 1).replace(HIDDEN_COLON, ':')
+            : host,
+        endpoint.getPort());
   }
 
   static Configuration configuration(List<Address> replicas) {

@@ -137,7 +137,8 @@ final class RaftLink implements Actor {
     } else if (request instanceof InstallSnapshotRequest install
         && rule.mayFollow(install.getTerm())) {
       if (installs.add(answerer.id)) {
-        inBackground(done, () -> raft.handleInstallSnapshot(Peers.withParsableSource(install), done));
+        inBackground(
+            done, () -> raft.handleInstallSnapshot(Peers.withParsableSource(install), done));
       }
     } else if (request instanceof TimeoutNowRequest succession && rule.caughtUp()) {
       answer = raft.handleTimeoutNowRequest(succession, done);

@@ -20,8 +20,7 @@ class GroupLevelTest {
 
   @ParameterizedTest(name = "with a snapshot: {0}")
   @ValueSource(booleans = {false, true})
-  void theLevelOutlastsARestartAndAReplicaCannotReturnOlder(boolean snapshot)
-      throws Exception {
+  void theLevelOutlastsARestartAndAReplicaCannotReturnOlder(boolean snapshot) throws Exception {
     try (TestGroup group = new TestGroup(root, 3)) {
       while (group.role(group.leader()).level() != Level.CURRENT) {
         Thread.sleep(10);

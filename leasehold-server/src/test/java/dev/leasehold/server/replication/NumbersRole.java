@@ -1,8 +1,8 @@
 package dev.leasehold.server.replication;
 
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,16 +1,16 @@
 package dev.leasehold.server.replication;
 
-import java.net.NetworkInterface;
-import java.net.InetAddress;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static dev.leasehold.server.replication.TestGroup.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.LinkFilter;
 import dev.leasehold.server.TestPorts;
 import java.io.File;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -124,7 +124,9 @@ class ReplicaGroupTest {
   @ValueSource(strings = {"127.0.0.1", "::1"})
   void aWipedFollowerIsRefilledFromASnapshot(String host) throws Exception {
     assumeTrue(NetworkInterface.getByInetAddress(InetAddress.getByName(host)) != null);
-    group = new TestGroup(root, TestPorts.servers(3).stream().map(a -> new Address(host, a.port())).toList());
+    group =
+        new TestGroup(
+            root, TestPorts.servers(3).stream().map(a -> new Address(host, a.port())).toList());
     add(80, LARGE);
     Address follower = group.followers().get(0);
     group.kill(follower);
