@@ -2,18 +2,17 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
-import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import io.netty.buffer.ByteBuf;
 
-/** What members and the bundled store's shards say to each other. They have tags 80-87 and 98. */
+/** What members and the bundled store's shards say to each other. */
 public final class ShardMessages {
   private static final int CLAIM_KEY = 80;
   private static final int CLAIMED = 81;
@@ -24,6 +23,7 @@ public final class ShardMessages {
   private static final int FIND_RECEIPT = 86;
   private static final int RECEIPT_FOUND = 87;
   private static final int COMMIT_PATCHES = 98;
+  private static final int COMMIT_FLAGGED = 100;
 
   /** Reads these messages. A shard needs its role's reader, which reads more. */
   public static final Message.Reader READER =
@@ -36,8 +36,9 @@ public final class ShardMessages {
                         in.readBoolean() ? Encodings.getRow(in) : null,
                         Wire.getNumber(in),
                         Wire.getNumber(in)));
-            case COMMIT_WRITES, COMMIT_PATCHES ->
-                new CommitWrites(getCommit(in, tag == COMMIT_PATCHES));
+            case COMMIT_WRITES -> new CommitWrites(CommitForm.WHOLE.get(in));
+            case COMMIT_PATCHES -> new CommitWrites(CommitForm.PATCHES.get(in));
+            case COMMIT_FLAGGED -> new CommitWrites(CommitForm.FLAGGED.get(in));
             case VERDICT -> new Verdict(in.readBoolean());
             case READ_KEY -> new ReadKey(Encodings.getKey(in));
             case KEY_READ ->
@@ -51,49 +52,6 @@ public final class ShardMessages {
           };
 
   private ShardMessages() {}
-
-  /**
-   * Writes a commit. Its reader must be told whether it {@linkplain Commit#hasPatch has a patch}.
-   */
-  public static void putCommit(ByteBuf out, Commit commit) {
-    boolean patched = commit.hasPatch();
-    Wire.putNumber(out, commit.member());
-    Wire.putNumber(out, commit.sequence());
-    Wire.putNumber(out, commit.showOldMillis());
-    Wire.putList(out, commit.writes(), (to, write) -> putWrite(to, write, patched));
-  }
-
-  public static Commit getCommit(ByteBuf in, boolean patched) {
-    Commit commit =
-        new Commit(
-            Wire.getNumber(in),
-            Wire.getNumber(in),
-            Math.toIntExact(Wire.getNumber(in)),
-            Wire.getList(in, from -> getWrite(from, patched)));
-    if (patched && !commit.hasPatch()) {
-      throw new MalformedException("a commit of patches that holds none");
-    }
-    return commit;
-  }
-
-  private static void putWrite(ByteBuf out, Commit.Write write, boolean patched) {
-    Encodings.putKey(out, write.key());
-    Wire.putNumber(out, write.epoch());
-    Encodings.putRow(out, write.row());
-    Wire.putList(out, write.archive(), Encodings::putReceipt);
-    if (patched) {
-      Encodings.putMargins(out, write.margins());
-    }
-  }
-
-  private static Commit.Write getWrite(ByteBuf in, boolean patched) {
-    return new Commit.Write(
-        Encodings.getKey(in),
-        Wire.getNumber(in),
-        Encodings.getRow(in),
-        Wire.getList(in, Encodings::getReceipt),
-        patched ? Encodings.getMargins(in) : Margins.NONE);
-  }
 
   /** Asks for {@link Store#claim}. */
   public record ClaimKey(Key key, long epoch) implements Message {
@@ -132,12 +90,17 @@ public final class ShardMessages {
   public record CommitWrites(Commit commit) implements Message {
     @Override
     public int tag() {
-      return commit.hasPatch() ? COMMIT_PATCHES : COMMIT_WRITES;
+      return CommitForm.tag(commit, COMMIT_WRITES, COMMIT_PATCHES, COMMIT_FLAGGED);
+    }
+
+    @Override
+    public CommitWrites at(Level level) {
+      return level.has(Level.V0_4) ? this : new CommitWrites(CommitForm.forOldShard(commit));
     }
 
     @Override
     public void write(ByteBuf out) {
-      putCommit(out, commit);
+      CommitForm.put(out, commit);
     }
   }
 

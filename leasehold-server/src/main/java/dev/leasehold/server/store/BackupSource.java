@@ -108,7 +108,7 @@ final class BackupSource {
           env,
           page -> {
             scanning = false;
-            caller.reply(new Page(page));
+            caller.reply(new Page(state.rows.archive.withoutErased(page)));
           });
     }
   }

@@ -99,12 +99,14 @@ public final class Backups {
       floors.versionFloor = Math.max(floors.versionFloor, summary.versionFloor);
       floors.horizonMillis = Math.max(floors.horizonMillis, summary.horizonMillis);
       page = scan(shard, tickets.get(shard), Records.KEYS);
+      WholeRows wholeRows = new WholeRows();
       while (!page.isEmpty()) {
         requireOwn(shard, page);
-        put(file, new Page(page)::write);
+        putPage(file, wholeRows.of(page));
         rows += rowsIn(page);
         page = scan(shard, tickets.get(shard), page.get(page.size() - 1).nextKey());
       }
+      putPage(file, wholeRows.of(page));
     }
     put(file, new Page(List.of())::write);
     put(file, out -> out.writeBytes(floors.toBytes()));
@@ -166,6 +168,7 @@ public final class Backups {
     long jump = ageMillis * VERSIONS_PER_MILLISECOND;
     load(shard -> new Load(origin.id, List.of(), Load.Stage.CHECK, 0, clock.wallMillis()));
     load(shard -> new Load(origin.id, List.of(), Load.Stage.ADD, 0, 0));
+    // A backup that 0.3.0 wrote holds patches.
     WholeRows wholeRows = new WholeRows();
     Contents contents =
         read(
@@ -239,6 +242,13 @@ public final class Backups {
 
   private static long rowsIn(List<Entry> page) {
     return page.stream().filter(entry -> Records.isRow(entry.key())).count();
+  }
+
+  /** An empty page would end the file. */
+  private static void putPage(Blocks file, List<Entry> page) throws IOException {
+    if (!page.isEmpty()) {
+      put(file, new Page(page)::write);
+    }
   }
 
   private static void put(Blocks file, Consumer<ByteBuf> block) throws IOException {

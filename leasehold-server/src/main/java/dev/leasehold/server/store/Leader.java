@@ -11,6 +11,7 @@ import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
 import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
@@ -122,6 +123,8 @@ final class Leader {
       load(caller, load);
     } else if (state.summary.loading) {
       caller.busy();
+    } else if (needsUpgrade(request)) {
+      caller.verdict(false);
     } else if (request instanceof CommitWrites commit) {
       commits++;
       commit(caller, commit);
@@ -140,6 +143,13 @@ final class Leader {
     } else {
       backups.handle(caller, request);
     }
+  }
+
+  /** A replica of 0.3.0 could not apply an erasure. */
+  private boolean needsUpgrade(Message request) {
+    return !log.level().has(Level.V0_4)
+        && ((request instanceof CommitWrites commit && commit.commit().erases())
+            || (request instanceof Prepare prepare && prepare.part().erases()));
   }
 
   private void load(Caller caller, Load load) {

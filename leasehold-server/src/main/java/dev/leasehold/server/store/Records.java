@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * 1 key 0                       a {@link ClaimRecord}, which only claims write
  * 1 key 1                       a {@link RowRecord}, from the last commit of the whole value
  * 1 key 2                       a {@link RowRecord} with margins, which counts if it is newer
+ * 1 key 3                       the version that last erased the key; see {@link Archive}
  * 2 issue-time key request-id   an archived receipt; the expired ones form one range
  * </pre>
  */
@@ -34,6 +35,7 @@ final class Records {
   private static final byte CLAIM = 0;
   private static final byte ROW = 1;
   private static final byte PATCH = 2;
+  private static final byte ERASURE = 3;
 
   private Records() {}
 
@@ -52,6 +54,10 @@ final class Records {
 
   static byte[] patchKey(byte[] claimKey) {
     return sibling(claimKey, PATCH);
+  }
+
+  static byte[] erasureKey(byte[] claimKey) {
+    return sibling(claimKey, ERASURE);
   }
 
   private static byte[] sibling(byte[] claimKey, byte kind) {
@@ -83,6 +89,14 @@ final class Records {
 
   static boolean isPatch(byte[] recordKey) {
     return isOfKind(recordKey, PATCH);
+  }
+
+  static boolean isErasure(byte[] recordKey) {
+    return isOfKind(recordKey, ERASURE);
+  }
+
+  static boolean isReceipt(byte[] recordKey) {
+    return recordKey[0] == RECEIPTS[0];
   }
 
   private static boolean isOfKind(byte[] recordKey, byte kind) {

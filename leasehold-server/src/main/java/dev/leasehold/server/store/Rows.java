@@ -2,23 +2,21 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.Records.ClaimRecord;
 import dev.leasehold.server.store.Records.RowRecord;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
-import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
-import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's keys: their epochs, rows and archived receipts. It knows nothing of locks. */
 final class Rows {
   private static final byte[] NO_LEDGER = {};
+
+  final Archive archive;
 
   private final Storage storage;
   private final Summary summary;
@@ -27,6 +25,7 @@ final class Rows {
   private final Audit audit;
 
   Rows(Storage storage, Summary summary, Heads heads, Clock clock, Audit audit) {
+    this.archive = new Archive(storage, summary);
     this.storage = storage;
     this.summary = summary;
     this.heads = heads;
@@ -93,17 +92,11 @@ final class Rows {
           new RowRecord(
                   commit.member(), commit.sequence(), commit.showOldMillis(), row, write.margins())
               .toBytes());
-      if (row.value() == null) {
+      if (row.value() == null || write.erases()) {
         // An older patch would do no harm, but it holds some of what was deleted.
         storage.delete(Records.patchKey(claimKey));
       }
-      for (Receipt receipt : write.archive()) {
-        if (receipt.id().issuedAtMillis() > summary.horizonMillis) {
-          storage.put(
-              Records.receiptKey(write.key(), receipt.id()),
-              Wire.toBytes(out -> Encodings.putReceipt(out, receipt)));
-        }
-      }
+      archive.write(write);
     }
     audit.committed(index, commit);
   }
@@ -136,11 +129,8 @@ final class Rows {
 
   Store.Lookup findReceipt(Key key, RequestId id, long horizonMillis) {
     // Replicas drop expired receipts at different times, and all give the same answer.
-    byte[] stored =
-        id.issuedAtMillis() > horizonMillis ? storage.get(Records.receiptKey(key, id)) : null;
     return new Store.Lookup(
-        stored == null ? null : Encodings.getReceipt(Unpooled.wrappedBuffer(stored)),
-        horizonMillis);
+        id.issuedAtMillis() > horizonMillis ? archive.find(key, id) : null, horizonMillis);
   }
 
   /** Removes a key that is at this version, has no value, and was last used before the horizon. */
@@ -156,6 +146,7 @@ final class Rows {
       heads.remove(head.claimKey());
       storage.delete(head.claimKey());
       storage.delete(Records.rowKey(head.claimKey()));
+      archive.purge(key);
     }
   }
 

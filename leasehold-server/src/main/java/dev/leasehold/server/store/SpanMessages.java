@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.shard.CommitForm;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Commit;
 import io.netty.buffer.ByteBuf;
@@ -11,12 +12,14 @@ final class SpanMessages {
   private static final int FINISH = 89;
   private static final int RESOLVE = 90;
   private static final int PREPARE_PATCHES = 99;
+  private static final int PREPARE_FLAGGED = 101;
 
   static final Message.Reader READER =
       (tag, in) ->
           switch (tag) {
-            case PREPARE, PREPARE_PATCHES ->
-                new Prepare(Attempt.read(in), ShardMessages.getCommit(in, tag == PREPARE_PATCHES));
+            case PREPARE -> new Prepare(Attempt.read(in), CommitForm.WHOLE.get(in));
+            case PREPARE_PATCHES -> new Prepare(Attempt.read(in), CommitForm.PATCHES.get(in));
+            case PREPARE_FLAGGED -> new Prepare(Attempt.read(in), CommitForm.FLAGGED.get(in));
             case FINISH -> new Finish(Attempt.read(in), in.readBoolean());
             case RESOLVE -> new Resolve(Attempt.read(in));
             default -> null;
@@ -28,13 +31,18 @@ final class SpanMessages {
   record Prepare(Attempt attempt, Commit part) implements Message {
     @Override
     public int tag() {
-      return part.hasPatch() ? PREPARE_PATCHES : PREPARE;
+      return CommitForm.tag(part, PREPARE, PREPARE_PATCHES, PREPARE_FLAGGED);
+    }
+
+    @Override
+    public Prepare at(Level level) {
+      return level.has(Level.V0_4) ? this : new Prepare(attempt, CommitForm.forOldShard(part));
     }
 
     @Override
     public void write(ByteBuf out) {
       attempt.write(out);
-      ShardMessages.putCommit(out, part);
+      CommitForm.put(out, part);
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * claim, commit, prepare, finish or load) or one of these, which only a shard's own leader makes.
  */
 final class Steps {
+  private static final int DECIDE_FLAGGED = 106;
   private static final int DECIDE_PATCHES = 107;
   private static final int DECIDE = 108;
   private static final int FORGET = 109;
@@ -27,14 +28,18 @@ final class Steps {
 
   private static @Nullable Message read(int tag, ByteBuf in) {
     return switch (tag) {
-      case DECIDE, DECIDE_PATCHES ->
-          new Decide(
-              Attempt.read(in), ShardMessages.getCommit(in, tag == DECIDE_PATCHES), getShards(in));
+      case DECIDE -> getDecide(in, CommitForm.WHOLE);
+      case DECIDE_PATCHES -> getDecide(in, CommitForm.PATCHES);
+      case DECIDE_FLAGGED -> getDecide(in, CommitForm.FLAGGED);
       case FORGET -> new Forget(Attempt.read(in));
       case TICK -> new Tick(in.readLong(), in.readLong());
       case PURGE -> new Purge(Encodings.getKey(in), Wire.getNumber(in));
       default -> null;
     };
+  }
+
+  private static Decide getDecide(ByteBuf in, CommitForm form) {
+    return new Decide(Attempt.read(in), form.get(in), getShards(in));
   }
 
   static void putShards(ByteBuf out, List<Integer> shards) {
@@ -49,13 +54,13 @@ final class Steps {
   record Decide(Attempt attempt, Commit part, List<Integer> others) implements Message {
     @Override
     public int tag() {
-      return part.hasPatch() ? DECIDE_PATCHES : DECIDE;
+      return CommitForm.tag(part, DECIDE, DECIDE_PATCHES, DECIDE_FLAGGED);
     }
 
     @Override
     public void write(ByteBuf out) {
       attempt.write(out);
-      ShardMessages.putCommit(out, part);
+      CommitForm.put(out, part);
       putShards(out, others);
     }
   }

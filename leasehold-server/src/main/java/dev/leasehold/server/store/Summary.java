@@ -1,6 +1,6 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
@@ -15,8 +15,11 @@ import java.util.function.Function;
 
 /** The replicated state that belongs to no one key. It is stored only when a snapshot is taken. */
 final class Summary {
-  /** The version of all of a shard's {@link Records}. Version 1 has no patches. */
-  private static final int VERSION = 2;
+  /** The version of all of a shard's {@link Records}. 1 has no patches, and 2 no erasures. */
+  private static final int VERSION = 3;
+
+  /** Whether a key has been erased. Until then the records are of version 2, which 0.3.0 reads. */
+  boolean hasErased;
 
   /** The wall time that leaders have put in the log. It never goes back once a key is written. */
   long timeMillis;
@@ -61,14 +64,15 @@ final class Summary {
   byte[] toBytes() {
     return Wire.toBytes(
         out -> {
-          out.writeByte(VERSION);
+          out.writeByte(
+              hasErased || prepared.values().stream().anyMatch(Commit::erases) ? VERSION : 2);
           out.writeLong(timeMillis).writeLong(horizonMillis);
           out.writeLong(epochFloor).writeLong(versionFloor);
           out.writeByte(use.ordinal()).writeLong(backup).writeBoolean(loading);
           putMap(
               out,
               prepared,
-              (to, part) -> ShardMessages.putCommit(to.writeBoolean(part.hasPatch()), part));
+              (to, part) -> CommitForm.put(to.writeByte(CommitForm.of(part).ordinal()), part));
           putMap(out, decided, Steps::putShards);
           Wire.putList(out, pieces, Wire::putBytes);
         });
@@ -82,6 +86,7 @@ final class Summary {
           "the store's data of version " + version + "; this build reads up to " + VERSION);
     }
     Summary summary = new Summary();
+    summary.hasErased = version > 2;
     summary.timeMillis = in.readLong();
     summary.horizonMillis = in.readLong();
     summary.epochFloor = in.readLong();
@@ -92,7 +97,9 @@ final class Summary {
     getMap(
         in,
         summary.prepared,
-        from -> ShardMessages.getCommit(from, version > 1 && from.readBoolean()));
+        from ->
+            (version == 1 ? CommitForm.WHOLE : Wire.getEnum(from, List.of(CommitForm.values())))
+                .get(from));
     getMap(in, summary.decided, Steps::getShards);
     summary.pieces.addAll(Wire.getList(in, Wire::getBytes));
     return summary;

@@ -8,8 +8,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Folds each patch of a backup into its row. A server of release 0.2.0 would load a patch without
- * knowing it for one, and then serve the older value.
+ * Folds each patch of a backup into its row, so that no replaced byte is kept, and leaves out the
+ * marks of erasures, which the backup's receipts already show.
  */
 final class WholeRows {
   /** A row whose patch may be the next record, which may be on the next page. */
@@ -26,7 +26,7 @@ final class WholeRows {
       releaseTo(whole);
       if (Records.isRow(entry.key())) {
         held = entry;
-      } else if (!Records.isPatch(entry.key())) {
+      } else if (!Records.isPatch(entry.key()) && !Records.isErasure(entry.key())) {
         whole.add(entry);
       }
     }

@@ -53,7 +53,7 @@ class BackupTest {
   }
 
   @Test
-  void aRestoreSendsNoPatchSinceAnEarlierServerWouldIgnoreIt() throws IOException {
+  void aRestoreSendsWholeRows() throws IOException {
     source.commit(1, a, b);
     source.commit(source.patchOf(2, "-", a, b));
     backups(source, request -> {}).write(file);

@@ -13,6 +13,7 @@ import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardedStore;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
@@ -243,6 +244,7 @@ final class TestShards implements AutoCloseable {
     private final int number;
     private final List<Map.Entry<byte[], ShardRole.Batch>> uncommitted = new ArrayList<>();
     private final List<Runnable> unconfirmed = new ArrayList<>();
+    Level level = Level.CURRENT;
     private int leader;
     private long index;
     private boolean paused;
@@ -345,6 +347,11 @@ final class TestShards implements AutoCloseable {
     public void confirm(Runnable then) {
       unconfirmed.add(then);
       tasks.add(this::commitAll);
+    }
+
+    @Override
+    public Level level() {
+      return level;
     }
 
     @Override

@@ -1,0 +1,103 @@
+package dev.leasehold.internal.shard;
+
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Margins;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/**
+ * The ways in which a commit is written, in messages and in the log. Each commit has exactly one,
+ * the oldest that can hold it, and the enclosing message's tag names it. The ordinals are stored.
+ */
+public enum CommitForm {
+  WHOLE,
+  /** Each write ends with its margins. */
+  PATCHES,
+  /** Each write ends with its margins and a byte of flags. It needs {@link Level#V0_4}. */
+  FLAGGED;
+
+  private static final int ERASES = 1;
+
+  public static CommitForm of(Commit commit) {
+    return commit.erases() ? FLAGGED : commit.hasPatch() ? PATCHES : WHOLE;
+  }
+
+  /** Returns the tag, of one for each form, that goes with a commit. */
+  public static int tag(Commit commit, int whole, int patches, int flagged) {
+    return switch (of(commit)) {
+      case WHOLE -> whole;
+      case PATCHES -> patches;
+      case FLAGGED -> flagged;
+    };
+  }
+
+  /**
+   * Returns the commit if a shard of release 0.3.0 can take it, and otherwise one that the shard
+   * will reject. To send nothing would leave the commit's keys waiting for the upgrade.
+   */
+  public static Commit forOldShard(Commit commit) {
+    if (of(commit) != FLAGGED) {
+      return commit;
+    }
+    Row noSuchVersion = new Row(0, 0, new byte[0], null);
+    Commit.Write unfit =
+        new Commit.Write(commit.writes().get(0).key(), 0, noSuchVersion, List.of());
+    return new Commit(commit.member(), commit.sequence(), 0, List.of(unfit));
+  }
+
+  /** Writes a commit in its own form. */
+  public static void put(ByteBuf out, Commit commit) {
+    CommitForm form = of(commit);
+    Wire.putNumber(out, commit.member());
+    Wire.putNumber(out, commit.sequence());
+    Wire.putNumber(out, commit.showOldMillis());
+    Wire.putList(out, commit.writes(), form::putWrite);
+  }
+
+  /** Reads a commit of this form. */
+  public Commit get(ByteBuf in) {
+    Commit commit =
+        new Commit(
+            Wire.getNumber(in),
+            Wire.getNumber(in),
+            Math.toIntExact(Wire.getNumber(in)),
+            Wire.getList(in, this::getWrite));
+    if (of(commit) != this) {
+      throw new MalformedException("a commit that does not need the form " + this);
+    }
+    return commit;
+  }
+
+  private void putWrite(ByteBuf out, Commit.Write write) {
+    Encodings.putKey(out, write.key());
+    Wire.putNumber(out, write.epoch());
+    Encodings.putRow(out, write.row());
+    Wire.putList(out, write.archive(), Encodings::putReceipt);
+    if (this != WHOLE) {
+      Encodings.putMargins(out, write.margins());
+    }
+    if (this == FLAGGED) {
+      out.writeByte(write.erases() ? ERASES : 0);
+    }
+  }
+
+  private Commit.Write getWrite(ByteBuf in) {
+    Key key = Encodings.getKey(in);
+    long epoch = Wire.getNumber(in);
+    Row row = Encodings.getRow(in);
+    List<Receipt> archive = Wire.getList(in, Encodings::getReceipt);
+    Margins margins = this == WHOLE ? Margins.NONE : Encodings.getMargins(in);
+    int flags = this == FLAGGED ? in.readUnsignedByte() : 0;
+    if ((flags & ~ERASES) != 0 || ((flags & ERASES) != 0 && margins.bytes() > 0)) {
+      throw new MalformedException("a write with the flags " + flags);
+    }
+    return new Commit.Write(key, epoch, row, archive, margins, (flags & ERASES) != 0);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.store.Storage.Entry;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's archived receipts. They are sorted by issue time, so one key's cannot be found and
+ * rewritten when it is erased. Instead each ends with the version of the row that archived it, the
+ * key keeps the version that last erased it, and no older receipt leaves here with its data.
+ */
+final class Archive {
+  private final Storage storage;
+  private final Summary summary;
+
+  Archive(Storage storage, Summary summary) {
+    this.storage = storage;
+    this.summary = summary;
+  }
+
+  /** Does the archive's part of a write. */
+  void write(Commit.Write write) {
+    long version = write.row().version();
+    if (write.erases()) {
+      summary.hasErased = true;
+      storage.put(markKey(write.key()), Wire.toBytes(out -> Wire.putNumber(out, version)));
+    }
+    for (Receipt receipt : write.archive()) {
+      if (receipt.id().issuedAtMillis() > summary.horizonMillis) {
+        storage.put(Records.receiptKey(write.key(), receipt.id()), toBytes(receipt, version));
+      }
+    }
+  }
+
+  /** Drops what is kept for a key whose receipts have all expired. */
+  void purge(Key key) {
+    if (storage.get(markKey(key)) != null) {
+      storage.delete(markKey(key));
+    }
+  }
+
+  @Nullable Receipt find(Key key, RequestId id) {
+    byte[] stored = storage.get(Records.receiptKey(key, id));
+    return stored == null ? null : shown(key, stored);
+  }
+
+  /** Returns a page of records as a backup may have it. */
+  List<Entry> withoutErased(List<Entry> page) {
+    return page.stream()
+        .map(
+            entry ->
+                Records.isReceipt(entry.key())
+                    ? new Entry(
+                        entry.key(), toBytes(shown(Records.keyOf(entry.key()), entry.value()), 0))
+                    : entry)
+        .toList();
+  }
+
+  private Receipt shown(Key key, byte[] stored) {
+    ByteBuf in = Unpooled.wrappedBuffer(stored);
+    Receipt receipt = Encodings.getReceipt(in);
+    long version = in.isReadable() ? Wire.getNumber(in) : 0;
+    byte[] mark = storage.get(markKey(key));
+    boolean erased = mark != null && version < Wire.getNumber(Unpooled.wrappedBuffer(mark));
+    // The mark of an expired receipt may have been purged.
+    boolean expired = receipt.id().issuedAtMillis() <= summary.horizonMillis;
+    return erased || expired ? receipt.erased() : receipt;
+  }
+
+  private static byte[] markKey(Key key) {
+    return Records.erasureKey(Records.claimKey(key));
+  }
+
+  private static byte[] toBytes(Receipt receipt, long version) {
+    return Wire.toBytes(
+        out -> {
+          Encodings.putReceipt(out, receipt);
+          Wire.putNumber(out, version);
+        });
+  }
+}
