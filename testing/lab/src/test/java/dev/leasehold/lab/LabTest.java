@@ -71,13 +71,30 @@ class LabTest {
             achieved_rate errors violations operations_checked cores local_read_share read_p50_ms
             read_p99_ms write_p50_ms write_p99_ms longest_read_ms longest_write_ms moves_per_s
             loans_per_s hottest_key_moves_per_s renewals_per_s false_expiries recovery_ms
-            claims_per_orphaned_key"""
+            claims_per_orphaned_key database_cores"""
                 .split("\\s", -1));
   }
 
   @Test
   void tradesSurviveLostLeadersLostDisksAndACrashOfEverything() throws IOException {
     survives("--faults kill-leader,wipe-replica,kill-all");
+  }
+
+  @Test
+  void theFloorGivesRightAnswers() throws IOException {
+    passes("lab run logins --backend floor --seconds 2 --folder ~/runs" + SMALL);
+  }
+
+  @Test
+  void aColdRunOfBlockingCallsBeginsWithNoKeyOwned() throws IOException {
+    JsonNode figures =
+        passes(
+            "lab run catalogue --cold --calls platform --values distant --seconds 2 --folder ~/runs"
+                + SMALL
+                + ONE_SHARD);
+
+    assertThat(figures.get("first_reads").asLong()).isPositive();
+    assertThat(figures.at("/counters/catalogueReads").asLong()).isPositive();
   }
 
   @Test

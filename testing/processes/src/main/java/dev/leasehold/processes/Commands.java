@@ -14,10 +14,16 @@ public final class Commands {
 
   /** Returns the command that runs a class of this build in a new JVM. */
   public static List<String> java(List<String> options, Class<?> main, List<String> arguments) {
+    return java(System.getProperty("java.class.path"), options, main, arguments);
+  }
+
+  /** Returns the command that runs a class from a class path in a new JVM. */
+  public static List<String> java(
+      String classPath, List<String> options, Class<?> main, List<String> arguments) {
     return Stream.of(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()),
             options,
-            List.of("-cp", System.getProperty("java.class.path"), main.getName()),
+            List.of("-cp", classPath, main.getName()),
             arguments)
         .flatMap(List::stream)
         .toList();

@@ -2,8 +2,11 @@ package dev.leasehold.lab.cluster;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.lab.history.Audits;
+import dev.leasehold.lab.load.Backend;
+import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.lab.process.TunedJvm;
 import dev.leasehold.lab.process.TunedPostgres;
 import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.processes.Commands;
@@ -11,7 +14,6 @@ import dev.leasehold.processes.Ports;
 import dev.leasehold.server.Main;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
-import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
@@ -44,6 +46,7 @@ public final class Cluster implements AutoCloseable {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(120);
   private static final long POLL_MILLIS = 100;
 
+  private final Path path;
   private final ClusterFile file;
   private final Map<Address, Server> servers = new LinkedHashMap<>();
   private final Access access;
@@ -53,6 +56,8 @@ public final class Cluster implements AutoCloseable {
   /**
    * Starts the cluster whose data is in the processes' folder, or a new one, and waits for it.
    *
+   * @param build the one that the servers start on
+   * @param tuned whether their JVMs have the lab's options, not those of the archive
    * @param ports hands out the first port of each server in turn
    * @param members how many will join at once
    * @param audits where the servers keep their records for the checker, or null for nowhere
@@ -60,15 +65,18 @@ public final class Cluster implements AutoCloseable {
   public Cluster(
       Processes processes,
       ClusterOptions options,
+      Build build,
+      boolean tuned,
       IntSupplier ports,
       int members,
       @Nullable Path audits)
       throws IOException, InterruptedException {
     Path data = processes.data();
-    if (!Files.exists(data.resolve(FILE))) {
-      describe(options, ports, data).write(data.resolve(FILE));
+    path = data.resolve(FILE);
+    if (!Files.exists(path)) {
+      init(options, build, ports, path);
     }
-    file = ClusterFile.read(data.resolve(FILE));
+    file = ClusterFile.read(path);
 
     for (Address server : file.servers()) {
       if (!Ports.isFree(server.port())) {
@@ -80,7 +88,11 @@ public final class Cluster implements AutoCloseable {
     for (int shard = 0; shard < file.shards().size(); shard++) {
       name(named, "store-" + shard + "-", file.shards().get(shard));
     }
-    List<String> jvm = new ArrayList<>(JvmOptions.server(named.size(), options.jvmOptions));
+    List<String> jvm =
+        new ArrayList<>(
+            tuned
+                ? TunedJvm.server(named.size(), options.jvmOptions)
+                : JvmOptions.server(named.size(), options.jvmOptions));
     // A killed server leaves RocksDB's unpacked library behind, so that goes where it is cleaned
     // up.
     Folders.delete(data.resolve("tmp"));
@@ -88,49 +100,67 @@ public final class Cluster implements AutoCloseable {
     for (Map.Entry<String, Address> each : named.entrySet()) {
       String name = each.getKey();
       List<String> arguments = new ArrayList<>(List.of("server", "--listen=" + each.getValue()));
-      arguments.addAll(List.of("--config=" + data.resolve(FILE), "--data=" + data.resolve(name)));
+      arguments.addAll(List.of("--config=" + path, "--data=" + data.resolve(name)));
 
       if (audits != null) {
         boolean coordinator = file.coordinators().contains(each.getValue());
         String suffix = coordinator ? Audits.COORDINATOR_SUFFIX : Audits.STORE_SUFFIX;
         arguments.add("--audit=" + audits.resolve(name + suffix));
       }
-      List<String> command = Commands.java(jvm, CuttableServer.class, arguments);
-      Server server = new Server(processes, name, each.getValue(), data.resolve(name), command);
+
+      Server server =
+          new Server(processes, name, each.getValue(), data.resolve(name), build, jvm, arguments);
       servers.put(each.getValue(), server);
       server.start();
     }
-    postgres = file.shards().isEmpty() ? TunedPostgres.start(processes, 2, 2 * members) : null;
-    access =
-        new Access(
-            data.resolve(FILE).toString(), LOOPBACK, postgres == null ? null : postgres.url());
+    postgres =
+        file.shards().isEmpty()
+            ? TunedPostgres.start(processes, 2, 2 * Math.max(members, Backend.MAX_LOADERS))
+            : null;
+    access = Access.of(file, LOOPBACK, postgres == null ? null : postgres.url());
     replicas = file.client();
     awaitHealth();
   }
 
-  private static ClusterFile describe(ClusterOptions options, IntSupplier ports, Path data)
+  /** Writes the cluster file with the build's own command, so that this build can read it. */
+  private static void init(ClusterOptions options, Build build, IntSupplier ports, Path path)
       throws IOException {
     if (options.shards < 1 || (options.replicas != 3 && options.replicas != 5)) {
       throw new IllegalArgumentException("--shards must be at least 1, and --replicas 3 or 5");
     }
-    int shards = options.store == ClusterOptions.StoreKind.BUNDLED ? options.shards : 0;
-    List<List<Address>> groups = new ArrayList<>();
-    for (int group = 0; group <= shards; group++) {
-      groups.add(new ArrayList<>());
-      for (int replica = 0; replica < options.replicas; replica++) {
-        groups.get(group).add(new Address(LOOPBACK, ports.getAsInt()));
-      }
+    List<String> init =
+        new ArrayList<>(
+            List.of("init", "--config=" + path, "--directories=" + options.directories));
+    init.add("--coordinators=" + group(options, ports));
+    for (int shard = 0;
+        options.store == ClusterOptions.StoreKind.BUNDLED && shard < options.shards;
+        shard++) {
+      init.add("--shard=" + group(options, ports));
     }
-    return ClusterFile.create(groups.get(0), options.directories, groups.subList(1, groups.size()))
-        .withReceiptRetention(Duration.ofSeconds(options.receiptSeconds))
-        .withProtection(options.tls ? certify(data) : Protection.LOOPBACK);
+    if (options.tls) {
+      operate(build, List.of("certs", "--out=" + path.getParent()));
+      init.add("--tls-cert=" + path.resolveSibling("tls.crt"));
+      init.add("--tls-key=" + path.resolveSibling("tls.key"));
+      init.add("--tls-ca=" + path.resolveSibling("ca.crt"));
+    }
+    operate(build, init);
+    if (options.receiptSeconds != null) {
+      ClusterFile.read(path)
+          .withReceiptRetention(Duration.ofSeconds(options.receiptSeconds))
+          .overwrite(path);
+    }
   }
 
-  private static Protection certify(Path data) throws IOException {
-    if (Main.commandLine().execute("certs", "--out", data.toString()) != 0) {
-      throw new IOException("Could not make certificates");
-    }
-    return Protection.tls(data.resolve("tls.crt"), data.resolve("tls.key"), data.resolve("ca.crt"));
+  private static String group(ClusterOptions options, IntSupplier ports) {
+    return IntStream.generate(ports)
+        .limit(options.replicas)
+        .mapToObj(port -> LOOPBACK + ":" + port)
+        .collect(Collectors.joining(","));
+  }
+
+  /** Runs one of the operator's commands to its end, and returns what it printed. */
+  public static String operate(Build build, List<String> arguments) {
+    return Commands.run(build.java(List.of("-XX:TieredStopAtLevel=1"), Main.class, arguments));
   }
 
   /** Returns the coordinators' addresses, as a member's builder takes them. */
@@ -147,6 +177,11 @@ public final class Cluster implements AutoCloseable {
     if (postgres != null) {
       TunedPostgres.settle(postgres, comingOperations);
     }
+  }
+
+  /** Returns where the cluster file is. */
+  public Path path() {
+    return path;
   }
 
   public ClusterFile file() {

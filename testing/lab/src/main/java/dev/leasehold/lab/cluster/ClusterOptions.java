@@ -2,9 +2,9 @@ package dev.leasehold.lab.cluster;
 
 import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.server.config.ClusterFile;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The shape of a cluster that the lab starts. */
@@ -48,7 +48,7 @@ public final class ClusterOptions {
       names = "--receipt-seconds",
       paramLabel = "N",
       description = "How long callers' request ids are kept. Default: 24 hours.")
-  long receiptSeconds = Duration.ofHours(24).toSeconds();
+  @Nullable Long receiptSeconds;
 
   @Option(
       names = "--server-jvm",

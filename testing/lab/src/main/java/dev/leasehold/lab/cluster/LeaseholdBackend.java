@@ -19,7 +19,9 @@ import java.lang.reflect.RecordComponent;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The lab's operations as calls of Leasehold's public API. */
@@ -41,7 +43,11 @@ final class LeaseholdBackend implements Backend {
   private final AsyncTable<Value> async;
   private final LongAdder reads = new LongAdder();
 
-  LeaseholdBackend(Leasehold leasehold, Codec<Value> codec) {
+  /** The threads that make blocking calls, or null to make asynchronous ones. */
+  private final @Nullable Executor callers;
+
+  LeaseholdBackend(Leasehold leasehold, Codec<Value> codec, @Nullable Executor callers) {
+    this.callers = callers;
     this.leasehold = leasehold;
     table = leasehold.table("lab", codec);
     async = table.async();
@@ -70,26 +76,42 @@ final class LeaseholdBackend implements Backend {
   @Override
   public CompletableFuture<@Nullable Value> read(int key) {
     reads.increment();
-    return async.get(Integer.toString(key));
+    String name = Integer.toString(key);
+    return callers == null
+        ? async.get(name)
+        : CompletableFuture.<@Nullable Value>supplyAsync(() -> table.get(name), callers);
   }
 
   @Override
   public CompletableFuture<State> command(int key, Change change, @Nullable RequestId id) {
-    return async.apply(Integer.toString(key), ADD, change, id);
+    String name = Integer.toString(key);
+    return callers == null
+        ? async.apply(name, ADD, change, id)
+        : CompletableFuture.supplyAsync(() -> table.apply(name, ADD, change, id), callers);
   }
 
   @Override
   public CompletableFuture<State> lambda(int key, Change change, @Nullable RequestId id) {
-    return async
-        .update(Integer.toString(key), value -> plus(value, change.id(), change.amount()), id)
-        .thenApply(value -> value == null ? State.ABSENT : value.state());
+    String name = Integer.toString(key);
+    UnaryOperator<@Nullable Value> update = value -> plus(value, change.id(), change.amount());
+    return callers == null
+        ? async.update(name, update, id).thenApply(LeaseholdBackend::state)
+        : CompletableFuture.supplyAsync(() -> state(table.update(name, update, id)), callers);
+  }
+
+  private static State state(@Nullable Value value) {
+    return value == null ? State.ABSENT : value.state();
   }
 
   @Override
   public CompletableFuture<Moved> transfer(
       int from, int to, Change change, @Nullable RequestId id) {
-    return leasehold.transactAsync(
-        PAY, table.key(Integer.toString(from)), table.key(Integer.toString(to)), change, id);
+    var payer = table.key(Integer.toString(from));
+    var payee = table.key(Integer.toString(to));
+    return callers == null
+        ? leasehold.transactAsync(PAY, payer, payee, change, id)
+        : CompletableFuture.supplyAsync(
+            () -> leasehold.transact(PAY, payer, payee, change, id), callers);
   }
 
   @Override
@@ -98,7 +120,9 @@ final class LeaseholdBackend implements Backend {
     Map<String, Long> counters = new HashMap<>(Map.of("reads", reads.sum()));
     try {
       for (RecordComponent counter : Stats.class.getRecordComponents()) {
-        counters.put(counter.getName(), (Long) counter.getAccessor().invoke(stats));
+        if (counter.getAccessor().invoke(stats) instanceof Long count) {
+          counters.put(counter.getName(), count);
+        }
       }
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Stats is a public record", e);

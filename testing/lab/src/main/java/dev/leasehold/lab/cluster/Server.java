@@ -1,6 +1,7 @@
 package dev.leasehold.lab.cluster;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Child;
 import dev.leasehold.lab.process.Cut;
 import dev.leasehold.lab.process.Processes;
@@ -19,16 +20,27 @@ public final class Server {
   private final String name;
   private final Address address;
   private final Path data;
-  private final List<String> command;
+  private final List<String> jvmOptions;
+  private final List<String> arguments;
+  private volatile Build build;
   private volatile @Nullable Child child;
 
-  Server(Processes processes, String name, Address address, Path data, List<String> command) {
+  Server(
+      Processes processes,
+      String name,
+      Address address,
+      Path data,
+      Build build,
+      List<String> jvmOptions,
+      List<String> arguments) {
     this.processes = processes;
 
     this.name = name;
     this.address = address;
     this.data = data;
-    this.command = command;
+    this.build = build;
+    this.jvmOptions = jvmOptions;
+    this.arguments = arguments;
   }
 
   Address address() {
@@ -41,7 +53,18 @@ public final class Server {
 
   public void start() throws IOException {
     String kind = name.substring(0, name.indexOf('-'));
-    child = processes.start(kind, name, command);
+    child = processes.start(kind, name, build.java(jvmOptions, CuttableServer.class, arguments));
+  }
+
+  /** Stops it as an operator would, and starts it on the lab's own build. */
+  public void upgrade() throws IOException {
+    Child old = Objects.requireNonNull(child);
+    child = null;
+    old.sampleCpu();
+    old.process().toHandle().destroy();
+    old.process().onExit().join();
+    build = Build.OWN;
+    start();
   }
 
   /** Ends servers all at once, as a crash would. */

@@ -23,6 +23,7 @@ public enum Fault {
   KILL_ALL(Target.EVERYTHING),
   OVERLOAD(Target.EVERYTHING),
   KILL_HOST(Target.OTHER),
+  UPGRADE(Target.OTHER),
   MIXED(Target.OTHER);
 
   /** What a fault is aimed at, which tells what may go on beside it. */

@@ -40,11 +40,21 @@ public final class FaultOptions {
               + " Default: leases and then shard-0.")
   @Nullable String group;
 
+  boolean upgrades;
+
   /** Returns the options for just these faults. */
   public static FaultOptions of(Fault... faults) {
     FaultOptions options = new FaultOptions();
     options.faults = List.of(faults);
     return options;
+  }
+
+  /** Has every process replaced by one of the lab's own build, beside any other faults. */
+  public void addUpgrade() {
+    upgrades = true;
+    if (faults.isEmpty()) {
+      faults = List.of(Fault.UPGRADE);
+    }
   }
 
   public boolean any() {
@@ -71,6 +81,9 @@ public final class FaultOptions {
     if (any() && victims.stream().anyMatch(count -> count < 1 || count >= members)) {
       throw new IllegalArgumentException(
           "--victims must be at least 1, and faults need more --members than that");
+    }
+    if (faults.contains(Fault.UPGRADE) && !upgrades) {
+      throw new IllegalArgumentException("The fault upgrade needs --upgrade-from");
     }
     for (Fault fault : faults) {
       if (fault == Fault.KILL_HOST

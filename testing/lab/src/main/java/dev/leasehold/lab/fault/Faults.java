@@ -10,16 +10,21 @@ import dev.leasehold.lab.process.Cut;
 import dev.leasehold.server.config.Group;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -39,6 +44,8 @@ public final class Faults {
   private final MemberFaults members;
   private final @Nullable Group chosenGroup;
   private final Lock harmingMembers = new ReentrantLock(true);
+  private final Lock harmingServers = new ReentrantLock(true);
+  private Future<Boolean> upgrade = CompletableFuture.completedFuture(true);
   private int victimCount;
 
   /**
@@ -71,14 +78,24 @@ public final class Faults {
     Random random = new Random(State.tag(fleet.world().seed()));
     List<Span.Episode> episodes = new ArrayList<>();
     agenda.begin(fromSecond + options.steadySeconds(untilSecond - fromSecond));
+    if (options.upgrades) {
+      FutureTask<Boolean> task = new FutureTask<>(upgrade(random.nextLong()));
+      upgrade = task;
+      Thread thread = new Thread(task, "upgrade");
+      thread.setDaemon(true);
+      thread.start();
+    }
     for (int i = 0; i < options.faults.size(); i++) {
       Fault fault = options.faults.get(i);
       victimCount = options.victims(i);
       int began = fleet.second() - fromSecond;
       if (fault == Fault.MIXED) {
         mix(untilSecond, random);
-      } else {
+      } else if (fault != Fault.UPGRADE) {
         inflict(fault, false, random);
+      }
+      if (fault == Fault.UPGRADE || i == options.faults.size() - 1) {
+        upgrade.get();
       }
       Thread.sleep(CALM_MILLIS);
       agenda.next(HOMECOMING_SECONDS);
@@ -87,6 +104,33 @@ public final class Faults {
               fault.toString(), began, fleet.second() - fromSecond, members.takeRecoveries()));
     }
     return episodes;
+  }
+
+  /** Replaces one process at a time, in a seeded order, and takes turns with the other faults. */
+  private Callable<Boolean> upgrade(long seed) {
+    List<Object> order = new ArrayList<>(cluster().servers());
+    order.addAll(new TreeSet<>(members.everyone()));
+    Collections.shuffle(order, new Random(seed));
+    return () -> {
+      for (Object process : order) {
+        Lock turn = process instanceof Server ? harmingServers : harmingMembers;
+        turn.lockInterruptibly();
+        try {
+          say.accept("upgrading " + (process instanceof Server ? "" : "member ") + process);
+          if (process instanceof Server server) {
+            server.upgrade();
+            servers().awaitHealth();
+          } else {
+            fleet.upgrade((Integer) process);
+            members.restartInTurn(List.of((Integer) process));
+          }
+        } finally {
+          turn.unlock();
+        }
+      }
+      say.accept("every process is upgraded");
+      return true;
+    };
   }
 
   /**
@@ -112,7 +156,7 @@ public final class Faults {
     return () -> {
       Random random = new Random(seed);
       List<Fault> deck = new ArrayList<>();
-      while (fleet.second() < lastSecond) {
+      while (fleet.second() < lastSecond || !upgrade.isDone()) {
         if (deck.isEmpty()) {
           Stream.of(Fault.values()).filter(f -> targets.contains(f.target)).forEach(deck::add);
         }
@@ -125,21 +169,25 @@ public final class Faults {
 
   private void inflict(Fault fault, boolean mixed, Random random)
       throws IOException, InterruptedException {
-    switch (fault.target) {
-      case GROUP -> {
-        for (Group group : groups(mixed, random)) {
-          servers().inflict(fault, group, random);
+    List<Lock> turns =
+        switch (fault.target) {
+          case GROUP, SERVERS -> List.of(harmingServers);
+          case EVERYTHING -> List.of(harmingServers, harmingMembers);
+          default -> List.of(harmingMembers);
+        };
+    turns.forEach(Lock::lock);
+    try {
+      switch (fault.target) {
+        case GROUP -> {
+          for (Group group : groups(mixed, random)) {
+            servers().inflict(fault, group, random);
+          }
         }
+        case SERVERS -> outage(fault, random);
+        default -> harmMembers(fault, mixed, random);
       }
-      case SERVERS -> outage(fault, random);
-      default -> {
-        harmingMembers.lockInterruptibly();
-        try {
-          harmMembers(fault, mixed, random);
-        } finally {
-          harmingMembers.unlock();
-        }
-      }
+    } finally {
+      turns.forEach(Lock::unlock);
     }
   }
 

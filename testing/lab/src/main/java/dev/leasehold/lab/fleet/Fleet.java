@@ -72,7 +72,7 @@ public final class Fleet {
   private Map<Integer, MemberProcess> launch(List<Integer> members) throws IOException {
     Map<Integer, MemberProcess> started = new TreeMap<>();
     for (int member : members) {
-      started.put(member, launcher.start("member-" + member, member, world.members(), options));
+      started.put(member, launcher.start("member-" + member, member, options));
       if (started.size() % JvmOptions.LARGE_FLEET == 0 || started.size() == members.size()) {
         started.values().forEach(process -> process.connected().join());
       }
@@ -92,7 +92,7 @@ public final class Fleet {
     return tally;
   }
 
-  /** Loads this host's share of the keys. */
+  /** Has each of this host's members load its own keys, which it then holds. */
   public Visit load() {
     int window = window();
     return Visit.sum(ask(awake.values(), worker -> worker.load(window)));
@@ -325,13 +325,20 @@ public final class Fleet {
   /** Starts new processes for members that were killed or have left. They have no players yet. */
   public void restart(Set<Integer> members) throws IOException {
     Map<Integer, MemberProcess> started = launch(members.stream().filter(host::runs).toList());
-    ask(started.values(), Worker::warmUp);
+    if (launcher.isTuned()) {
+      ask(started.values(), Worker::warmUp);
+    }
     synchronized (this) {
       long origin = originNanos;
       tell(started.values(), worker -> worker.begin(origin));
       tellRate(started.values());
       awake.putAll(started);
     }
+  }
+
+  /** From now on, a member's process starts on the lab's own build. */
+  public void upgrade(int member) {
+    launcher.upgrade(member);
   }
 
   private void tellRate(Collection<MemberProcess> members) {

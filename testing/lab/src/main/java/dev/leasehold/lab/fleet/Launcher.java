@@ -1,65 +1,74 @@
 package dev.leasehold.lab.fleet;
 
+import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.member.Connector;
 import dev.leasehold.lab.member.MemberProcess;
 import dev.leasehold.lab.member.Order;
 import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.member.Worker;
+import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Child;
 import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.lab.process.TunedJvm;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Starts the members' processes of one host. */
+/** Starts one host's members, and the helpers that load the keys and read them back. */
 public final class Launcher {
   /** Leaves each host this many numbers for its processes. */
   private static final int PROCESSES_PER_HOST = 1 << 16;
 
-  private static final int MAX_READERS = 8;
-  private static final int READ_BACK_WINDOW = 2048;
-  private static final long READER_KEYS = 250_000;
+  private static final int HELPER_WINDOW = 2048;
+  private static final int LEAST_HELPER_KEYS = 20_000;
+  private static final long MOST_HELPER_KEYS = 125_000;
 
   private final Processes processes;
   private final World world;
-  private final Connector connector;
+  private final Host host;
+  private final Setup setup;
   private final Path records;
-  private final boolean audit;
-  private final List<String> extraOptions;
   private final AtomicInteger processNumbers;
+  private final Set<Integer> upgraded = ConcurrentHashMap.newKeySet();
 
-  public Launcher(
-      Processes processes,
-      World world,
-      Host host,
-      Connector connector,
-      Path records,
-      boolean audit,
-      List<String> extraOptions) {
+  public Launcher(Processes processes, World world, Host host, Setup setup, Path records) {
     this.processes = processes;
     this.world = world;
-    this.connector = connector;
+    this.host = host;
+    this.setup = setup;
     this.records = records;
-    this.audit = audit;
-    this.extraOptions = extraOptions;
     processNumbers = new AtomicInteger(host.index() * PROCESSES_PER_HOST);
+  }
+
+  boolean isTuned() {
+    return setup.tuned();
+  }
+
+  /** From now on, a member's process starts on the lab's own build. */
+  void upgrade(int member) {
+    upgraded.add(member);
   }
 
   /** Returns the JVM options for a fleet with that many members on this host. */
   List<String> optionsFor(int members) throws IOException {
-    List<String> options =
-        new ArrayList<>(JvmOptions.member(members, world.keys() / world.members(), extraOptions));
+    long keysEach = world.firstExtra() / world.members();
+    if (!setup.tuned()) {
+      return JvmOptions.member(members, keysEach, setup.jvmOptions());
+    }
+    List<String> options = new ArrayList<>(TunedJvm.member(members, keysEach, setup.jvmOptions()));
     if (members > JvmOptions.LARGE_FLEET) {
       // One process loads the classes, and the others map them instead of each parsing its own.
       Path archive = processes.data().resolve("members.jsa");
       List<String> archiving = new ArrayList<>(options);
       archiving.add("-XX:ArchiveClassesAtExit=" + archive);
-      MemberProcess first = start("class-archive", 0, 1, archiving);
+      MemberProcess first = start("class-archive", 0, archiving);
       first.connected().join();
       first.ask(Worker::rehearse).join();
       first.ask((Order.Plain) Worker::leave).join();
@@ -69,34 +78,68 @@ public final class Launcher {
     return options;
   }
 
-  MemberProcess start(String name, int member, int members, List<String> options)
-      throws IOException {
-    Worker.Settings settings =
-        new Worker.Settings(
-            world,
-            member,
-            members,
-            processNumbers.incrementAndGet(),
-            connector,
-            records.toString(),
-            audit);
-    return new MemberProcess(processes, name, JvmOptions.outOfStep(options, member), settings);
+  MemberProcess start(String name, int member, List<String> options) throws IOException {
+    return new MemberProcess(
+        processes,
+        name,
+        upgraded.contains(member) ? Build.OWN : setup.build(),
+        TunedJvm.outOfStep(options, member),
+        setup.tuned() && world.members() > JvmOptions.LARGE_FLEET,
+        settings(member, setup.connector(), false));
   }
 
-  /** Reads every key through fresh members, which can only get it from the store. */
-  public Visit readBack() throws IOException {
-    int cores = Runtime.getRuntime().availableProcessors();
-    int count = Math.max(1, Math.min(Math.min(MAX_READERS, cores / 2), world.keys() / 20_000));
-    long keysEach = Math.min(READER_KEYS, world.keys() / count);
-    List<String> options = JvmOptions.member(count, keysEach, extraOptions);
-    List<MemberProcess> readers = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      readers.add(start("reader-" + i, i, count, options));
+  private Worker.Settings settings(int member, Connector connector, boolean helper) {
+    return new Worker.Settings(
+        world,
+        member,
+        processNumbers.incrementAndGet(),
+        connector,
+        records.toString(),
+        setup.audit(),
+        helper);
+  }
+
+  /** Loads this host's share of the keys through helpers, which release them and leave. */
+  public Visit load() throws IOException {
+    List<MemberProcess> loaders = startHelpers("loader-");
+    int hosts = host.count();
+    int step = hosts * loaders.size();
+    List<CompletableFuture<Visit>> visits = new ArrayList<>();
+    for (MemberProcess loader : loaders) {
+      int first = host.index() + hosts * visits.size();
+      visits.add(loader.ask(worker -> worker.load(first, step, HELPER_WINDOW)));
     }
+    Visit all = Visit.sum(visits.stream().map(CompletableFuture::join).toList());
+    loaders.stream()
+        .map(loader -> loader.ask((Order.Plain) Worker::leave))
+        .toList()
+        .forEach(CompletableFuture::join);
+    MemberProcess.dismiss(loaders);
+    return all;
+  }
+
+  /** Reads every key through helpers, which can only get it from the store. */
+  public Visit readBack() throws IOException {
+    List<MemberProcess> readers = startHelpers("reader-");
+    int count = readers.size();
     List<CompletableFuture<Visit>> visits =
-        readers.stream().map(r -> r.ask(w -> w.readBack(count, READ_BACK_WINDOW))).toList();
+        readers.stream().map(r -> r.ask(w -> w.readBack(count, HELPER_WINDOW))).toList();
     Visit all = Visit.sum(visits.stream().map(CompletableFuture::join).toList());
     Child.kill(readers.stream().map(MemberProcess::child).toList());
     return all;
+  }
+
+  private List<MemberProcess> startHelpers(String prefix) throws IOException {
+    int keys = world.keys() / host.count();
+    int most = Math.min(Backend.MAX_LOADERS, Runtime.getRuntime().availableProcessors() / 2);
+    int count = Math.max(1, Math.min(most / host.count(), keys / LEAST_HELPER_KEYS));
+    List<String> options = JvmOptions.helper(count, Math.min(MOST_HELPER_KEYS, keys / count));
+    Build build = upgraded.isEmpty() ? setup.build() : Build.OWN;
+    List<MemberProcess> helpers = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Worker.Settings settings = settings(i, setup.connector().forHelpers(), true);
+      helpers.add(new MemberProcess(processes, prefix + i, build, options, false, settings));
+    }
+    return helpers;
   }
 }

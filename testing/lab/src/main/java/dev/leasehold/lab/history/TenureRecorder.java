@@ -1,12 +1,9 @@
 package dev.leasehold.lab.history;
 
-import dev.leasehold.internal.lease.Lease;
-import dev.leasehold.internal.member.Observer;
-import dev.leasehold.store.Key;
 import java.nio.file.Path;
 
 /** Records when a member began and ceased to serve each key, and how long its lease ran. */
-public final class TenureRecorder implements Observer {
+public final class TenureRecorder {
   static final String SUFFIX = ".tenures";
   static final int SERVING = 1;
   static final int STOPPED = 2;
@@ -26,19 +23,16 @@ public final class TenureRecorder implements Observer {
     tape = Tape.create(folder, process, SUFFIX, COLUMNS);
   }
 
-  @Override
-  public void serving(long member, Key key, long epoch) {
-    record(SERVING, System.nanoTime(), member, Audits.number(key), epoch);
+  public void serving(long member, int key, long epoch) {
+    record(SERVING, System.nanoTime(), member, key, epoch);
   }
 
-  @Override
-  public void stopped(long member, Key key, long epoch) {
-    record(STOPPED, System.nanoTime(), member, Audits.number(key), epoch);
+  public void stopped(long member, int key, long epoch) {
+    record(STOPPED, System.nanoTime(), member, key, epoch);
   }
 
-  @Override
-  public void renewed(Lease lease) {
-    record(LEASE_UNTIL, lease.untilNanos(), lease.member().id(), 0, 0);
+  public void renewed(long member, long untilNanos) {
+    record(LEASE_UNTIL, untilNanos, member, 0, 0);
   }
 
   void record(int what, long nanos, long member, int key, long epoch) {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A write with a request id takes effect once, and a repeat of it gets the first answer.
  */
 public interface Backend extends AutoCloseable {
+  /** The most processes that load keys, which they do before the members connect. */
+  int MAX_LOADERS = 8;
 
   /** Sets a key's first value, before any other call names that key. It may be repeated. */
   CompletableFuture<Void> load(int key, Value value);
@@ -36,6 +38,11 @@ public interface Backend extends AutoCloseable {
 
   /** Takes the amount from one key and adds it to another, whole or not at all. */
   CompletableFuture<Moved> transfer(int from, int to, Change change, @Nullable RequestId id);
+
+  /** Whether it honours request ids. If not, none is given, and no write is repeated. */
+  default boolean keepsReceipts() {
+    return true;
+  }
 
   /** Returns counters that only grow, named like the components of {@link Stats}. */
   default Map<String, Long> counters() {
@@ -58,10 +65,15 @@ public interface Backend extends AutoCloseable {
     /**
      * In a member: connects, and returns once calls can be made. All members connect at once.
      *
-     * @param member this process's number, below {@code members}
+     * @param member this process's number, below the world's count of members
      */
-    Backend connect(String servers, int member, int members)
+    Backend connect(String servers, int member, World world)
         throws IOException, InterruptedException;
+
+    /** Whether the members themselves hold the keys, so that no other process can load them. */
+    default boolean isEmbedded() {
+      return false;
+    }
 
     /** In the lab: finishes what loading has left for later, before that many operations. */
     default void settle(long comingOperations) throws IOException {}

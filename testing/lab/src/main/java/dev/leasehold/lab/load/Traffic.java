@@ -5,6 +5,7 @@ import dev.leasehold.lab.history.State;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.apache.commons.rng.UniformRandomProvider;
@@ -14,6 +15,15 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
 
 /** Draws one member's operations. One thread draws; any may call {@link #setAway}. */
 public final class Traffic {
+  /** In {@code logins}, the share of operations that are the first on their key. */
+  static final double LOGIN_SHARE = 0.05;
+
+  private static final double CATALOGUE_READ_SHARE = 0.2;
+  private static final long REWRITE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Keys that are never written. They lie beyond the run's own, and those that hosts meet at. */
+  private static final int FIRST_ABSENT_KEY = 1 << 30;
+
   private static final double PLAYER_SKEW = 0.8;
   private static final double SHARED_SKEW = 0.99;
   private static final double VISITOR_SHARE = 0.02;
@@ -37,10 +47,19 @@ public final class Traffic {
   private final Workload workload;
   private final int member;
   private final SplittableRandom random;
+  private final long arrivalSeed;
   private final Seats seats;
   private final DiscreteSampler ranks;
   private final IntSupplier sharedKeys;
   private final double sharedWeight;
+  private final DiscreteSampler catalogue;
+
+  /** In {@code logins}, who has this member's seat of each rank now. */
+  private final int[] seated;
+
+  private int logins;
+  private long elapsedNanos;
+  private long nextRewriteNanos;
   private volatile Guests guests;
 
   /**
@@ -53,11 +72,18 @@ public final class Traffic {
     this.member = member;
     workload = world.workload();
     random = new SplittableRandom(State.tag(world.seed()) ^ State.tag(~stream));
+    arrivalSeed = random.nextLong();
     seats = new Seats(world);
     guests = new Guests(new int[0], member, world.members());
     UniformRandomProvider source = random::nextLong;
     double skew = workload.isEven() ? 0 : PLAYER_SKEW;
     ranks = RejectionInversionZipfSampler.of(source, world.rows(), skew);
+    catalogue =
+        RejectionInversionZipfSampler.of(source, Math.max(1, world.extraKeys()), SHARED_SKEW);
+    seated =
+        IntStream.range(0, workload == Workload.LOGINS ? world.rows() : 0)
+            .map(rank -> seats.player(member, rank))
+            .toArray();
     if (workload == Workload.UNSTICKY) {
       DiscreteSampler any = RejectionInversionZipfSampler.of(source, world.keys(), SHARED_SKEW);
       sharedKeys = () -> (int) ((any.sample() - 1) * SCATTERING_PRIME % world.keys());
@@ -65,9 +91,10 @@ public final class Traffic {
       return;
     }
     int[] banks = IntStream.range(0, world.banks()).filter(b -> world.shares(member, b)).toArray();
-    if (workload == Workload.HOTKEY || banks.length == 0) {
+    boolean hot = workload == Workload.HOTKEY || workload == Workload.TWOBANKS;
+    if (hot || banks.length == 0) {
       sharedKeys = () -> World.HOTTEST_KEY;
-      sharedWeight = workload == Workload.HOTKEY ? 1 : 0;
+      sharedWeight = hot ? 1 : 0;
       return;
     }
     double[] heat = IntStream.of(banks).mapToDouble(Traffic::heat).toArray();
@@ -80,6 +107,11 @@ public final class Traffic {
 
   private static double heat(int bank) {
     return Math.pow(bank + 1, -SHARED_SKEW);
+  }
+
+  /** Returns a seed for the times of this member's operations. */
+  public long arrivalSeed() {
+    return arrivalSeed;
   }
 
   /** Names the members whose players have gone to the others. */
@@ -109,11 +141,15 @@ public final class Traffic {
 
   /** Lets players roam, as they have by this time since the traffic began. */
   public void advanceTo(long elapsedNanos) {
+    this.elapsedNanos = elapsedNanos;
     seats.advanceTo(elapsedNanos);
   }
 
   /** Draws an operation. It is left out if it is that of a player who went to another member. */
   public void draw(Sink sink) {
+    if (workload == Workload.CATALOGUE && elapsedNanos >= nextRewriteNanos) {
+      rewriteCatalogue(sink);
+    }
     Guests now = guests;
     double shared = sharedDraws(now);
     if (random.nextDouble() * (shared + playerDraws(now)) < shared) {
@@ -121,6 +157,12 @@ public final class Traffic {
       return;
     }
     int guest = now.from.length == 0 ? -1 : random.nextInt(-1, now.from.length);
+    if (guest < 0
+        && workload == Workload.LOGINS
+        && random.nextDouble() * (1 - workload.shared) < LOGIN_SHARE) {
+      logIn(sink);
+      return;
+    }
     int player = playerOf(guest < 0 ? member : now.from[guest]);
     if (guest < 0 || world.refuge(player, now.hosts) == now.position) {
       boolean visit = !workload.isEven() && random.nextDouble() < VISITOR_SHARE;
@@ -128,9 +170,37 @@ public final class Traffic {
     }
   }
 
+  /** The members together rewrite each key about every 10 s, whatever the rate. */
+  private void rewriteCatalogue(Sink sink) {
+    if (nextRewriteNanos > 0) {
+      sink.write(update(world.firstExtra() + random.nextInt(world.extraKeys())), false);
+    }
+    double meanNanos = (double) REWRITE_NANOS * world.members() / world.extraKeys();
+    nextRewriteNanos = elapsedNanos + 1 + (long) (meanNanos * random.nextExponential());
+  }
+
+  /** A newcomer takes a seat, drawn as its operations will be, so that stays are short. */
+  private void logIn(Sink sink) {
+    int lot = random.nextInt(10);
+    if (lot == 0) {
+      sink.read(random.nextInt(FIRST_ABSENT_KEY, Integer.MAX_VALUE));
+      return;
+    }
+    int row = logins++ % (world.extraKeys() / world.members());
+    int key = world.firstExtra() + row * world.members() + member;
+    seated[ranks.sample() - 1] = key;
+    if (lot <= 2) {
+      sink.write(update(key), random.nextInt(REQUEST_ID_ONE_IN) == 0);
+    } else {
+      sink.read(key);
+    }
+  }
+
   private void operate(int key, boolean shared, Sink sink) {
     if (random.nextDouble() < workload.reads) {
-      sink.read(key);
+      boolean browses =
+          workload == Workload.CATALOGUE && random.nextDouble() < CATALOGUE_READ_SHARE;
+      sink.read(browses ? world.firstExtra() + catalogue.sample() - 1 : key);
     } else {
       Write write = random.nextDouble() < workload.transfers ? transfer(key, shared) : update(key);
       sink.write(write, random.nextInt(REQUEST_ID_ONE_IN) == 0);
@@ -145,6 +215,10 @@ public final class Traffic {
   }
 
   private Write transfer(int key, boolean bank) {
+    if (workload == Workload.TWOBANKS) {
+      int from = random.nextInt(2);
+      return new Write(Write.Kind.TRANSFER, from, 1 - from, 1);
+    }
     if (workload == Workload.HOTBANK) {
       return new Write(Write.Kind.TRANSFER, key, World.HOTTEST_KEY, 1);
     }
@@ -159,7 +233,8 @@ public final class Traffic {
   }
 
   private int playerOf(int home) {
-    return seats.player(home, ranks.sample() - 1);
+    int rank = ranks.sample() - 1;
+    return home == member && seated.length > 0 ? seated[rank] : seats.player(home, rank);
   }
 
   private int otherMember() {

@@ -10,12 +10,23 @@ public enum Values {
   JSON,
 
   /** As if compressed or encrypted: every write changes all the bytes, so none is a patch. */
-  SCRAMBLED;
+  SCRAMBLED,
+  /** Every write changes the first bytes and the last, as a balance and a time stamp would. */
+  DISTANT;
 
   public Codec<Value> codec() {
     return switch (this) {
       case BINARY -> Value.BINARY;
       case JSON -> Codecs.json(Value.class);
+      case DISTANT ->
+          new FixedCodec<>(
+              value -> Value.STATE_BYTES + value.padding().length() + Long.BYTES,
+              (value, out) -> out.put(Value.BINARY.encode(value)).putLong(value.state().digest()),
+              in -> {
+                byte[] bytes = new byte[in.remaining() - Long.BYTES];
+                in.get(bytes);
+                return Value.BINARY.decode(bytes);
+              });
       case SCRAMBLED ->
           new FixedCodec<>(
               value -> Value.STATE_BYTES + value.padding().length(),

@@ -9,9 +9,14 @@ public enum Workload {
   ROAMING(0.85, 0.2, 0),
   UNSTICKY(0.7, 1, 0),
   TRADES(0.85, 0.2, 0.5),
+  LOGINS(0.85, 0.2, 0),
+  CATALOGUE(0.85, 0.2, 0),
   HOTKEY(0, 1, 0),
   HOTBANK(0, 0, 1),
+  TWOBANKS(0, 1, 1),
   SAVES(0, 0, 0);
+
+  private static final int CATALOGUE_KEYS = 100;
 
   /** The share of operations that are reads. */
   public final double reads;
@@ -26,6 +31,19 @@ public enum Workload {
     this.reads = reads;
     this.shared = shared;
     this.transfers = transfers;
+  }
+
+  public boolean hasTransfers() {
+    return transfers > 0;
+  }
+
+  /** Returns how many keys, beyond its players and banks, it needs for that many operations. */
+  public int extraKeys(long operations) {
+    return switch (this) {
+      case LOGINS -> Math.toIntExact((long) (operations * Traffic.LOGIN_SHARE) + Short.MAX_VALUE);
+      case CATALOGUE -> CATALOGUE_KEYS;
+      default -> 0;
+    };
   }
 
   /**

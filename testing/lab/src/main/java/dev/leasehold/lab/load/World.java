@@ -9,9 +9,13 @@ import java.util.stream.IntStream;
  * The keys of a run, and which members use them. Every process computes the same.
  *
  * <p>Guild banks come first, hottest first. Players follow in rows, with one player of each row at
- * home in each member.
+ * home in each member. Last come the extra keys: the catalogue, or the players who have yet to log
+ * in.
+ *
+ * @param keys how many there are in all
  */
-public record World(Workload workload, int members, int keys, long seed) implements Serializable {
+public record World(Workload workload, int members, int keys, int extraKeys, long seed)
+    implements Serializable {
   /** The key that gets the most operations from several members, in every workload. */
   public static final int HOTTEST_KEY = 0;
 
@@ -20,6 +24,7 @@ public record World(Workload workload, int members, int keys, long seed) impleme
   private static final int BANK_BYTES = 256;
   private static final int INVENTORY_BYTES = 512;
   private static final int MATCH_BYTES = 1024;
+  private static final int CATALOGUE_BYTES = 4096;
   private static final int MATCH_ONE_IN = 20;
 
   // Random, so that no store gains by compressing the padding.
@@ -33,18 +38,32 @@ public record World(Workload workload, int members, int keys, long seed) impleme
     if (members < 1 || members > Short.MAX_VALUE) {
       throw new IllegalArgumentException("--members must be from 1 to " + Short.MAX_VALUE);
     }
-    if (keys < 4 * members) {
+    if (keys - extraKeys < 4 * members) {
       throw new IllegalArgumentException("--keys must be at least four times --members");
     }
   }
 
+  /** Makes a world with no extra keys. */
+  public World(Workload workload, int members, int keys, long seed) {
+    this(workload, members, keys, 0, seed);
+  }
+
+  /** Returns the number of the first extra key, which is how many players and banks there are. */
+  public int firstExtra() {
+    return keys - extraKeys;
+  }
+
+  public boolean inCatalogue(int key) {
+    return workload == Workload.CATALOGUE && key >= firstExtra();
+  }
+
   /** Returns how many players each member is home to. */
   int rows() {
-    return (keys - Math.max(1, (int) ((long) keys * BANK_PERCENT / 100))) / members;
+    return (firstExtra() - Math.max(1, (int) ((long) firstExtra() * BANK_PERCENT / 100))) / members;
   }
 
   int banks() {
-    return keys - rows() * members;
+    return firstExtra() - rows() * members;
   }
 
   /** Returns how many members use each bank. */
@@ -72,15 +91,19 @@ public record World(Workload workload, int members, int keys, long seed) impleme
     int banks = banks();
     return IntStream.concat(
             IntStream.range(0, banks).filter(bank -> draw(bank, members) == member),
-            IntStream.range(0, rows()).map(row -> banks + row * members + member))
+            IntStream.iterate(banks + member, key -> key < keys, key -> key + members))
         .toArray();
   }
 
   /** Returns the value that a key is loaded with. */
   public Value firstValue(int key) {
     int bytes =
-        key < banks() ? BANK_BYTES : draw(key, MATCH_ONE_IN) == 0 ? MATCH_BYTES : INVENTORY_BYTES;
-    int from = draw(key, LETTERS.length() - MATCH_BYTES);
+        key < banks()
+            ? BANK_BYTES
+            : inCatalogue(key)
+                ? CATALOGUE_BYTES
+                : draw(key, MATCH_ONE_IN) == 0 ? MATCH_BYTES : INVENTORY_BYTES;
+    int from = draw(key, LETTERS.length() - CATALOGUE_BYTES);
     return new Value(State.initial(key), LETTERS.substring(from, from + bytes - Value.STATE_BYTES));
   }
 

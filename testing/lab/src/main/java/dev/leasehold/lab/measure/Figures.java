@@ -16,6 +16,11 @@ import java.util.stream.IntStream;
 /** A span's figures, under the names that the JSON gives them. docs/lab.md defines each. */
 public final class Figures {
   private static final int WINDOW_SECONDS = 5;
+  private static final double LOOSE_MILLIS = 25;
+
+  /** Threads that use less of a core are left out of the summary. */
+  private static final double NOTABLE_CORES = 0.02;
+
   private static final String PART_LINE =
       """
 
@@ -46,10 +51,21 @@ public final class Figures {
     fields.put("errors", timeline.sum(0, seconds, Series.values()).failed());
     putLatencies("read", reads, s -> timeline.reads(s, s + WINDOW_SECONDS).percentileMillis(99));
     putLatencies("write", writes, s -> timeline.writes(s, s + WINDOW_SECONDS).percentileMillis(99));
-    putSplit("read", timeline, Series.READ, Series.AFFECTED_READ, Series.RECONNECT_READ);
-    putSplit("write", timeline, Series.WRITE, Series.AFFECTED_WRITE, Series.RECONNECT_WRITE);
-    putUsage("cores", span.cpuSeconds(), seconds);
-    putUsage("memory_mib", span.memoryMib(), 1);
+    putSplit(
+        "read",
+        timeline.sum(0, seconds, Series.READ, Series.FIRST_READ),
+        timeline.sum(0, seconds, Series.AFFECTED_READ, Series.RECONNECT_READ));
+    putSplit(
+        "write",
+        timeline.sum(0, seconds, Series.WRITE, Series.FIRST_WRITE),
+        timeline.sum(0, seconds, Series.AFFECTED_WRITE, Series.RECONNECT_WRITE));
+    putFirst("read", timeline.sum(0, seconds, Series.FIRST_READ));
+    putFirst("write", timeline.sum(0, seconds, Series.FIRST_WRITE));
+    put("warm_write_p50_ms", timeline.sum(0, seconds, Series.WRITE).percentileMillis(50));
+    putCosts(span.costs(), seconds);
+    put(
+        "catalogue_local_share",
+        ratio(counter(Span.CATALOGUE_READS_AT_ONCE), counter(Span.CATALOGUE_READS)));
     put("local_read_share", ratio(counter("localReads"), counter("reads")));
     for (String name : List.of("moves", "loans", "renewals", "forwards", "claims", "commits")) {
       put(name + "_per_s", ratio(counter(name), seconds));
@@ -64,9 +80,19 @@ public final class Figures {
         ratio(recoveries.stream().mapToLong(Span.Recovery::claims).sum(), orphans));
     fields.put("counters", new TreeMap<>(span.counters()));
 
+    bySecond.put(
+        "answered",
+        each(
+            s ->
+                (double)
+                    (timeline.reads(s, s + 1).answered() + timeline.writes(s, s + 1).answered())));
     bySecond.put("errors", each(s -> (double) timeline.sum(s, s + 1, Series.values()).failed()));
     bySecond.put("read_p99_ms", each(s -> timeline.reads(s, s + 1).percentileMillis(99)));
     bySecond.put("write_p99_ms", each(s -> timeline.writes(s, s + 1).percentileMillis(99)));
+    fields.put("errors_until_s", afterLast("errors", 0));
+    fields.put(
+        "loose_from_s",
+        Math.max(afterLast("read_p99_ms", LOOSE_MILLIS), afterLast("write_p99_ms", LOOSE_MILLIS)));
     fields.put("by_second", bySecond);
     if (!span.episodes().isEmpty()) {
       addPart(new Span.Episode("steady", 0, span.episodes().get(0).from(), List.of()), timeline);
@@ -81,13 +107,7 @@ public final class Figures {
       List<Timeline.Slice> slices = timeline.slices(episode.from(), until, 0);
       Span seconds =
           new Span(
-              span.offeredRate(),
-              until - episode.from(),
-              slices,
-              Map.of(),
-              Map.of(),
-              Map.of(),
-              List.of());
+              span.offeredRate(), until - episode.from(), slices, Map.of(), Costs.NONE, List.of());
       Figures part = new Figures(seconds, episode.recoveries());
       part.fields.put("fault", episode.fault());
       parts.add(part);
@@ -113,20 +133,60 @@ public final class Figures {
     put("worst_5s_" + kind + "_p99_ms", starts.mapToDouble(windowP99).max().orElseThrow());
   }
 
-  private void putSplit(String kind, Timeline timeline, Series others, Series... affected) {
-    Latencies other = timeline.sum(0, span.seconds(), others);
-    double longestAffected = timeline.sum(0, span.seconds(), affected).longestMillis();
+  /** Returns the second that follows the last one in which a figure was over a limit, or 0. */
+  private int afterLast(String name, double limit) {
+    double[] values = Objects.requireNonNull(bySecond.get(name));
+    return IntStream.range(0, values.length).filter(s -> values[s] > limit).max().orElse(-1) + 1;
+  }
+
+  private void putFirst(String kind, Latencies first) {
+    fields.put("first_" + kind + "s", first.answered() + first.failed());
+    put("first_" + kind + "_p50_ms", first.percentileMillis(50));
+    put("first_" + kind + "_p99_ms", first.percentileMillis(99));
+  }
+
+  private void putCosts(Costs costs, int seconds) {
+    putUsage("cores", "kind", costs.cpuSeconds(), seconds);
+    put("database_cores", costs.cpuSeconds().getOrDefault("postgres", 0.0) / seconds);
+    putShares("cores_by_thread", costs.everyThreadSeconds(), seconds);
+    putUsage("switches_per_s", "thread", costs.switches(), seconds);
+    putUsage("memory_mib", "kind", costs.memoryMib(), 1);
+  }
+
+  private void putSplit(String kind, Latencies other, Latencies affected) {
+    double longestAffected = affected.longestMillis();
     put("longest_" + kind + "_ms", Math.max(longestAffected, other.longestMillis()));
     put("longest_affected_" + kind + "_ms", longestAffected);
     put("longest_other_" + kind + "_ms", other.longestMillis());
     put("other_" + kind + "_p99_ms", other.percentileMillis(99));
   }
 
-  private void putUsage(String name, Map<String, Double> byKind, int divisor) {
-    put(name, byKind.values().stream().mapToDouble(amount -> amount / divisor).sum());
+  private void putUsage(String name, String by, Map<String, Double> amounts, int divisor) {
+    put(name, amounts.values().stream().mapToDouble(amount -> amount / divisor).sum());
+    putShares(name + "_by_" + by, amounts, divisor);
+  }
+
+  private void putShares(String name, Map<String, Double> amounts, int divisor) {
     Map<String, Double> shares = new TreeMap<>();
-    byKind.forEach((kind, amount) -> shares.put(kind, rounded(amount / divisor)));
-    fields.put(name + "_by_kind", shares);
+    amounts.forEach((kind, amount) -> shares.put(kind, rounded(amount / divisor)));
+    shares.values().removeIf(share -> share == 0);
+    fields.put(name, shares);
+  }
+
+  /** Returns the busiest kinds of thread, each with its cores and its switches a second. */
+  private String threads() {
+    double seconds = span.seconds();
+    return span.costs().everyThreadSeconds().entrySet().stream()
+        .filter(thread -> thread.getValue() / seconds >= NOTABLE_CORES)
+        .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+        .map(
+            thread ->
+                "%n        %5.2f cores %,8.0f switches/s  %s"
+                    .formatted(
+                        thread.getValue() / seconds,
+                        span.costs().switches().getOrDefault(thread.getKey(), 0.0) / seconds,
+                        thread.getKey()))
+        .collect(Collectors.joining());
   }
 
   private long counter(String name) {
@@ -164,7 +224,7 @@ public final class Figures {
   public String line() {
     return fill(
         "{offered_rate}/s: achieved {achieved_rate}/s, {errors} errors, read p99 {read_p99_ms} ms,"
-            + " write p99 {write_p99_ms} ms, {cores} cores");
+            + " write p50 {write_p50_ms} and p99 {write_p99_ms} ms, {cores} cores");
   }
 
   /** Returns the figures in a few lines. */
@@ -176,7 +236,10 @@ public final class Figures {
         {worst_5s_read_p99_ms}, longest {longest_read_ms} ms; local share {local_read_share}
         writes  p50 {write_p50_ms}, p99 {write_p99_ms}, p99.9 {write_p999_ms}, worst 5 s p99 \
         {worst_5s_write_p99_ms}, longest {longest_write_ms} ms
-        cores   {cores} {cores_by_kind}
+        first   {first_reads} reads: p50 {first_read_p50_ms}, p99 {first_read_p99_ms} ms; \
+        {first_writes} writes: p50 {first_write_p50_ms}, p99 {first_write_p99_ms} ms
+        settled no error after {errors_until_s} s; within the loose limits from {loose_from_s} s
+        cores   {cores} {cores_by_kind}; {switches_per_s} switches/s{threads}
         memory  {memory_mib} MiB {memory_mib_by_kind}
         keys    {moves_per_s} moves/s (hottest key {hottest_key_moves_per_s}), {loans_per_s} \
         loans/s, {renewals_per_s} renewals/s, {false_expiries} false expiries""";
@@ -188,6 +251,10 @@ public final class Figures {
         others  read p99 {other_read_p99_ms}, longest {longest_other_read_ms} ms; write p99 \
         {other_write_p99_ms}, longest {longest_other_write_ms} ms""";
     return fill(span.recoveries().isEmpty() ? text : text + afterFaults)
+            .replace("{threads}", threads())
+        + (counter(Span.CATALOGUE_READS) == 0
+            ? ""
+            : fill("\ncatalogue: local share {catalogue_local_share}"))
         + parts.stream().map(part -> part.fill(PART_LINE)).collect(Collectors.joining());
   }
 

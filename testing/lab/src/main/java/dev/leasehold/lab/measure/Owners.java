@@ -10,9 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * For each key: which member claimed it last, how often it has been claimed, and whether a fault
- * orphaned it. It is a file that the lab and its members all map, so it is known at no cost and
- * even of a member that was just killed.
+ * For each key: which member claimed it last, how often it has been claimed, whether the load has
+ * used it, and whether a fault orphaned it. It is a file that the lab and its members all map, so
+ * it is known at no cost and even of a member that was just killed.
  */
 public final class Owners {
   private static final int BYTES_PER_KEY = Integer.BYTES + Short.BYTES + Byte.BYTES;
@@ -20,29 +20,39 @@ public final class Owners {
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
   private final ByteBuffer shared;
+  private final int claimsAt;
   private final int membersAt;
   private final int orphansAt;
 
   public Owners(Path folder, int keys) throws IOException {
+    claimsAt = (keys / Integer.SIZE + 1) * Integer.BYTES;
     try (FileChannel file =
         FileChannel.open(
             folder.resolve("owners"),
             StandardOpenOption.CREATE,
             StandardOpenOption.READ,
             StandardOpenOption.WRITE)) {
-      shared = file.map(FileChannel.MapMode.READ_WRITE, 0, (long) keys * BYTES_PER_KEY);
+      shared = file.map(FileChannel.MapMode.READ_WRITE, 0, claimsAt + (long) keys * BYTES_PER_KEY);
     }
-    membersAt = keys * Integer.BYTES;
+    membersAt = claimsAt + keys * Integer.BYTES;
     orphansAt = membersAt + keys * Short.BYTES;
   }
 
+  /** Notes a use of the key, and returns whether it is the first on this host. */
+  public boolean firstUse(int key) {
+    int at = key / Integer.SIZE * Integer.BYTES;
+    int bit = 1 << (key % Integer.SIZE);
+    return ((int) INTS.get(shared, at) & bit) == 0
+        && ((int) INTS.getAndBitwiseOr(shared, at, bit) & bit) == 0;
+  }
+
   public void claimed(int key, int member) {
-    int unused = (int) INTS.getAndAdd(shared, key * Integer.BYTES, 1);
+    int unused = (int) INTS.getAndAdd(shared, claimsAt + key * Integer.BYTES, 1);
     shared.putShort(membersAt + key * Short.BYTES, (short) (member + 1));
   }
 
   public int claims(int key) {
-    return (int) INTS.getVolatile(shared, key * Integer.BYTES);
+    return (int) INTS.getVolatile(shared, claimsAt + key * Integer.BYTES);
   }
 
   /** Returns the member that claimed the key last, or -1 if none on this host has. */

@@ -4,6 +4,10 @@ package dev.leasehold.lab.measure;
 public enum Series {
   READ,
   WRITE,
+  /** The run's first operation on its key, which therefore no member holds. */
+  FIRST_READ,
+  /** See {@link #FIRST_READ}. */
+  FIRST_WRITE,
   AFFECTED_READ,
   AFFECTED_WRITE,
   /** Asked of an orphaned key on top of the offered load, so no part of its rate or percentiles. */
@@ -12,9 +16,12 @@ public enum Series {
   RECONNECT_WRITE;
 
   /** Returns the series of an operation of the offered load. */
-  public static Series of(boolean write, boolean affected) {
+  public static Series of(boolean write, boolean affected, boolean first) {
     if (affected) {
       return write ? AFFECTED_WRITE : AFFECTED_READ;
+    }
+    if (first) {
+      return write ? FIRST_WRITE : FIRST_READ;
     }
     return write ? WRITE : READ;
   }

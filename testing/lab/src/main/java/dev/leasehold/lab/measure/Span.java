@@ -12,16 +12,13 @@ import java.util.stream.IntStream;
  *
  * @param latencies by second, counted from the start of the span
  * @param counters how much each of the backend's counters grew
- * @param cpuSeconds by kind of process
- * @param memoryMib by kind of process, at the end
  */
 public record Span(
     double offeredRate,
     int seconds,
     List<Timeline.Slice> latencies,
     Map<String, Long> counters,
-    Map<String, Double> cpuSeconds,
-    Map<String, Double> memoryMib,
+    Costs costs,
     List<Episode> episodes) {
 
   /** The counter of times that the hottest key was claimed. */
@@ -29,6 +26,12 @@ public record Span(
 
   /** The counter of leases lost by members that no fault was aimed at. */
   public static final String FALSE_EXPIRIES = "falseExpiries";
+
+  /** The counter of reads of the catalogue's keys. */
+  public static final String CATALOGUE_READS = "catalogueReads";
+
+  /** The counter of those that were answered before the call returned. */
+  public static final String CATALOGUE_READS_AT_ONCE = "catalogueReadsAtOnce";
 
   /** How long the keys of failed owners took to become writable, and the claims made for them. */
   public record Recovery(double millis, long orphans, long claims) {}
@@ -52,8 +55,7 @@ public record Span(
         Math.min(seconds, other.seconds),
         join(latencies, other.latencies),
         add(counters, other.counters, Long::sum),
-        add(cpuSeconds, other.cpuSeconds, Double::sum),
-        add(memoryMib, other.memoryMib, Double::sum),
+        costs.plus(other.costs),
         IntStream.range(0, episodes.size())
             .mapToObj(i -> episodes.get(i).plus(other.episodes.get(i)))
             .toList());
@@ -69,7 +71,7 @@ public record Span(
     return both;
   }
 
-  private static <N> Map<String, N> add(
+  static <N> Map<String, N> add(
       Map<String, N> first, Map<String, N> second, BiFunction<N, N, N> sum) {
     Map<String, N> both = new TreeMap<>(first);
     second.forEach((name, number) -> both.merge(name, number, sum));

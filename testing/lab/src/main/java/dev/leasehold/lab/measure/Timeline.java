@@ -55,10 +55,10 @@ public final class Timeline {
   }
 
   public Latencies reads(int from, int until) {
-    return sum(from, until, Series.READ, Series.AFFECTED_READ);
+    return sum(from, until, Series.READ, Series.FIRST_READ, Series.AFFECTED_READ);
   }
 
   public Latencies writes(int from, int until) {
-    return sum(from, until, Series.WRITE, Series.AFFECTED_WRITE);
+    return sum(from, until, Series.WRITE, Series.FIRST_WRITE, Series.AFFECTED_WRITE);
   }
 }

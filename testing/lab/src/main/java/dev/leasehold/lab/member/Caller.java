@@ -10,19 +10,23 @@ import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.Change;
 import dev.leasehold.lab.load.Moved;
 import dev.leasehold.lab.load.Value;
+import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.load.Write;
 import dev.leasehold.lab.measure.Meter;
 import dev.leasehold.lab.measure.Owners;
 import dev.leasehold.lab.measure.Series;
+import dev.leasehold.lab.measure.Span;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +43,7 @@ final class Caller {
   private static final int MAX_LOGGED_FAILURES = 20;
   private static final int WRITE_NUMBER_BITS = 36;
 
+  private final World world;
   private final Backend backend;
   private final Recorder recorder;
   private final Meter meter;
@@ -47,11 +52,20 @@ final class Caller {
   private final AtomicInteger inFlight = new AtomicInteger();
   private final AtomicInteger failures = new AtomicInteger();
   private final BlockingQueue<Repeat> repeats = new ArrayBlockingQueue<>(MAX_REPEATS);
+  private final LongAdder catalogueReads = new LongAdder();
+  private final LongAdder catalogueReadsAtOnce = new LongAdder();
   private volatile long originNanos;
   private volatile boolean timing;
   private volatile boolean orphansExist;
 
-  Caller(Backend backend, Recorder recorder, Meter meter, Owners owners, int processNumber) {
+  Caller(
+      World world,
+      Backend backend,
+      Recorder recorder,
+      Meter meter,
+      Owners owners,
+      int processNumber) {
+    this.world = world;
     this.backend = backend;
     this.recorder = recorder;
     this.meter = meter;
@@ -70,32 +84,60 @@ final class Caller {
     return inFlight.get();
   }
 
+  Map<String, Long> counters() {
+    return Map.of(
+        Span.CATALOGUE_READS,
+        catalogueReads.sum(),
+        Span.CATALOGUE_READS_AT_ONCE,
+        catalogueReadsAtOnce.sum());
+  }
+
+  /** Notes a use of a key, and returns whether nobody has used it before. */
+  private boolean isFirst(int key) {
+    return key >= world.keys() || owners.firstUse(key);
+  }
+
   /** Reads a key. The future tells whether an answer came, and never fails. */
   CompletableFuture<Boolean> read(int key, long dueNanos) {
+    boolean first = isFirst(key);
     long start = System.nanoTime();
     CompletableFuture<@Nullable Value> answer = backend.read(key);
-    if (answer.isDone() && !answer.isCompletedExceptionally()) {
-      readEnded(key, dueNanos, start, answer.join(), null);
+    boolean atOnce = answer.isDone() && !answer.isCompletedExceptionally();
+    if (world.inCatalogue(key)) {
+      catalogueReads.increment();
+      catalogueReadsAtOnce.add(atOnce ? 1 : 0);
+    }
+    if (atOnce) {
+      readEnded(key, first, dueNanos, start, answer.join(), null);
       return SERVED;
     }
     inFlight.incrementAndGet();
     return answer.handle(
         (value, failure) -> {
-          readEnded(key, dueNanos, start, value, failure);
+          readEnded(key, first, dueNanos, start, value, failure);
           inFlight.decrementAndGet();
           return failure == null;
         });
   }
 
   private void readEnded(
-      int key, long dueNanos, long start, @Nullable Value value, @Nullable Throwable failure) {
+      int key,
+      boolean first,
+      long dueNanos,
+      long start,
+      @Nullable Value value,
+      @Nullable Throwable failure) {
     long end = System.nanoTime();
-    if (failure == null) {
-      recorder.read(key, start, end, stateOf(value));
-    } else {
+    if (failure != null) {
       log(failure);
+    } else if (key < world.keys()) {
+      recorder.read(key, start, end, stateOf(value));
+    } else if (value != null) {
+      // A key that nobody wrote has no history. The checker rejects this state for any key.
+      LOG.error("The key {} was never written, yet holds {}", key, value.state());
+      recorder.read(World.HOTTEST_KEY, start, end, State.ABSENT);
     }
-    time(false, key, Recorder.NO_KEY, dueNanos, end, failure == null);
+    time(false, first, key, Recorder.NO_KEY, dueNanos, end, failure == null);
   }
 
   /** Reads and writes an orphaned key, as its player does on reconnecting, and times both. */
@@ -141,7 +183,8 @@ final class Caller {
   /** Makes a write. The future tells whether it was applied or refused, and never fails. */
   CompletableFuture<Boolean> write(Write write, boolean withRequestId, long dueNanos) {
     long id = writeIds.incrementAndGet();
-    RequestId requestId = withRequestId ? RequestId.of(id, Instant.now()) : null;
+    RequestId requestId =
+        withRequestId && backend.keepsReceipts() ? RequestId.of(id, Instant.now()) : null;
     if (requestId != null && repeats.size() < REPEATS_OF_ANSWERED_WRITES) {
       repeats.offer(new Repeat(write, id, requestId.toString()));
     }
@@ -161,6 +204,7 @@ final class Caller {
 
   private CompletableFuture<Boolean> send(
       Write write, long id, @Nullable RequestId requestId, long dueNanos) {
+    boolean first = isFirst(write.key());
     int attempt =
         recorder.invoke(id, write.key(), write.toKey(), write.amount(), System.nanoTime());
     Change change = new Change(id, write.amount());
@@ -179,7 +223,7 @@ final class Caller {
           if (outcome instanceof OutcomeUnknownException unknown && dueNanos != UNTIMED) {
             repeats.offer(new Repeat(write, id, unknown.requestId().toString()));
           }
-          time(true, write.key(), write.toKey(), dueNanos, end, answered);
+          time(true, first, write.key(), write.toKey(), dueNanos, end, answered);
           inFlight.decrementAndGet();
           return answered;
         });
@@ -204,15 +248,18 @@ final class Caller {
 
   /** Counts an operation that was never sent, because the member was too far behind. */
   void shed(boolean write, int key, long dueNanos) {
-    time(write, key, Recorder.NO_KEY, dueNanos, System.nanoTime(), false);
+    time(write, false, key, Recorder.NO_KEY, dueNanos, System.nanoTime(), false);
   }
 
-  private void time(boolean write, int key, int toKey, long dueNanos, long end, boolean answered) {
+  private void time(
+      boolean write, boolean first, int key, int toKey, long dueNanos, long end, boolean answered) {
     if (dueNanos != UNTIMED && timing) {
       boolean affected =
           orphansExist
+              && key < world.keys()
               && (owners.orphaned(key) || (toKey != Recorder.NO_KEY && owners.orphaned(toKey)));
-      meter.record(Series.of(write, affected), dueNanos - originNanos, end - dueNanos, answered);
+      meter.record(
+          Series.of(write, affected, first), dueNanos - originNanos, end - dueNanos, answered);
     }
   }
 

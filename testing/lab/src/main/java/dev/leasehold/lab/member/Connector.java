@@ -1,7 +1,7 @@
 package dev.leasehold.lab.member;
 
-import dev.leasehold.internal.member.Observer;
 import dev.leasehold.lab.load.Backend;
+import dev.leasehold.lab.load.World;
 import java.io.IOException;
 import java.io.Serializable;
 
@@ -10,8 +10,12 @@ public interface Connector extends Serializable {
   /**
    * Connects, in the member's process.
    *
-   * @param observer is told which keys this member owns, if the backend is Leasehold
+   * @param watch is told which keys this member owns, if the backend is Leasehold
    */
-  Backend connect(int member, int members, Observer observer)
-      throws IOException, InterruptedException;
+  Backend connect(int member, World world, Watch watch) throws IOException, InterruptedException;
+
+  /** Returns how a process connects that only loads keys or reads them back. */
+  default Connector forHelpers() {
+    return this;
+  }
 }

@@ -4,14 +4,14 @@ import dev.leasehold.lab.load.Traffic;
 import dev.leasehold.lab.load.Write;
 import dev.leasehold.lab.measure.Meter;
 import java.util.HashSet;
-import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Offers a member's traffic in an open loop. Operations fall due evenly on ticks of 1 ms, whatever
- * became of earlier ones, and the thread sleeps until the next tick that has any.
+ * Offers a member's traffic in an open loop. Arrivals are Poisson and fall due on the next tick of
+ * 1 ms, whatever became of earlier ones, and the thread sleeps until the next tick that has any.
  */
 final class Generator implements Runnable, Traffic.Sink {
   private static final long TICK_NANOS = 1_000_000;
@@ -21,6 +21,7 @@ final class Generator implements Runnable, Traffic.Sink {
   private final Traffic traffic;
   private final Caller caller;
   private final int maxInFlight;
+  private final long shedAfterNanos;
   private final long originNanos;
   private final ConcurrentSkipListMap<Long, Double> rateChanges = new ConcurrentSkipListMap<>();
   private volatile long offeredUpToNanos;
@@ -36,7 +37,10 @@ final class Generator implements Runnable, Traffic.Sink {
     LEFT
   }
 
-  Generator(Traffic traffic, Caller caller, int maxInFlight, long originNanos) {
+  Generator(
+      Traffic traffic, Caller caller, int maxInFlight, boolean overloading, long originNanos) {
+    // Far past its own capacity, a load that did not shed early would send only calls long overdue.
+    shedAfterNanos = overloading ? 100 * TICK_NANOS : Meter.DEADLINE_NANOS;
     this.maxInFlight = maxInFlight;
     this.traffic = traffic;
     this.caller = caller;
@@ -67,9 +71,10 @@ final class Generator implements Runnable, Traffic.Sink {
   @Override
   public void run() {
     // Members' ticks are out of step, as those of separate game servers would be.
-    Random phase = new Random();
-    dueNanos = System.nanoTime() + phase.nextLong(TICK_NANOS);
-    double owed = phase.nextDouble();
+    SplittableRandom random = new SplittableRandom(traffic.arrivalSeed());
+    dueNanos = System.nanoTime() + random.nextLong(TICK_NANOS);
+    // The gap to the next arrival, counted in mean gaps so that the rate may change meanwhile.
+    double gap = random.nextExponential();
     double rate = 0;
     while (!Thread.currentThread().isInterrupted()) {
       long lateNanos = System.nanoTime() - dueNanos;
@@ -77,16 +82,18 @@ final class Generator implements Runnable, Traffic.Sink {
         LockSupport.parkNanos(-lateNanos);
         continue;
       }
-      int draws = (int) owed;
-      owed -= draws;
+      int draws = 0;
+      for (; gap <= 0; draws++) {
+        gap += random.nextExponential();
+      }
       offerTick(draws, lateNanos);
       offeredUpToNanos = dueNanos;
       while (!rateChanges.isEmpty() && rateChanges.firstKey() <= dueNanos + TICK_NANOS) {
         rate = rateChanges.pollFirstEntry().getValue();
       }
       double perTick = rate * traffic.drawsPerOperation() / TICKS_PER_SECOND;
-      long ticks = (long) Math.min(LONGEST_SLEEP_TICKS, Math.ceil((1 - owed) / perTick));
-      owed += ticks * perTick;
+      long ticks = (long) Math.min(LONGEST_SLEEP_TICKS, Math.ceil(gap / perTick));
+      gap -= ticks * perTick;
       dueNanos += ticks * TICK_NANOS;
     }
   }
@@ -96,7 +103,7 @@ final class Generator implements Runnable, Traffic.Sink {
     Presence now = presence;
     boolean backlogOfNobody = now == Presence.FAILED && lateNanos > 100 * TICK_NANOS;
     if (now != Presence.LEFT && !backlogOfNobody) {
-      shedding = lateNanos > Meter.DEADLINE_NANOS || caller.inFlight() >= maxInFlight;
+      shedding = lateNanos > shedAfterNanos || caller.inFlight() >= maxInFlight;
       for (int i = 0; i < draws; i++) {
         traffic.draw(this);
       }

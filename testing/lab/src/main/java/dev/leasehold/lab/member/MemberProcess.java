@@ -1,9 +1,8 @@
 package dev.leasehold.lab.member;
 
+import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Child;
-import dev.leasehold.lab.process.JvmOptions;
 import dev.leasehold.lab.process.Processes;
-import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -27,14 +26,22 @@ public final class MemberProcess {
   private final CompletableFuture<?> connected;
   private volatile boolean gone;
 
-  /** Starts the process. */
+  /**
+   * Starts the process.
+   *
+   * @param nice whether it yields to the servers, which among a thousand equals could keep no
+   *     leader
+   */
   public MemberProcess(
-      Processes processes, String name, List<String> jvmOptions, Worker.Settings settings)
+      Processes processes,
+      String name,
+      Build build,
+      List<String> jvmOptions,
+      boolean nice,
+      Worker.Settings settings)
       throws IOException {
-    // Servers that got one thread's share among a thousand members could never keep a leader.
-    List<String> command =
-        new ArrayList<>(settings.members() > JvmOptions.LARGE_FLEET ? List.of("nice") : List.of());
-    command.addAll(Commands.java(jvmOptions, MemberMain.class, List.of()));
+    List<String> command = new ArrayList<>(nice ? List.of("nice") : List.of());
+    command.addAll(build.java(jvmOptions, MemberMain.class, List.of()));
     child = processes.start(KIND, name, new ProcessBuilder(command));
     pipe = new Pipe(child.process().getInputStream(), child.process().getOutputStream());
     Thread reader = new Thread(this::readReplies, name);

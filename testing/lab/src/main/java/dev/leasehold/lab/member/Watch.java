@@ -1,32 +1,43 @@
 package dev.leasehold.lab.member;
 
-import dev.leasehold.internal.lease.Lease;
-import dev.leasehold.internal.member.Observer;
-import dev.leasehold.lab.measure.Owners;
-import dev.leasehold.store.Key;
+import dev.leasehold.lab.history.TenureRecorder;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Notes each key that a member takes, and passes all that it hears on to the checker's recorder.
+ * Hears which keys a member serves, and for how long. It names no type of the library's, since it
+ * also listens to other builds. The first two calls come on the engine's thread.
  */
-record Watch(Owners owners, int keys, int place, Observer recorder) implements Observer {
-  @Override
-  public void serving(long member, Key key, long epoch) {
-    int number = Integer.parseInt(key.name());
+public final class Watch {
+  private final int keys;
+  private final IntConsumer claimed;
+  private final @Nullable TenureRecorder tenures;
+
+  Watch(int keys, IntConsumer claimed, @Nullable TenureRecorder tenures) {
+    this.keys = keys;
+    this.claimed = claimed;
+    this.tenures = tenures;
+  }
+
+  public void serving(long member, String key, long epoch) {
+    int number = Integer.parseInt(key);
     if (number < keys) {
-      owners.claimed(number, place);
-      recorder.serving(member, key, epoch);
+      claimed.accept(number);
+      if (tenures != null) {
+        tenures.serving(member, number, epoch);
+      }
     }
   }
 
-  @Override
-  public void stopped(long member, Key key, long epoch) {
-    if (Integer.parseInt(key.name()) < keys) {
-      recorder.stopped(member, key, epoch);
+  public void stopped(long member, String key, long epoch) {
+    if (tenures != null && Integer.parseInt(key) < keys) {
+      tenures.stopped(member, Integer.parseInt(key), epoch);
     }
   }
 
-  @Override
-  public void renewed(Lease lease) {
-    recorder.renewed(lease);
+  public void renewed(long member, long untilNanos) {
+    if (tenures != null) {
+      tenures.renewed(member, untilNanos);
+    }
   }
 }

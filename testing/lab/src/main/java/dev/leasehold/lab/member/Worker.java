@@ -1,10 +1,10 @@
 package dev.leasehold.lab.member;
 
-import dev.leasehold.internal.member.Observer;
 import dev.leasehold.lab.history.Recorder;
 import dev.leasehold.lab.history.State;
 import dev.leasehold.lab.history.TenureRecorder;
 import dev.leasehold.lab.load.Backend;
+import dev.leasehold.lab.load.Retrying;
 import dev.leasehold.lab.load.Traffic;
 import dev.leasehold.lab.load.Value;
 import dev.leasehold.lab.load.World;
@@ -38,18 +38,19 @@ public final class Worker {
   /**
    * What a member is told at its start.
    *
-   * @param member its place among the {@code members} that connect together
+   * @param member its place among those that connect together
    * @param processNumber differs for every process of a run, on every host
    * @param audit whether it records when it served each key
+   * @param helper whether it only loads keys or reads them back, and so is nobody's owner
    */
   public record Settings(
       World world,
       int member,
-      int members,
       int processNumber,
       Connector connector,
       String records,
-      boolean audit)
+      boolean audit,
+      boolean helper)
       implements Serializable {}
 
   /** What has happened since the last report. */
@@ -74,17 +75,33 @@ public final class Worker {
     Path records = Path.of(settings.records);
     Owners owners = new Owners(records, world.keys());
     recorder = new Recorder(records, "member-" + member);
-    Observer tenures =
-        settings.audit ? new TenureRecorder(records, "member-" + member) : Observer.NONE;
-    Watch watch = new Watch(owners, world.keys(), member, tenures);
-    backend = settings.connector.connect(member, settings.members, watch);
-    caller = new Caller(backend, recorder, meter, owners, processNumber);
+    TenureRecorder tenures =
+        settings.audit ? new TenureRecorder(records, "member-" + member) : null;
+    Watch watch =
+        new Watch(
+            world.keys(),
+            settings.helper ? key -> {} : key -> owners.claimed(key, member),
+            tenures);
+    backend = settings.connector.connect(member, world, watch);
+    caller = new Caller(world, backend, recorder, meter, owners, processNumber);
   }
 
   /** Loads this member's share of the keys. */
   public Visit load(int window) {
-    return Visitor.visit(
-        world.keysOf(member), window, 0, (key, first) -> caller.load(key, world.firstValue(key)));
+    return load(world.keysOf(member), window);
+  }
+
+  /** Loads every {@code step}th key, from the {@code first} on. */
+  public Visit load(int first, int step, int window) {
+    return load(every(first, step), window);
+  }
+
+  private Visit load(int[] keys, int window) {
+    return Visitor.visit(keys, window, 0, (key, first) -> caller.load(key, world.firstValue(key)));
+  }
+
+  private int[] every(int first, int step) {
+    return IntStream.iterate(first, key -> key < world.keys(), key -> key + step).toArray();
   }
 
   /** Writes to this member's share of the keys, which shows that each has an owner again. */
@@ -98,14 +115,12 @@ public final class Worker {
 
   /** Reads every {@code step}th key, from this member's number on, as the run's last word. */
   public Visit readBack(int step, int window) {
-    int[] keys = IntStream.iterate(member, k -> k < world.keys(), k -> k + step).toArray();
-    return Visitor.visit(keys, window, 0, (key, first) -> caller.readBack(key));
+    return Visitor.visit(every(member, step), window, 0, (key, first) -> caller.readBack(key));
   }
 
   /** Warms up before the fleet has loaded any key, so that the classes of every call are in use. */
   public Visit rehearse() {
-    Visitor.visit(
-        warmUpKeys(), WARM_UP_KEYS, 0, (key, first) -> caller.load(key, world.firstValue(key)));
+    load(warmUpKeys(), WARM_UP_KEYS);
     return warmUp();
   }
 
@@ -178,6 +193,7 @@ public final class Worker {
             new Traffic(world, member, processNumber),
             caller,
             world.workload().maxInFlight(),
+            backend instanceof Retrying,
             originNanos);
     new Thread(started, "load").start();
     generator = started;
@@ -213,7 +229,8 @@ public final class Worker {
   }
 
   public synchronized Report report() {
-    Map<String, Long> counters = backend.counters();
+    Map<String, Long> counters = new HashMap<>(backend.counters());
+    counters.putAll(caller.counters());
     Map<String, Long> growth = new HashMap<>(counters);
     reportedCounters.forEach((name, before) -> growth.merge(name, -before, Long::sum));
     reportedCounters = counters;

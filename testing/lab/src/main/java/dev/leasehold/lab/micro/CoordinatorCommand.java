@@ -3,6 +3,7 @@ package dev.leasehold.lab.micro;
 import dev.leasehold.internal.lease.Directory.Terms;
 import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.cluster.ClusterOptions;
+import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.lab.process.Usage;
 import dev.leasehold.processes.Ports;
@@ -57,7 +58,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
     }
     Path folder = Files.createTempDirectory("leasehold-coordinator");
     try (Processes processes = new Processes(folder, List.of(folder));
-        Cluster servers = new Cluster(processes, cluster, Ports::reserve, members, null)) {
+        Cluster servers =
+            new Cluster(processes, cluster, Build.OWN, false, Ports::reserve, members, null)) {
       for (int i = 0; i < members; i++) {
         fleet.add(
             new BareMember(servers.file().coordinators(), servers.file().protection().load()));

@@ -5,6 +5,7 @@ import com.hazelcast.config.MapStoreConfig;
 import com.hazelcast.config.SerializerConfig;
 import com.hazelcast.core.Hazelcast;
 import dev.leasehold.lab.load.Backend;
+import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.processes.Ports;
 import java.io.IOException;
@@ -29,12 +30,18 @@ final class HazelcastProvider implements Backend.Provider {
   }
 
   @Override
+  public boolean isEmbedded() {
+    return true;
+  }
+
+  @Override
   public void settle(long comingOperations) throws IOException {
     database.settle(comingOperations);
   }
 
   @Override
-  public Backend connect(String servers, int member, int members) throws IOException {
+  public Backend connect(String servers, int member, World world) throws IOException {
+    int members = world.members();
     List<String> words = List.of(servers.split(" ", -1));
     var store = new WriteThrough(words.get(0));
     Config config = onLoopback(words.subList(1, words.size()), member);

@@ -1,5 +1,6 @@
 package dev.leasehold.lab.peers;
 
+import dev.leasehold.lab.floor.FloorProvider;
 import dev.leasehold.lab.load.Backend;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,18 +11,19 @@ import java.util.Objects;
 public final class Peers {
   private Peers() {}
 
-  /** Returns the peer of that name: postgres, valkey, valkey-replicas or hazelcast. */
+  /** Returns the peer of that name: postgres, valkey, valkey-replicas, hazelcast or floor. */
   public static Backend.Provider provider(String name) {
     return switch (name) {
       case "postgres" -> new PostgresProvider();
       case "valkey" -> new ValkeyProvider(ValkeyProvider.Synced.PRIMARY_AND_A_REPLICA);
       case "valkey-replicas" -> new ValkeyProvider(ValkeyProvider.Synced.BOTH_REPLICAS);
       case "hazelcast" -> new HazelcastProvider();
+      case "floor" -> new FloorProvider();
       default ->
           throw new IllegalArgumentException(
               "There is no backend '"
                   + name
-                  + "'; there are leasehold, postgres, valkey, valkey-replicas and hazelcast");
+                  + "'; there are leasehold, postgres, valkey, valkey-replicas, hazelcast and floor");
     };
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.lab.peers;
 
 import dev.leasehold.lab.history.State;
 import dev.leasehold.lab.load.Value;
+import dev.leasehold.lab.process.JvmOptions;
 import java.io.IOException;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -16,32 +17,36 @@ import org.jspecify.annotations.Nullable;
 
 /** A client of PostgreSQL alone. Waiting reads share a query, and waiting writes a transaction. */
 final class PostgresPeer extends Peer {
-  static final int READ_CONNECTIONS = 2;
-  static final int WRITE_CONNECTIONS = 4;
 
   private record Item(int key, Value value) {}
 
   private final Database database;
-  private final Lanes<Item, Item> loads;
+  private @Nullable Lanes<Item, Item> loads;
   private final Lanes<Integer, @Nullable Value> reads;
   private final List<Lanes<Update, byte[]>> writes = new ArrayList<>();
 
-  PostgresPeer(String url) throws IOException {
+  PostgresPeer(String url, int members) throws IOException {
     database = new Database(url);
-    loads =
-        database.lanes(
-            1,
-            "INSERT INTO item VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
-            PostgresPeer::loadAll);
+
     reads =
         database.lanes(
-            READ_CONNECTIONS, "SELECT * FROM item WHERE key = ANY (?)", PostgresPeer::readAll);
+            readConnections(members),
+            "SELECT * FROM item WHERE key = ANY (?)",
+            PostgresPeer::readAll);
     // Each key has one connection. With a shared queue every batch would hold some hot row, and
     // all of them would commit one after another.
-    for (int i = 0; i < WRITE_CONNECTIONS; i++) {
+    for (int i = 0; i < writeConnections(members); i++) {
       writes.add(
           database.lanes(1, "SELECT * FROM write_all(?, ?, ?, ?, ?)", PostgresPeer::writeAll));
     }
+  }
+
+  static int readConnections(int members) {
+    return members > JvmOptions.LARGE_FLEET ? 1 : 2;
+  }
+
+  static int writeConnections(int members) {
+    return members > JvmOptions.LARGE_FLEET ? 1 : 4;
   }
 
   private static List<Item> loadAll(PreparedStatement insert, List<Item> items)
@@ -96,7 +101,18 @@ final class PostgresPeer extends Peer {
   }
 
   @Override
-  public CompletableFuture<Void> load(int key, Value value) {
+  public synchronized CompletableFuture<Void> load(int key, Value value) {
+    if (loads == null) {
+      try {
+        loads =
+            database.lanes(
+                1,
+                "INSERT INTO item VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+                PostgresPeer::loadAll);
+      } catch (IOException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+    }
     return loads.submit(new Item(key, value)).thenAccept(item -> {});
   }
 

@@ -1,6 +1,7 @@
 package dev.leasehold.lab.peers;
 
 import dev.leasehold.lab.load.Backend;
+import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.lab.process.TunedPostgres;
 import dev.leasehold.localpostgres.LocalPostgres;
@@ -17,8 +18,8 @@ final class PostgresProvider implements Backend.Provider {
   @Override
   public String startServers(Processes processes, int members)
       throws IOException, InterruptedException {
-    return start(
-        processes, members * (1 + PostgresPeer.READ_CONNECTIONS + PostgresPeer.WRITE_CONNECTIONS));
+    int each = PostgresPeer.readConnections(members) + PostgresPeer.writeConnections(members);
+    return start(processes, Math.max(members, Backend.MAX_LOADERS) * (1 + each));
   }
 
   @Override
@@ -27,8 +28,8 @@ final class PostgresProvider implements Backend.Provider {
   }
 
   @Override
-  public Backend connect(String servers, int member, int members) throws IOException {
-    return new PostgresPeer(servers);
+  public Backend connect(String servers, int member, World world) throws IOException {
+    return new PostgresPeer(servers, world.members());
   }
 
   /** Starts a server that has the peers' tables, and returns its URL. */

@@ -1,6 +1,7 @@
 package dev.leasehold.lab.peers;
 
 import dev.leasehold.lab.load.Backend;
+import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.process.Child;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.processes.Ports;
@@ -94,7 +95,7 @@ final class ValkeyProvider implements Backend.Provider {
   }
 
   @Override
-  public Backend connect(String servers, int member, int members) {
+  public Backend connect(String servers, int member, World world) {
     return new ValkeyPeer(Integer.parseInt(servers), SHARDS, synced);
   }
 

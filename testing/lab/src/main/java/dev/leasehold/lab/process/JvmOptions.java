@@ -1,14 +1,17 @@
 package dev.leasehold.lab.process;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
-/** The options of the JVMs that the lab starts, which are the same for every backend. */
+/** The options of the JVMs that the lab starts, as a user gets them. */
 public final class JvmOptions {
-  /** Above this many members, a small footprint matters more than each one's speed. */
+  /** Above this many members, a fleet is started in waves, and each has few connections. */
   public static final int LARGE_FLEET = 64;
 
   /** Extra options for a trial, which should take little of a laptop however many cores it has. */
@@ -20,128 +23,74 @@ public final class JvmOptions {
           "-Xmx512m",
           "-Xmn32m");
 
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final long MACHINE_MIB =
+  static final long MACHINE_MIB =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-  private static final boolean SMALL_MACHINE = CORES < 8;
 
-  /** A key's bytes, its decoded value and its bookkeeping, with room for the orphans of others. */
-  private static final long HEAP_BYTES_PER_KEY = 4096;
+  private static final long LEAST_HEAP_MIB = 256;
+  private static final long SERVER_HEAP_MIB = 2048;
 
-  private static final List<String> COMMON =
+  /** The default cap on owned keys is a third of the heap, and must leave room for orphans. */
+  private static final long HEAP_BYTES_PER_KEY = 16 * 1024;
+
+  private static final List<String> LOG_FORMAT =
       List.of(
-          "-XX:+ExitOnOutOfMemoryError",
-          // A pause otherwise waits for the disk whenever the statistics file is written back.
-          "-XX:+PerfDisableSharedMem",
           "-Dorg.slf4j.simpleLogger.showDateTime=true",
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
 
-  private static final List<String> FRUGAL =
-      List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1", "-Xss512k");
-
-  /** A young collection copies every value written since the last, which takes far over 2 ms. */
-  private static final List<String> CONCURRENT =
-      jvmHas("ShenandoahGCHeuristics")
-          ? List.of(
-              "-XX:+UseShenandoahGC",
-              "-XX:ConcGCThreads=1",
-              "-XX:ParallelGCThreads=2",
-              // By default it looks at the heap a thousand times a second.
-              "-XX:+UnlockExperimentalVMOptions",
-              "-XX:ShenandoahControlIntervalMin=20",
-              "-XX:ShenandoahControlIntervalMax=50")
-          : List.of("-XX:+UseZGC", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=2");
-
-  /**
-   * By default a branch that was never taken is compiled as a trap. The first closed connection or
-   * fault then sends every member's hottest code back to the interpreter, all at the same moment.
-   * Servers go without these, since they leave long loops with no safepoint, and a shard has some.
-   */
-  private static final List<String> NO_TRAPS =
-      List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
-
-  /** Where many JVMs share few cores, these end the compiling sooner, and cost some speed. */
-  private static final List<String> LESS_INLINING =
-      List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=50", "-XX:MaxInlineLevel=6");
-
   private JvmOptions() {}
 
-  /** Returns a member's options, when {@code members} on this machine each own that many keys. */
+  /** Returns only a heap size, when {@code members} on this machine each own that many keys. */
   public static List<String> member(int members, long keysEach, List<String> extra) {
-    long heapMib = 96 + ((keysEach * HEAP_BYTES_PER_KEY) >> 20);
-    if (members > Math.min(LARGE_FLEET, 2 * CORES) || SMALL_MACHINE) {
-      List<String> options = new ArrayList<>(FRUGAL);
-      // Overload can leave many calls in flight. The heap grows that far only if it must.
-      options.addAll(
-          List.of("-Xms" + heapMib / 2 + "m", "-Xmx" + (heapMib + 256) + "m", "-Xmn12m"));
-      options.add("-XX:ActiveProcessorCount=2");
-      options.addAll(hugePages());
-      return with(options, List.of("-XX:+UseSerialGC"), extra);
-    }
-    long roomyMib = Math.max(heapMib, Math.min(320 + 3 * heapMib, MACHINE_MIB / 3 / members));
-    List<String> options = roomy(roomyMib, members);
-    options.addAll(NO_TRAPS);
-    return with(options, CONCURRENT, extra);
+    long heapMib = Math.min((keysEach * HEAP_BYTES_PER_KEY) >> 20, MACHINE_MIB / 2 / members);
+    return with(List.of("-Xmx" + Math.max(LEAST_HEAP_MIB, heapMib) + "m"), extra);
+  }
+
+  /** Returns the options of a process that loads keys or reads them back, and is not measured. */
+  public static List<String> helper(int helpers, long keysEach) {
+    return member(
+        helpers,
+        keysEach,
+        List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", "-XX:+ExitOnOutOfMemoryError"));
   }
 
   /**
-   * Returns one member's options. Members that start together and allocate alike would all collect
-   * at once, as those of a real fleet do not, and each collection wants a core.
+   * Returns the options in the servers' archive. Only if that many servers would fill this machine
+   * is their heap smaller.
    */
-  public static List<String> outOfStep(List<String> options, int member) {
-    List<String> own = new ArrayList<>(options);
-    if (options.containsAll(CONCURRENT) && options.contains("-XX:+UseShenandoahGC")) {
-      own.add("-XX:ShenandoahMinFreeThreshold=" + (10 + 2 * (member % 16)));
+  public static List<String> server(int servers, List<String> extra) throws IOException {
+    List<String> options = new ArrayList<>(TunedJvm.hugePages());
+    try (InputStream in =
+        Objects.requireNonNull(JvmOptions.class.getResourceAsStream("/jvm.options"))) {
+      new String(in.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .forEach(options::add);
     }
-    return own;
-  }
-
-  /** A first touch of a page can stall a virtual machine for longer than a read may take. */
-  private static List<String> roomy(long mib, int processes) {
-    List<String> options =
-        new ArrayList<>(List.of("-Xms" + mib + "m", "-Xmx" + mib + "m", "-XX:+AlwaysPreTouch"));
-    options.addAll(hugePages());
-    if (3 * processes > 2 * CORES || CORES < 16) {
-      options.addAll(LESS_INLINING);
+    if (!TunedJvm.jvmHas("ShenandoahGCHeuristics")) {
+      options.replaceAll(option -> option.replace("UseShenandoahGC", "UseZGC"));
     }
-    return options;
-  }
-
-  private static List<String> hugePages() {
-    return jvmHas("UseTransparentHugePages") ? List.of("-XX:+UseTransparentHugePages") : List.of();
-  }
-
-  /** Only Linux builds have huge pages, and Oracle's have no Shenandoah. */
-  private static boolean jvmHas(String option) {
-    try {
-      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(option);
-      return true;
-    } catch (IllegalArgumentException unknown) {
-      return false;
+    long roomMib = MACHINE_MIB / 4 / servers;
+    if (roomMib < SERVER_HEAP_MIB) {
+      options.add("-Xms" + roomMib + "m");
     }
-  }
-
-  /** Returns the options of one of that many servers on this machine. */
-  public static List<String> server(int servers, List<String> extra) {
-    long heapMib = Math.max(512, Math.min(1024, MACHINE_MIB / 5 / servers));
-    if (SMALL_MACHINE) {
-      List<String> options = new ArrayList<>(FRUGAL);
-      options.addAll(List.of("-Xmx" + heapMib + "m", "-Xmn32m"));
-      return with(options, List.of("-XX:+UseSerialGC"), extra);
-    }
-    return with(roomy(heapMib, servers), CONCURRENT, extra);
+    return with(options, extra);
   }
 
   /** Joins the options. A JVM takes the last value of each, but refuses two collectors. */
-  private static List<String> with(
-      List<String> options, List<String> collector, List<String> extra) {
-    List<String> all = new ArrayList<>(COMMON);
-    boolean ownHeap = extra.stream().anyMatch(option -> option.startsWith("-Xmx"));
-    options.stream().filter(option -> !ownHeap || !option.startsWith("-Xms")).forEach(all::add);
-    if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      all.addAll(collector);
+  static List<String> with(List<String> options, List<String> extra) {
+    List<String> all = new ArrayList<>(options);
+    if (extra.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
+      all.removeIf(option -> option.startsWith("-Xms"));
     }
+    if (extra.stream().anyMatch(JvmOptions::namesCollector)) {
+      all.removeIf(JvmOptions::namesCollector);
+    }
+    all.addAll(LOG_FORMAT);
     all.addAll(extra);
     return all;
+  }
+
+  private static boolean namesCollector(String option) {
+    return option.matches("-XX:\\+Use\\w+GC");
   }
 }

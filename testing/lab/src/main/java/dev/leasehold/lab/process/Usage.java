@@ -59,7 +59,7 @@ public final class Usage {
   /**
    * Returns each child's id with itself and its descendants, from one look at the process table.
    */
-  private static Map<Long, List<ProcessHandle>> families() {
+  static Map<Long, List<ProcessHandle>> families() {
     ProcessHandle lab = ProcessHandle.current();
     Map<Long, List<ProcessHandle>> families = new HashMap<>();
     for (ProcessHandle process : lab.descendants().toList()) {

@@ -2,6 +2,7 @@ package dev.leasehold.lab.run;
 
 import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.cluster.ClusterOptions;
+import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.processes.Ports;
 import java.io.IOException;
@@ -46,6 +47,8 @@ public final class ClusterUpCommand implements Callable<Integer> {
             new Cluster(
                 processes,
                 ClusterOptions.small(),
+                Build.OWN,
+                false,
                 () -> port == 0 ? Ports.reserve() : next.getAndAdd(step),
                 0,
                 null)) {
@@ -58,7 +61,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
           Its cluster file is %s.
           Ctrl-C stops it and keeps the data; delete %s to start afresh.
           """,
-          Cluster.coordinators(cluster.file()), cluster.access().clusterFile(), folder);
+          Cluster.coordinators(cluster.file()), cluster.path(), folder);
       CountDownLatch stopping = new CountDownLatch(1);
       // The ports must be free by the time that the command returns, or the next one is refused.
       Runtime.getRuntime()

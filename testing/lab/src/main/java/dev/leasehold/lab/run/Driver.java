@@ -4,11 +4,15 @@ import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.fault.FaultOptions;
 import dev.leasehold.lab.fault.Faults;
 import dev.leasehold.lab.fleet.Fleet;
+import dev.leasehold.lab.fleet.Host;
+import dev.leasehold.lab.fleet.Launcher;
 import dev.leasehold.lab.load.World;
+import dev.leasehold.lab.measure.Costs;
 import dev.leasehold.lab.measure.Owners;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.lab.process.Threads;
 import dev.leasehold.lab.process.Usage;
 import java.io.IOException;
 import java.util.List;
@@ -47,15 +51,30 @@ final class Driver {
     reportSeconds = seconds;
   }
 
-  /** Loads this host's keys. */
-  void load() throws IOException {
-    long start = System.nanoTime();
-    Visit loaded = fleet.load();
+  /**
+   * Starts this host's members, and loads its share of the keys.
+   *
+   * @param placed whether each member loads its own and keeps them. If not, none is held.
+   */
+  static Fleet startFleet(
+      World world, Host host, Launcher launcher, boolean placed, Consumer<String> say)
+      throws IOException {
+    if (!placed) {
+      check(launcher.load(), say);
+    }
+    Fleet fleet = new Fleet(world, host, launcher);
+    say.accept("started the members");
+    if (placed) {
+      check(fleet.load(), say);
+    }
+    return fleet;
+  }
+
+  private static void check(Visit loaded, Consumer<String> say) throws IOException {
     if (loaded.unserved() > 0) {
       throw new IOException(loaded.unserved() + " keys could not be loaded; see the members' logs");
     }
-    say.accept(
-        "loaded %,d keys in %.1f s".formatted(loaded.keys(), (System.nanoTime() - start) / 1e9));
+    say.accept("loaded %,d keys".formatted(loaded.keys()));
   }
 
   /** Offers a rate for a warm-up and then for that many seconds, or until the faults are over. */
@@ -72,10 +91,14 @@ final class Driver {
     }
     watch(start, from, " (warming up)");
     fleet.sleepUntil(from);
-    fleet.collect();
-    fleet.tally().takeCounters();
-    long hottestBefore = owners.claims(World.HOTTEST_KEY);
     Map<String, Double> cpuBefore = Usage.cpuSeconds(processes);
+    long hottestBefore = owners.claims(World.HOTTEST_KEY);
+    Threads threadsBefore = new Threads(processes);
+    // With no warm-up, nothing has been counted that is not the span's.
+    if (warmUpSeconds > 0) {
+      fleet.collect();
+      fleet.tally().takeCounters();
+    }
 
     int until = from + seconds;
     Future<List<Span.Episode>> harm = options.any() ? start(faults, from, until) : null;
@@ -89,6 +112,7 @@ final class Driver {
     fleet.offer(until, 0);
     fleet.sleepUntil(until);
     Map<String, Double> cpu = Usage.cpuSeconds(processes);
+    Threads threads = new Threads(processes);
     cpuBefore.forEach((kind, before) -> cpu.merge(kind, -before, Double::sum));
     long hottest = owners.claims(World.HOTTEST_KEY) - hottestBefore;
 
@@ -103,8 +127,11 @@ final class Driver {
         until - from,
         fleet.tally().latencies(from, until),
         counters,
-        cpu,
-        Usage.memoryMib(processes),
+        new Costs(
+            cpu,
+            Usage.memoryMib(processes),
+            threads.cpuSecondsSince(threadsBefore),
+            threads.switchesSince(threadsBefore)),
         episodes);
   }
 

@@ -4,11 +4,13 @@ import dev.leasehold.lab.fault.FaultOptions;
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.fleet.Launcher;
+import dev.leasehold.lab.fleet.Setup;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.measure.Figures;
 import dev.leasehold.lab.measure.Owners;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.member.Connector;
+import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Processes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,32 +57,32 @@ public final class HostCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    World world = load.world();
+    World world = load.world(load.operations());
     Host host = new Host(index, hosts);
     faults.check(world.members(), host, false);
     Connector connector = load.connector(reach.access());
     Path folder = Files.createDirectories(out.toAbsolutePath()).resolve("host-" + index);
     Path records = Files.createDirectory(Files.createDirectory(folder).resolve("records"));
     Path result = folder.resolve(HostResult.FILE);
-    Json.write(result, new HostResult(HostResult.FORMAT, world, host, load.values, null));
+    Json.write(
+        result, new HostResult(HostResult.FORMAT, world, host, load.values, load.tuned, null));
     Progress say = new Progress();
     try (Processes processes = new Processes(folder, List.of(folder.resolve("data")))) {
       Owners owners = new Owners(records, world.keys());
-      Launcher launcher =
-          new Launcher(processes, world, host, connector, records, faults.any(), load.jvmOptions);
-      Fleet fleet = new Fleet(world, host, launcher);
-      say.accept("started this host's members");
+      Setup setup = new Setup(connector, Build.OWN, load.tuned, faults.any(), load.jvmOptions);
+      Launcher launcher = new Launcher(processes, world, host, setup, records);
+      Fleet fleet = Driver.startFleet(world, host, launcher, load.tuned, say);
       Driver driver = new Driver(fleet, processes, null, owners, say);
-      driver.load();
       // Now, so that no host is late for the start.
-      fleet.prepare((double) load.rate * (load.warmUpSeconds + load.seconds));
+      fleet.prepare((double) load.operations());
       long beginMillis = fleet.meetHosts(PATIENCE) + MARGIN_MILLIS;
       say.accept("every host is ready; the load begins at " + Instant.ofEpochMilli(beginMillis));
       fleet.begin(
           System.nanoTime()
               + TimeUnit.MILLISECONDS.toNanos(beginMillis - System.currentTimeMillis()));
-      Span span = driver.offer(load.rate, load.warmUpSeconds, load.seconds, faults);
-      Json.write(result, new HostResult(HostResult.FORMAT, world, host, load.values, span));
+      Span span = driver.offer(load.rate, load.warmUp(), load.seconds, faults);
+      Json.write(
+          result, new HostResult(HostResult.FORMAT, world, host, load.values, load.tuned, span));
       // To a host that is behind, the end of this one's members would be a fault.
       fleet.meetHosts(PATIENCE);
       Thread.sleep(MARGIN_MILLIS);

@@ -31,10 +31,11 @@ final class HostOptions {
   @Nullable String postgres;
 
   Access access() throws IOException {
-    if (ClusterFile.read(config).shards().isEmpty() == (postgres == null)) {
+    ClusterFile file = ClusterFile.read(config);
+    if (file.shards().isEmpty() == (postgres == null)) {
       throw new IllegalArgumentException(
           "Give --postgres if, and only if, the cluster has no shards");
     }
-    return new Access(config.toAbsolutePath().toString(), listen, postgres);
+    return Access.of(file, listen, postgres);
   }
 }

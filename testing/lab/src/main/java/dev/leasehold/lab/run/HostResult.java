@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param span null if the host did not finish
  */
-record HostResult(int format, World world, Host host, Values values, @Nullable Span span) {
+record HostResult(
+    int format, World world, Host host, Values values, boolean tuned, @Nullable Span span) {
   static final String FILE = "result.json";
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 }

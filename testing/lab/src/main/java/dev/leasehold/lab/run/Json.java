@@ -30,6 +30,7 @@ final class Json {
       @Nullable Path file,
       World world,
       String backend,
+      boolean tuned,
       Findings findings,
       Map<String, Object> figures)
       throws IOException {
@@ -38,6 +39,7 @@ final class Json {
       all.put("format", 1);
       all.put("workload", world.workload().toString());
       all.put("backend", backend);
+      all.put("tuned", tuned);
       all.put("members", world.members());
       all.put("keys", world.keys());
       all.put("seed", world.seed());

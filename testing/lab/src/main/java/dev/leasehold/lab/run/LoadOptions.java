@@ -2,6 +2,7 @@ package dev.leasehold.lab.run;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.lab.cluster.Access;
+import dev.leasehold.lab.cluster.Calls;
 import dev.leasehold.lab.cluster.LeaseholdConnector;
 import dev.leasehold.lab.load.Values;
 import dev.leasehold.lab.load.Workload;
@@ -51,14 +52,31 @@ final class LoadOptions {
   @Option(
       names = "--values",
       paramLabel = "NAME",
-      description = "binary, json or scrambled. Default: binary.")
+      description = "binary, json, scrambled or distant. Default: binary.")
   Values values = Values.BINARY;
 
   @Option(
-      names = "--callback-pool",
+      names = "--calls",
+      paramLabel = "NAME",
       description =
-          "Completes Leasehold's futures on its default pool, not on the engine's thread.")
-  boolean callbackPool;
+          "futures, or blocking calls from platform or virtual threads. Default: futures.")
+  Calls calls = Calls.FUTURES;
+
+  @Option(
+      names = "--retry-at-once",
+      description = "Makes a call that was not applied again at once, for up to 3 s.")
+  boolean retryAtOnce;
+
+  @Option(
+      names = "--tuned",
+      description =
+          "Not as shipped: tuned JVMs, callbacks on the engine's thread, and keys placed beforehand.")
+  boolean tuned;
+
+  @Option(
+      names = "--cold",
+      description = "Starts the full rate with no warm-up, and measures from the first call.")
+  boolean cold;
 
   @Option(
       names = "--member-jvm",
@@ -66,16 +84,29 @@ final class LoadOptions {
       description = "One more option for the members' JVMs. It may be repeated.")
   List<String> jvmOptions = new ArrayList<>();
 
-  /** Checks the options, and returns the keys and members that they describe. */
-  World world() {
+  int warmUp() {
+    return cold ? 0 : warmUpSeconds;
+  }
+
+  /** Returns how many operations one run of these options offers. */
+  long operations() {
+    return (long) rate * (warmUp() + seconds);
+  }
+
+  /** Checks the options, and returns the keys and members for a run of that many operations. */
+  World world(long operations) {
+    if (calls == Calls.VIRTUAL && Runtime.version().feature() < 21) {
+      throw new IllegalArgumentException("--calls virtual needs Java 21 or later in JAVA_HOME");
+    }
     if (rate < 1 || seconds < 1 || warmUpSeconds < 0) {
       throw new IllegalArgumentException(
           "--rate and --seconds must be at least 1, and --warm-up at least 0");
     }
-    return new World(workload, members, keys, seed);
+    int extraKeys = workload.extraKeys(operations);
+    return new World(workload, members, keys + extraKeys, extraKeys, seed);
   }
 
   Connector connector(Access access) {
-    return new LeaseholdConnector(access, policy, values, callbackPool);
+    return new LeaseholdConnector(access, policy, values, calls, tuned, retryAtOnce);
   }
 }

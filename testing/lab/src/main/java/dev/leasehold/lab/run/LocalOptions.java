@@ -17,8 +17,15 @@ final class LocalOptions {
       names = "--backend",
       paramLabel = "NAME",
       description =
-          "leasehold, postgres, valkey, valkey-replicas or hazelcast. Default: leasehold.")
+          "leasehold, postgres, valkey, valkey-replicas, hazelcast or floor. Default: leasehold.")
   String backend = LEASEHOLD;
+
+  @Option(
+      names = "--build",
+      paramLabel = "FOLDER",
+      description =
+          "Runs members and servers on the jars of another checkout, which has been built.")
+  @Nullable Path build;
 
   @Option(names = "--json", paramLabel = "FILE", description = "Writes all figures to this file.")
   @Nullable Path json;

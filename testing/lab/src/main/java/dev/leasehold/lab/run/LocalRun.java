@@ -4,6 +4,7 @@ import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.fleet.Launcher;
+import dev.leasehold.lab.fleet.Setup;
 import dev.leasehold.lab.history.Checker;
 import dev.leasehold.lab.history.Recorder;
 import dev.leasehold.lab.history.Verdict;
@@ -13,6 +14,7 @@ import dev.leasehold.lab.measure.Owners;
 import dev.leasehold.lab.member.Connector;
 import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.peers.Peers;
+import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.processes.Ports;
 import dev.leasehold.server.disk.Folders;
@@ -38,6 +40,7 @@ final class LocalRun implements AutoCloseable {
 
   private final LocalOptions options;
   private final World world;
+  private final Build build;
   private final boolean faulty;
   private final long expectedOperations;
   private final Consumer<String> say;
@@ -55,7 +58,12 @@ final class LocalRun implements AutoCloseable {
     this.faulty = faulty;
     this.expectedOperations = expectedOperations;
     this.say = say;
-    world = options.load.world();
+    world = options.load.world(expectedOperations);
+    if (options.backend.equals("floor") && world.workload().hasTransfers()) {
+      throw new IllegalArgumentException(
+          "The floor has no transfers, so it cannot run " + world.workload());
+    }
+    build = options.build == null ? Build.OWN : Build.at(options.build);
     String time = FOLDER_NAME.format(LocalDateTime.now(ZoneId.systemDefault()));
     folder =
         Files.createDirectory(
@@ -73,7 +81,13 @@ final class LocalRun implements AutoCloseable {
     if (options.backend.equals(LocalOptions.LEASEHOLD)) {
       cluster =
           new Cluster(
-              processes, options.cluster, Ports::reserve, world.members(), faulty ? records : null);
+              processes,
+              options.cluster,
+              build,
+              options.load.tuned,
+              Ports::reserve,
+              world.members(),
+              faulty ? records : null);
       say.accept("started " + cluster.servers().size() + " servers");
       connector = options.load.connector(cluster.access());
     } else {
@@ -84,11 +98,16 @@ final class LocalRun implements AutoCloseable {
     }
     jvmOptions.addAll(options.load.jvmOptions);
     Owners owners = new Owners(records, world.keys());
-    launcher = new Launcher(processes, world, Host.ONLY, connector, records, faulty, jvmOptions);
-    fleet = new Fleet(world, Host.ONLY, launcher);
-    say.accept("started " + world.members() + " members");
+    Setup setup = new Setup(connector, build, options.load.tuned, faulty, jvmOptions);
+    launcher = new Launcher(processes, world, Host.ONLY, setup, records);
+    fleet =
+        Driver.startFleet(
+            world,
+            Host.ONLY,
+            launcher,
+            options.load.tuned || (peer != null && peer.isEmbedded()),
+            say);
     Driver driver = new Driver(fleet, processes, cluster, owners, say);
-    driver.load();
     if (peer == null) {
       Objects.requireNonNull(cluster).settle(expectedOperations);
     } else {

@@ -1,9 +1,9 @@
 package dev.leasehold.lab.run;
 
-import dev.leasehold.MovePolicy;
 import dev.leasehold.lab.cluster.LeaseholdConnector;
 import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.fleet.Launcher;
+import dev.leasehold.lab.fleet.Setup;
 import dev.leasehold.lab.history.Checker;
 import dev.leasehold.lab.history.Verdict;
 import dev.leasehold.lab.load.World;
@@ -11,6 +11,7 @@ import dev.leasehold.lab.measure.Figures;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.member.Connector;
 import dev.leasehold.lab.member.Visit;
+import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Processes;
 import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
@@ -62,10 +63,9 @@ public final class MergeCommand implements Callable<Integer> {
     Folders.delete(own);
     Visit readBack;
     try (Processes processes = new Processes(own, List.of())) {
-      Connector connector =
-          new LeaseholdConnector(reach.access(), MovePolicy.ADAPTIVE, first.values(), false);
-      readBack =
-          new Launcher(processes, world, Host.ONLY, connector, own, false, List.of()).readBack();
+      Connector connector = LeaseholdConnector.helper(reach.access(), first.values());
+      Setup setup = new Setup(connector, Build.OWN, false, false, List.of());
+      readBack = new Launcher(processes, world, Host.ONLY, setup, own).readBack();
     }
     say.accept("checking");
     Verdict verdict = Checker.check(folder, world.keys(), Duration.ofMillis(skewMillis));
@@ -79,6 +79,7 @@ public final class MergeCommand implements Callable<Integer> {
         json,
         world,
         LocalOptions.LEASEHOLD,
+        first.tuned(),
         findings,
         figures.map(Figures::fields).orElse(Map.of()));
     return findings.passed() ? 0 : 1;

@@ -5,8 +5,10 @@ import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.measure.Figures;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 
@@ -19,23 +21,38 @@ public final class RunCommand implements Callable<Integer> {
   @Mixin LocalOptions options = new LocalOptions();
   @Mixin FaultOptions faults = new FaultOptions();
 
+  @CommandLine.Option(
+      names = "--upgrade-from",
+      paramLabel = "FOLDER",
+      description =
+          "Starts as --build does, and then upgrades one process at a time, beside any faults.")
+  @Nullable Path upgradeFrom;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     LoadOptions load = options.load;
-    World world = load.world();
+    long operations = load.operations();
+    World world = load.world(operations);
+    if (upgradeFrom != null) {
+      if (options.build != null) {
+        throw new IllegalArgumentException("Give --build or --upgrade-from, not both");
+      }
+      options.build = upgradeFrom;
+      faults.addUpgrade();
+    }
     faults.check(world.members(), Host.ONLY, true);
     if (faults.any() && !options.backend.equals(LocalOptions.LEASEHOLD)) {
       throw new IllegalArgumentException("--faults works only with --backend leasehold");
     }
-    long operations = (long) load.rate * (load.warmUpSeconds + load.seconds);
+
     Figures figures;
     Findings findings;
     try (LocalRun run = new LocalRun(options, faults.any(), operations, new Progress())) {
-      figures = new Figures(run.start().offer(load.rate, load.warmUpSeconds, load.seconds, faults));
+      figures = new Figures(run.start().offer(load.rate, load.warmUp(), load.seconds, faults));
       findings = run.check();
     }
     System.out.println("\n" + figures.summary() + "\n" + findings.report());
-    Json.writeResult(options.json, world, options.backend, findings, figures.fields());
+    Json.writeResult(options.json, world, options.backend, load.tuned, findings, figures.fields());
     return findings.passed() ? 0 : 1;
   }
 }

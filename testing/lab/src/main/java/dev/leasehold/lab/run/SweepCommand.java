@@ -87,6 +87,9 @@ public final class SweepCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     LoadOptions load = options.load;
+    if (load.cold) {
+      throw new IllegalArgumentException("--cold is for 'lab run'");
+    }
     if (stepSeconds < 1) {
       throw new IllegalArgumentException("--step-seconds must be at least 1");
     }
@@ -131,7 +134,13 @@ public final class SweepCommand implements Callable<Integer> {
           figures.ifPresent(held -> fields.put(each.toString(), held.fields()));
         });
     fields.put("steps", steps.values().stream().map(Figures::fields).toList());
-    Json.writeResult(options.json, load.world(), options.backend, findings, fields);
+    Json.writeResult(
+        options.json,
+        load.world(expectedOperations()),
+        options.backend,
+        load.tuned,
+        findings,
+        fields);
     return findings.passed() ? 0 : 1;
   }
 

@@ -133,6 +133,41 @@ class TrafficTest {
   }
 
   @Test
+  void twoBanksPayEachOtherInBothDirections() {
+    List<Drawn> all = draw(new World(Workload.TWOBANKS, 4, 1000, 1), Set.of());
+
+    assertThat(all).allMatch(d -> d.write.toKey() == 1 - d.key);
+    assertThat(share(all, d -> d.key == 0)).isCloseTo(0.5, within(0.01));
+  }
+
+  private static World withExtraKeys(Workload workload) {
+    int extra = workload.extraKeys(OPERATIONS);
+    return new World(workload, 4, 1000 + extra, extra, 1);
+  }
+
+  @Test
+  void oneLoginInTwentyOperationsIsOnAFreshKeyThatThenStaysAWhile() {
+    World world = withExtraKeys(Workload.LOGINS);
+    List<Drawn> all = draw(world, Set.of());
+    Set<Integer> seen = new HashSet<>();
+    List<Drawn> logins = only(all, d -> d.key >= world.firstExtra() && seen.add(d.key));
+
+    assertThat((double) logins.size() / all.size()).isCloseTo(0.05, within(0.002));
+    assertThat(share(logins, d -> d.write != null)).isCloseTo(0.2, within(0.01));
+    assertThat(share(logins, d -> d.key >= world.keys())).isCloseTo(0.1, within(0.01));
+    assertThat(share(all, d -> d.key >= world.firstExtra())).isGreaterThan(0.7);
+  }
+
+  @Test
+  void aFifthOfTheReadsGoToTheCatalogue() {
+    World world = withExtraKeys(Workload.CATALOGUE);
+    List<Drawn> reads = only(draw(world, Set.of()), d -> d.write == null);
+
+    assertThat(share(reads, d -> world.inCatalogue(d.key))).isCloseTo(0.2, within(0.005));
+    assertThat(Value.BINARY.encode(world.firstValue(world.keys() - 1))).hasSize(4096);
+  }
+
+  @Test
   void everyKeyIsLoadedByExactlyOneMember() {
     World world = new World(Workload.TIDEWATER, 7, 1003, 1);
 

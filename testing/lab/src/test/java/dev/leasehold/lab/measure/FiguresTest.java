@@ -19,7 +19,7 @@ class FiguresTest {
   }
 
   private Figures figures(int seconds) {
-    return new Figures(new Span(0, seconds, meter.take(), Map.of(), Map.of(), Map.of(), List.of()));
+    return new Figures(new Span(0, seconds, meter.take(), Map.of(), Costs.NONE, List.of()));
   }
 
   @Test
@@ -70,10 +70,34 @@ class FiguresTest {
     assertThat(figures.number("longest_write_ms")).isEqualTo(2900);
   }
 
+  @Test
+  void firstTouchesAreToldApartAndStillCount() {
+    record(900, Series.READ, 0, 1, true);
+    record(100, Series.FIRST_READ, 0, 8, true);
+
+    Figures figures = figures(1);
+
+    assertThat(figures.number("first_read_p50_ms")).isCloseTo(8, within(0.1));
+    assertThat(figures.number("read_p99_ms")).isCloseTo(8, within(0.1));
+    assertThat(figures.number("achieved_rate")).isEqualTo(1000);
+  }
+
+  @Test
+  void aRunHasSettledOnlyAfterItsLastBadSecond() {
+    record(1, Series.WRITE, 2, 0, false);
+    record(1, Series.WRITE, 4, 1, true);
+    record(1, Series.READ, 6, 30, true);
+
+    Figures figures = figures(10);
+
+    assertThat(figures.number("errors_until_s")).isEqualTo(3);
+    assertThat(figures.number("loose_from_s")).isEqualTo(7);
+  }
+
   private Span withFault(int from, int until, double recoveryMillis) {
     var recoveries = List.of(new Span.Recovery(recoveryMillis, 100, 100));
     var episodes = List.of(new Span.Episode("kill-owner", from, until, recoveries));
-    return new Span(0, 20, meter.take(), Map.of(), Map.of(), Map.of(), episodes);
+    return new Span(0, 20, meter.take(), Map.of(), Costs.NONE, episodes);
   }
 
   @Test

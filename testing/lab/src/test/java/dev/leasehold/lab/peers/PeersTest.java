@@ -13,6 +13,8 @@ import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.Change;
 import dev.leasehold.lab.load.Moved;
 import dev.leasehold.lab.load.Value;
+import dev.leasehold.lab.load.Workload;
+import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.process.Processes;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +43,9 @@ class PeersTest {
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
     Backend.Provider provider = Peers.provider(name);
     try (var processes = new Processes(folder, List.of());
-        Backend backend = provider.connect(provider.startServers(processes, 1), 0, 1)) {
+        Backend backend =
+            provider.connect(
+                provider.startServers(processes, 1), 0, new World(Workload.TRADES, 1, KEYS, 1))) {
       assertThat(backend.read(0).join()).isNull();
       IntStream.range(0, KEYS)
           .forEach(key -> backend.load(key, new Value(State.initial(key), "pad")).join());

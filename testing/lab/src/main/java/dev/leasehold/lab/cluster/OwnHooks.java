@@ -1,0 +1,41 @@
+package dev.leasehold.lab.cluster;
+
+import dev.leasehold.LeaseholdBuilder;
+import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.member.Observer;
+import dev.leasehold.internal.runtime.Hooks;
+import dev.leasehold.lab.member.Watch;
+import dev.leasehold.store.Key;
+
+/** Lets the lab watch a member of this build. */
+final class OwnHooks implements Hooks, Observer {
+  private final Watch watch;
+
+  private OwnHooks(Watch watch) {
+    this.watch = watch;
+  }
+
+  static void install(LeaseholdBuilder builder, Watch watch) {
+    builder.hooks(new OwnHooks(watch));
+  }
+
+  @Override
+  public Observer observer() {
+    return this;
+  }
+
+  @Override
+  public void serving(long member, Key key, long epoch) {
+    watch.serving(member, key.name(), epoch);
+  }
+
+  @Override
+  public void stopped(long member, Key key, long epoch) {
+    watch.stopped(member, key.name(), epoch);
+  }
+
+  @Override
+  public void renewed(Lease lease) {
+    watch.renewed(lease.member().id(), lease.untilNanos());
+  }
+}

@@ -1,0 +1,58 @@
+package dev.leasehold.lab.process;
+
+import dev.leasehold.processes.Commands;
+import dev.leasehold.server.disk.Folders;
+import java.io.File;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+
+/** The jars that a member or a server runs on: the lab's own, or those of another Leasehold. */
+public final class Build {
+  /** The build that the lab is part of. */
+  public static final Build OWN = new Build(System.getProperty("java.class.path"));
+
+  private final String classPath;
+
+  private Build(String classPath) {
+    this.classPath = classPath;
+  }
+
+  /**
+   * Returns another build, with the lab's own classes ahead of it so that its load is the same.
+   *
+   * @param place a checkout in which {@code ./leasehold} has run, or a folder of jars from there
+   */
+  public static Build at(Path place) throws IOException {
+    Path builds = place.resolve(".leasehold").resolve("build");
+    Path jars =
+        Files.isDirectory(builds)
+            ? Folders.list(builds).stream()
+                .max(Comparator.comparingLong(folder -> folder.toFile().lastModified()))
+                .orElse(place)
+            : place;
+    if (!Files.isDirectory(jars)
+        || Folders.list(jars).stream()
+            .noneMatch(jar -> jar.toFile().getName().startsWith("leasehold-lab-"))) {
+      throw new IllegalArgumentException(
+          place + " holds no build of Leasehold; run ./leasehold --help in that checkout first");
+    }
+    return new Build(labClasses() + File.pathSeparator + jars.toAbsolutePath().resolve("*"));
+  }
+
+  private static Path labClasses() throws IOException {
+    try {
+      return Path.of(Build.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    } catch (URISyntaxException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /** Returns the command that runs a class on this build, in a new JVM. */
+  public List<String> java(List<String> options, Class<?> main, List<String> arguments) {
+    return Commands.java(classPath, options, main, arguments);
+  }
+}
