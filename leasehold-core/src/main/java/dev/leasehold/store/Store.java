@@ -54,6 +54,14 @@ public interface Store extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Returns how long ago the store last answered, if it asks its database at least once a second,
+   * and otherwise 0. Any thread may call it.
+   */
+  default long silentNanos() {
+    return 0;
+  }
+
   /** Sends what has been batched. The engine calls it at the end of each turn. */
   void flush();
 
@@ -92,5 +100,14 @@ public interface Store extends AutoCloseable {
      *     calls again, until its start timeout.
      */
     Store open(String clusterId, Duration receiptRetention, Executor engine);
+
+    /**
+     * Connects, and refuses a database that is not the one which the cluster remembers. Members call
+     * this form, so a provider that wraps another must pass it on.
+     */
+    default Store open(
+        String clusterId, Duration receiptRetention, Executor engine, ClusterMemory memory) {
+      return open(clusterId, receiptRetention, engine);
+    }
   }
 }

@@ -11,18 +11,11 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends commits through the procedure {@code commit}. */
 final class Commits implements Lane.Work<Commits.Pending> {
-  private final UUID lineage;
-
-  Commits(UUID lineage) {
-    this.lineage = lineage;
-  }
-
   @Override
   public void send(Session session, List<Pending> offered) throws SQLException {
     List<Pending> batch = withDistinctKeys(offered);
@@ -44,11 +37,11 @@ final class Commits implements Lane.Work<Commits.Pending> {
     }
     steps.sort(Comparator.comparing(step -> step.write.key()));
     steps.addAll(lateWrites);
+    List<Step> erasures = steps.stream().filter(step -> step.writes && step.write.erases()).toList();
     String outcomes =
         session.call(
             String.class,
-            "commit",
-            lineage,
+            "commit_2",
             Columns.numbers(batch, pending -> pending.commit.member()),
             Columns.numbers(batch, pending -> pending.commit.sequence()),
             Columns.numbers(batch, pending -> pending.commit.showOldMillis()),
@@ -63,7 +56,9 @@ final class Commits implements Lane.Work<Commits.Pending> {
             Columns.bytes(receipts, Archived::key),
             Columns.numbers(receipts, archived -> archived.receipt.id().issuedAtMillis()),
             Columns.bytes(receipts, archived -> Schema.requestBytes(archived.receipt.id())),
-            Columns.bytes(receipts, Archived::encoded));
+            Columns.bytes(receipts, Archived::encoded),
+            Columns.numbers(erasures, Step::commit),
+            Columns.bytes(erasures, Step::key));
     for (int i = 0; i < batch.size(); i++) {
       Pending pending = batch.get(i);
       pending.answer(pending.caller, outcomes.charAt(i) != 'F');

@@ -9,15 +9,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A thread and a connection that send one batch at a time. What arrives meanwhile makes the next
- * batch, so batches grow with the load and nothing waits for a timer. The queue holds no more than
- * the member has in flight.
+ * The waiting requests of one kind. What arrives while a batch is out makes the next batch, so
+ * batches grow with the load. The queue holds no more than the callers have in flight.
  */
 final class Lane<R extends Request> {
   /** A batch ends once it holds this much, and so does an answer. */
@@ -27,125 +24,106 @@ final class Lane<R extends Request> {
   static final int ROW_BYTES = 1024;
 
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
-  private static final long FIRST_PAUSE_MILLIS = 5;
-  private static final long LONGEST_PAUSE_MILLIS = 200;
 
   /** Classes of error that one request's content can cause: data, constraint, limit, trigger. */
   private static final Set<String> CONTENT_ERRORS = Set.of("22", "23", "54", "P0", "XX");
 
-  private final Session session;
+  /** Whether a connection is kept free for this lane, whatever waits in the others. */
+  final boolean isUrgent;
+
   private final Work<R> work;
-  private final Executor engine;
-  private final Thread thread;
+  private final Executor replies;
   private final List<R> unflushed = new ArrayList<>();
   private final ArrayDeque<R> queue = new ArrayDeque<>();
 
   /** Requests that the server refused and that have no answer for that. They are retried later. */
   private final Set<R> setAside = new LinkedHashSet<>();
 
-  private volatile boolean closed;
   private long retryAtNanos;
-  private long pauseMillis = FIRST_PAUSE_MILLIS;
-  private @Nullable String trouble;
+  private volatile boolean closed;
 
-  Lane(String name, Session session, Work<R> work, Executor engine) {
-    this.session = session;
+  Lane(Work<R> work, Executor replies, boolean isUrgent) {
     this.work = work;
-    this.engine = engine;
-    thread = new Thread(this::run, "leasehold-postgres-" + name);
-    thread.setDaemon(true);
-    thread.start();
+    this.replies = replies;
+    this.isUrgent = isUrgent;
   }
 
+  /** Only one thread adds and flushes. */
   Call add(R request) {
     unflushed.add(request);
     return request;
   }
 
-  void flush() {
-    if (!unflushed.isEmpty()) {
-      synchronized (queue) {
-        queue.addAll(unflushed);
-      }
-      unflushed.clear();
-      LockSupport.unpark(thread);
+  /** Queues what has been added, and returns whether there was anything. */
+  boolean flush() {
+    if (unflushed.isEmpty()) {
+      return false;
     }
+    synchronized (this) {
+      queue.addAll(unflushed);
+    }
+    unflushed.clear();
+    return true;
   }
 
   void close() {
     closed = true;
-    LockSupport.unpark(thread);
-    session.abort();
   }
 
-  private void run() {
-    long tidyAtNanos = System.nanoTime();
-    try (session) {
-      while (!closed) {
-        try {
-          if (System.nanoTime() - tidyAtNanos >= 0) {
-            // Set first, so that a purge that keeps failing leaves room for the batches.
-            tidyAtNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Session.PATIENCE_SECONDS);
-            tidyAtNanos = work.tidy(session) + System.nanoTime();
-          }
-          List<R> batch = take();
-          if (batch.isEmpty()) {
-            LockSupport.parkNanos(
-                (setAside.isEmpty() ? tidyAtNanos : retryAtNanos) - System.nanoTime());
-          } else {
-            send(batch);
-          }
-        } catch (SQLException e) {
-          recover(e);
-        } catch (RuntimeException e) {
-          recover(new SQLException(e));
-        }
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+  synchronized int waiting() {
+    if (!setAside.isEmpty() && System.nanoTime() - retryAtNanos >= 0) {
+      queue.addAll(setAside);
+      setAside.clear();
     }
+    return queue.size();
   }
 
-  private List<R> take() {
-    List<R> batch = new ArrayList<>();
+  synchronized void dropCancelled() {
+    queue.removeIf(Request::isCancelled);
+  }
+
+  /** Takes the oldest requests out of the queue. */
+  synchronized Batch take() {
+    List<R> requests = new ArrayList<>();
     long bytes = 0;
-    synchronized (queue) {
-      if (!setAside.isEmpty() && System.nanoTime() - retryAtNanos >= 0) {
-        queue.addAll(setAside);
-        setAside.clear();
-      }
-      while (bytes < BATCH_BYTES && !queue.isEmpty()) {
-        R next = queue.remove();
-        if (!next.isCancelled()) {
-          batch.add(next);
-          bytes += next.bytes();
-        }
+    while (bytes < BATCH_BYTES && !queue.isEmpty()) {
+      R next = queue.remove();
+      if (!next.isCancelled()) {
+        requests.add(next);
+        bytes += next.bytes();
       }
     }
-    return batch;
+    return session -> send(session, requests);
   }
 
-  /** Sends a batch, gives out its answers, and puts back whatever has none. */
-  private void send(List<R> batch) throws SQLException {
+  private void send(Session session, List<R> batch) throws SQLException {
+    if (batch.isEmpty()) {
+      return;
+    }
     try {
-      sendOrSplit(batch);
+      sendOrSplit(session, batch);
     } finally {
-      synchronized (queue) {
-        for (int i = batch.size() - 1; i >= 0; i--) {
-          if (!batch.get(i).isAnswered() && !setAside.contains(batch.get(i))) {
-            queue.addFirst(batch.get(i));
-          }
-        }
-      }
       List<R> answered = batch.stream().filter(Request::isAnswered).toList();
       if (!answered.isEmpty()) {
-        engine.execute(() -> deliver(answered));
+        replies.execute(() -> deliver(answered));
+      }
+      if (answered.size() < batch.size()) {
+        putBack(batch);
       }
     }
-    pauseMillis = FIRST_PAUSE_MILLIS;
-    if (trouble != null) {
-      trouble = null;
-      LOG.info("PostgreSQL answers again");
+  }
+
+  private synchronized void putBack(List<R> batch) {
+    for (int i = batch.size() - 1; i >= 0; i--) {
+      R request = batch.get(i);
+      if (request.isAnswered() || request.isCancelled()) {
+        continue;
+      }
+      if (!request.takeRefusal()) {
+        queue.addFirst(request);
+      } else if (setAside.add(request) && setAside.size() == 1) {
+        retryAtNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+      }
     }
   }
 
@@ -156,7 +134,7 @@ final class Lane<R extends Request> {
   }
 
   /** Halves a batch that was refused for its content, until the request at fault is alone. */
-  private void sendOrSplit(List<R> batch) throws SQLException {
+  private void sendOrSplit(Session session, List<R> batch) throws SQLException {
     try {
       work.send(session, batch);
     } catch (SQLException e) {
@@ -164,45 +142,26 @@ final class Lane<R extends Request> {
         throw e;
       }
       if (batch.size() > 1) {
-        sendOrSplit(batch.subList(0, batch.size() / 2));
-        sendOrSplit(batch.subList(batch.size() / 2, batch.size()));
-        return;
-      }
-      R request = batch.get(0);
-      LOG.warn("PostgreSQL refused {}: {}", request, Session.reason(e));
-      request.refused();
-      if (!request.isAnswered()) {
-        if (setAside.isEmpty()) {
-          retryAtNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
-        }
-        setAside.add(request);
+        sendOrSplit(session, batch.subList(0, batch.size() / 2));
+        sendOrSplit(session, batch.subList(batch.size() / 2, batch.size()));
+      } else {
+        LOG.warn("PostgreSQL refused {}: {}", batch.get(0), Session.reason(e));
+        batch.get(0).refused();
       }
     }
-  }
-
-  private void recover(SQLException failure) throws InterruptedException {
-    // A new connection finds the new primary, if there is one.
-    session.close();
-    String reason = Session.reason(failure);
-    if (!closed && !reason.equals(trouble)) {
-      LOG.warn("PostgreSQL gave no durable answer, and will be asked again: {}", reason);
-    }
-    trouble = reason;
-    synchronized (queue) {
-      queue.removeIf(Request::isCancelled);
-    }
-    Thread.sleep(pauseMillis);
-    pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, pauseMillis * 2);
   }
 
   /** What a lane sends. */
+  @FunctionalInterface
   interface Work<R> {
     /** Answers at least one of the requests. */
     void send(Session session, List<R> batch) throws SQLException;
+  }
 
-    /** Does the upkeep that is due, and returns the nanoseconds until more is. */
-    default long tidy(Session session) throws SQLException {
-      return TimeUnit.DAYS.toNanos(1);
-    }
+  /** Requests that travel together. */
+  @FunctionalInterface
+  interface Batch {
+    /** Sends them, gives out their answers, and puts back whatever has none. */
+    void send(Session session) throws SQLException;
   }
 }

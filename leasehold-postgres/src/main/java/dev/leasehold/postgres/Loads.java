@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import java.time.Duration;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.store.Key;
@@ -10,36 +11,32 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.sql.SQLException;
-import java.time.Duration;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends claims, reads and look-ups through the procedure {@code load}, and purges between them. */
+/** Sends claims, reads and look-ups through the procedure {@code load_2}. */
 final class Loads implements Lane.Work<Loads.Ask> {
-  private static final long MAX_PURGE_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final int PURGE_ROWS = 2000;
-
-  private final UUID lineage;
+  private final RowAges ages;
   private final Duration retention;
 
-  Loads(UUID lineage, Duration retention) {
-    this.lineage = lineage;
+  Loads(RowAges ages, Duration retention) {
     this.retention = retention;
+    this.ages = ages;
   }
 
   static Ask claim(Key key, long epoch, Consumer<Store.Claim> caller) {
     return new Ask(key, epoch, null, true) {
       @Override
-      void read(ByteBuf in, long horizonMillis) {
+      void read(ByteBuf in, long horizonMillis, long oldNanos) {
         answer(
             caller,
             in.readBoolean()
-                ? new Store.Claim(getRow(in.skipBytes(Integer.BYTES)), epoch, horizonMillis)
+                ? new Store.Claim(getRow(in.skipBytes(1 + Integer.BYTES)), epoch, horizonMillis)
                 : new Store.Claim(null, in.readLong(), horizonMillis));
       }
     };
@@ -48,9 +45,9 @@ final class Loads implements Lane.Work<Loads.Ask> {
   static Ask read(Key key, Consumer<Store.Reading> caller) {
     return new Ask(key, 0, null, false) {
       @Override
-      void read(ByteBuf in, long horizonMillis) {
-        // The server has only a wall clock, which can jump, so no time has surely passed.
-        long waitNanos = TimeUnit.MILLISECONDS.toNanos(in.skipBytes(1).readInt());
+      void read(ByteBuf in, long horizonMillis, long oldNanos) {
+        long ageNanos = in.skipBytes(1).readBoolean() ? oldNanos : 0;
+        long waitNanos = Math.max(0, TimeUnit.MILLISECONDS.toNanos(in.readInt()) - ageNanos);
         answer(caller, new Store.Reading(getRow(in), waitNanos));
       }
     };
@@ -59,7 +56,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
   static Ask lookUp(Key key, RequestId id, Consumer<Store.Lookup> caller) {
     return new Ask(key, id.issuedAtMillis(), Schema.requestBytes(id), false) {
       @Override
-      void read(ByteBuf in, long horizonMillis) {
+      void read(ByteBuf in, long horizonMillis, long oldNanos) {
         byte[] found = getSized(in);
         Receipt receipt =
             found == null ? null : Encodings.getReceipt(Unpooled.wrappedBuffer(found));
@@ -85,34 +82,25 @@ final class Loads implements Lane.Work<Loads.Ask> {
     for (int i = 0; i < claims.length; i++) {
       claims[i] = batch.get(i).isClaim;
     }
+    RowAges.Old old = ages.old();
     ByteBuf in =
         Unpooled.wrappedBuffer(
             session.call(
                 byte[].class,
-                "load",
-                lineage,
+                "load_2",
                 Lane.BATCH_BYTES,
+                System.currentTimeMillis(),
+ retention.toMillis(),
+ old.snapshot(),
                 Columns.bytes(batch, ask -> Schema.keyBytes(ask.key)),
                 Columns.numbers(batch, ask -> ask.number),
                 Columns.bytes(batch, ask -> ask.request),
                 claims));
     long horizonMillis = in.readLong();
+    ages.saw(in.readString(in.readInt(), StandardCharsets.US_ASCII));
     for (int i = 0; in.isReadable(); i++) {
-      batch.get(i).read(in, horizonMillis);
+      batch.get(i).read(in, horizonMillis, old.nanos());
     }
-  }
-
-  @Override
-  public long tidy(Session session) throws SQLException {
-    boolean more =
-        session.call(
-            Boolean.class,
-            "purge",
-            lineage,
-            System.currentTimeMillis(),
-            retention.toMillis(),
-            PURGE_ROWS);
-    return more ? 0 : Math.min(MAX_PURGE_GAP_NANOS, TimeUnit.NANOSECONDS.convert(retention) / 4);
   }
 
   /** One question about one key. */
@@ -130,8 +118,8 @@ final class Loads implements Lane.Work<Loads.Ask> {
       this.isClaim = isClaim;
     }
 
-    /** Takes its part of the procedure's answer. */
-    abstract void read(ByteBuf in, long horizonMillis);
+    /** Takes its part of the procedure's answer. A row that it calls old is {@code oldNanos} old. */
+    abstract void read(ByteBuf in, long horizonMillis, long oldNanos);
 
     @Override
     final long bytes() {

@@ -1,26 +1,37 @@
 package dev.leasehold.postgres;
 
+import java.sql.SQLException;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.time.Duration;
-import java.util.UUID;
+import java.util.List;
+import dev.leasehold.store.ClusterMemory;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** One member's store. Commits have a lane of their own, so a wave of claims delays no write. */
+/** One process's store. Commits have a lane of their own, so a wave of claims delays no write. */
 final class OpenStore implements Store {
+  private final Connections connections = new Connections();
   private final Lane<Commits.Pending> commits;
   private final Lane<Loads.Ask> loads;
+  private final Upkeep upkeep;
+  private final ReceiptIndex index;
 
-  OpenStore(Session.Connector connector, UUID lineage, Duration retention, Executor engine) {
-    Progress progress = new Progress();
-    commits = new Lane<>("commits", new Session(connector, progress), new Commits(lineage), engine);
-    loads =
-        new Lane<>(
-            "loads", new Session(connector, progress), new Loads(lineage, retention), engine);
+  OpenStore(
+      Database database,
+      List<Session> sessions,
+      ClusterMemory memory,
+      Duration retention,
+      Executor engine) throws SQLException {
+    index = new ReceiptIndex(database, sessions.get(0));
+    commits = connections.lane(new Commits(), engine, true);
+    loads = connections.lane(new Loads(database.ages, retention), engine, false);
+    upkeep = new Upkeep(database, connections, memory, retention);
+    connections.start(sessions);
+    upkeep.start();
   }
 
   @Override
@@ -44,14 +55,27 @@ final class OpenStore implements Store {
   }
 
   @Override
+  public boolean canErase() {
+    return index.isReady();
+  }
+
+  @Override
+  public long silentNanos() {
+    return connections.silentNanos();
+  }
+
+  @Override
   public void flush() {
-    commits.flush();
-    loads.flush();
+    connections.flush(commits);
+    connections.flush(loads);
   }
 
   @Override
   public void close() {
     commits.close();
     loads.close();
+    index.close();
+    upkeep.close();
+    connections.close();
   }
 }

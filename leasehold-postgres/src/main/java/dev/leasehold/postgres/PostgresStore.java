@@ -8,7 +8,10 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
 import java.util.Properties;
+import dev.leasehold.store.ClusterMemory;
 import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -18,11 +21,10 @@ import org.postgresql.Driver;
 
 /**
  * Keeps a cluster's data in PostgreSQL 15 or later, in the schema {@code leasehold}, which the
- * first member creates. Each member holds two connections, which may lead through PgBouncer.
+ * first member creates. Each member holds up to two connections, which may lead through PgBouncer.
  */
 public final class PostgresStore implements Store.Provider {
 
-  private static final Pattern LOOPBACK = Pattern.compile("(?i)localhost|127(\\.\\d+){3}|\\[::1]");
   private static final String TLS_HINT =
       " Beyond loopback, the URL needs sslrootcert=FILE, or sslmode=disable for plaintext.";
 
@@ -33,10 +35,17 @@ public final class PostgresStore implements Store.Provider {
   private static final Pattern OUTAGES =
       Pattern.compile("0800[0136]|01...|57...|55P03|25006|53300|08P01");
 
-  private final Session.Connector connector;
+  private static final List<String> DECLARABLE = List.of("fsync", "full_page_writes");
+  private static final int MOST_CONNECTIONS = 32;
 
-  private PostgresStore(Session.Connector connector) {
+  private final Database.Connector connector;
+  private final String durableWithout;
+  private final int connections;
+
+  private PostgresStore(Database.Connector connector, String durableWithout, int connections) {
     this.connector = connector;
+    this.durableWithout = durableWithout;
+    this.connections = connections;
   }
 
   /**
@@ -45,51 +54,78 @@ public final class PostgresStore implements Store.Provider {
    * unless the URL has an {@code sslmode}.
    */
   public static PostgresStore at(String url) {
-    String trimmed = url.strip();
-    Properties defaults = defaultsFor(trimmed);
-    return new PostgresStore(() -> new Driver().connect(trimmed, defaults));
+    return at(url, null, null);
   }
 
-  /** Returns the driver's settings, which the URL's own override. */
-  static Properties defaultsFor(String url) {
-    Properties defaults = new Properties();
-    defaults.setProperty("ApplicationName", "leasehold");
-    defaults.setProperty("targetServerType", "primary");
-    defaults.setProperty("hostRecheckSeconds", "0");
-    // A deposed primary that still runs must not be the only host that is ever tried.
-    defaults.setProperty("loadBalanceHosts", "true");
-    defaults.setProperty("connectTimeout", "2");
-    defaults.setProperty("socketTimeout", Integer.toString(Session.PATIENCE_SECONDS));
-    Properties parsed = Driver.parseURL(url, defaults);
-    if (parsed == null) {
-      // The URL is not shown, since it may hold a password.
-      throw new IllegalArgumentException(
-          "The store needs a JDBC URL, like jdbc:postgresql://HOST:5432/DATABASE?user=NAME");
+  /** Connects as {@link #at(String)} does. A user or password that is given overrides the URL's. */
+  public static PostgresStore at(String url, @Nullable String user, @Nullable String password) {
+    JdbcUrl parsed = new JdbcUrl(url);
+    Properties settings = parsed.settings();
+    if (user != null) {
+      settings.setProperty("user", user);
     }
-    if (!Stream.of(parsed.getProperty("PGHOST").split(",")).allMatch(LOOPBACK.asMatchPredicate())) {
-      // The driver's own default accepts any certificate, and falls back to plaintext.
-      defaults.setProperty("sslmode", "verify-full");
+    if (password != null) {
+      settings.setProperty("password", password);
     }
-    return defaults;
+    return new PostgresStore(() -> new Driver().connect(parsed.place, settings), "", 2);
   }
 
-  /** Takes two connections from a source, and keeps them until they fail or the member closes. */
+  /** Takes connections from a source, and keeps them until they fail or the member closes. */
   public static PostgresStore from(DataSource source) {
-    return new PostgresStore(source::getConnection);
+    return new PostgresStore(source::getConnection, "", 2);
+  }
+
+  /**
+   * Returns a store that accepts these settings being off. Name one only if the service's own
+   * storage does its job: on ordinary PostgreSQL a crash then loses acknowledged writes.
+   *
+   * @param settings {@code fsync}, {@code full_page_writes} or both
+   */
+  public PostgresStore durableWithout(String... settings) {
+    List<String> names =
+        Stream.of(settings).map(name -> name.strip().toLowerCase(Locale.ROOT).replace('-', '_')).toList();
+    if (!DECLARABLE.containsAll(names)) {
+      throw new IllegalArgumentException(
+          "durable-without can name only " + String.join(" and ", DECLARABLE) + ", not " + names);
+    }
+    return new PostgresStore(connector, String.join(",", names), connections);
+  }
+
+  /** Returns a store that holds up to this many connections. The default is 2, and 1 is enough. */
+  public PostgresStore connections(int most) {
+    if (most < 1 || most > MOST_CONNECTIONS) {
+      throw new IllegalArgumentException(
+          "connections must be from 1 to " + MOST_CONNECTIONS + ", not " + most);
+    }
+    return new PostgresStore(connector, durableWithout, most);
+  }
+
+  /** Opens the store outside any cluster, so with no check against what a cluster remembers. */
+  @Override
+  public Store open(String clusterId, Duration retention, Executor engine) {
+    return open(clusterId, retention, engine, ClusterMemory.NONE);
   }
 
   /**
    * {@inheritDoc}
    *
-   * @throws IllegalStateException if the database refuses the user, holds another cluster's data or
-   *     a newer format, has a setting that can lose acknowledged writes, or is known to have lost
-   *     some
+   * @throws IllegalStateException if the database refuses the user, is not the cluster's own, has
+   *     a newer format or a setting that can lose acknowledged writes, or is known to have lost some
    */
   @Override
-  public Store open(String clusterId, Duration retention, Executor engine) {
-    try (Session session = new Session(connector, new Progress())) {
-      return new OpenStore(connector, Schema.open(session, clusterId), retention, engine);
+  public Store open(String clusterId, Duration retention, Executor engine, ClusterMemory memory) {
+    Database database = new Database(connector, durableWithout);
+    List<Session> sessions = Stream.generate(() -> new Session(database)).limit(connections).toList();
+    // The store goes on with this connection, which may be the only one that it can have.
+    Session first = sessions.get(0);
+    try {
+      database.serve(new Admission(first, database.ages, memory).admit(clusterId));
+      return new OpenStore(database, sessions, memory, retention, engine);
+    } catch (RuntimeException e) {
+      first.close();
+      throw e;
     } catch (SQLException e) {
+      first.close();
       String reason = Session.reason(e);
       String message = "Cannot keep data in PostgreSQL: " + reason;
       if (reason.contains("SSL") && !isBrokenConnection(e)) {

@@ -1,36 +1,32 @@
 package dev.leasehold.postgres;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
 
 /**
- * The last call that the database has answered on each of one member's lanes. The database counts
- * them too, so if it has a lower number it has lost something that the member saw.
+ * The newest calls that the database is known to have answered. It records its calls too, so if it
+ * lacks one of these it has lost something that was acknowledged.
  */
 final class Progress {
-  /** Well short of the week after which the database drops an idle lane's count. */
+  /** Well short of the week after which the database drops an idle lane's last call. */
   private static final long REMEMBER_MILLIS = Duration.ofDays(1).toMillis();
 
-  private final Map<Long, Answered> byLane = new ConcurrentHashMap<>();
+  private final Map<Answered, Long> wallMillis = new HashMap<>();
 
-  private record Answered(long call, long wallMillis) {}
+  /** A call, by the session that made it and its number there. */
+  record Answered(long lane, long call) {}
 
-  void answered(long lane, long call) {
-    byLane.put(lane, new Answered(call, System.currentTimeMillis()));
+  synchronized List<Answered> answered() {
+    long oldestMillis = System.currentTimeMillis() - REMEMBER_MILLIS;
+    wallMillis.values().removeIf(millis -> millis < oldestMillis);
+    return List.copyOf(wallMillis.keySet());
   }
 
-  /** Returns a call's lane and number, and then the same pair for each lane's last answer. */
-  long[] ticket(long lane, long call) {
-    LongStream.Builder ticket = LongStream.builder().add(lane).add(call);
-    long oldestMillis = System.currentTimeMillis() - REMEMBER_MILLIS;
-    byLane.forEach(
-        (each, last) -> {
-          if (last.wallMillis > oldestMillis) {
-            ticket.add(each).add(last.call);
-          }
-        });
-    return ticket.build().toArray();
+  /** Adds a call, which stands in from now on for those that it found in the database. */
+  synchronized void advance(List<Answered> found, Answered call) {
+    found.forEach(wallMillis::remove);
+    wallMillis.put(call, System.currentTimeMillis());
   }
 }

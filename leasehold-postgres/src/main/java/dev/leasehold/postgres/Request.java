@@ -7,13 +7,23 @@ import org.jspecify.annotations.Nullable;
 /** A call that waits for a batch. The engine thread makes it, cancels it and gets its reply. */
 abstract class Request implements Call {
   private volatile boolean cancelled;
+  private boolean wasRefused;
   private @Nullable Runnable reply;
 
   /** Returns about how many bytes it adds to a batch. */
   abstract long bytes();
 
   /** The server refuses this request, whatever it is sent with. It stays unanswered by default. */
-  void refused() {}
+  void refused() {
+    wasRefused = true;
+  }
+
+  /** Returns whether the server has refused it since this was last asked. */
+  final boolean takeRefusal() {
+    boolean was = wasRefused;
+    wasRefused = false;
+    return was;
+  }
 
   @Override
   public final void cancel() {

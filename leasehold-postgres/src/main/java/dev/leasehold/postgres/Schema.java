@@ -11,24 +11,70 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Creates the tables and procedures of the scripts beside it, and names a row in them. */
+/** Creates or migrates the schema from the scripts beside it, and names a row in it. */
 final class Schema {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+
+  /**
+   * Processes that start together take turns; the lock's first number is "leas" in ASCII. A
+   * migration only adds, so it waits for no report and disturbs no process of format 1.
+   */
+  private static final String INSTALL =
+      """
+      DO $install$
+      BEGIN
+      COMMIT;
+      SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+      PERFORM pg_advisory_xact_lock(1818583411, 1);
+      IF NOT %s THEN
+      %s
+      END IF;
+      IF NOT %s AND (SELECT format FROM leasehold.store) <= %d THEN
+      %s
+      END IF;
+      COMMIT;
+      END $install$
+      """;
 
   private Schema() {}
 
-  /** Makes sure that this cluster may use the database, and returns its lineage. */
-  static UUID open(Session session, String clusterId) throws SQLException {
-    session.execute(script("schema.sql"));
-    int format = session.query(Integer.class, "SELECT format FROM leasehold.store");
-    if (format != FORMAT) {
+  static boolean exists(Session session) throws SQLException {
+    return session.query(Boolean.class, "SELECT " + hasTable("store"));
+  }
+
+  static void install(Session session) throws SQLException {
+    String procedures =
+        Stream.of("calls.sql", "batches.sql", "purge.sql", "view.sql", "migration.sql")
+            .map(Schema::script)
+            .collect(Collectors.joining("\n"));
+    try {
+      session.execute(
+          INSTALL.formatted(
+              hasTable("store"), script("tables.sql"), hasTable("calls"), FORMAT, procedures));
+    } catch (SQLException e) {
+      if (!INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
+        throw e;
+      }
       throw new SQLException(
-          "The data has format " + format + ", but this build knows only format " + FORMAT + ".");
+          Session.reason(e)
+              + ". The first process of this release creates or migrates the schema leasehold, so"
+              + " its user must own that schema and what is in it.",
+          e);
     }
-    session.execute(script("purge.sql"));
-    return session.call(UUID.class, "open", null, clusterId);
+    int format = session.query(Integer.class, "SELECT format FROM leasehold.store");
+    if (format > FORMAT) {
+      throw new SQLException(
+          "The data has format " + format + ", but this build knows only formats up to " + FORMAT + ".");
+    }
+  }
+
+  private static String hasTable(String name) {
+    return "EXISTS (SELECT FROM pg_tables WHERE schemaname = 'leasehold' AND tablename = '%s')"
+        .formatted(name);
   }
 
   private static String script(String name) {

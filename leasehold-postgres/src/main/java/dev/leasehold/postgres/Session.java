@@ -6,7 +6,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -53,43 +55,51 @@ final class Session implements AutoCloseable {
    * Checks again, since a pooler may give this statement to another server, which lacks nothing.
    */
   private static final String HALT_IF_BEHIND =
-      "CALL leasehold.halt(CASE WHEN NOT pg_is_in_recovery() AND leasehold.is_behind(?)"
+      "CALL leasehold.halt(CASE WHEN NOT pg_is_in_recovery() AND leasehold.lacks((?::bigint[])[4:])"
           + " THEN ?::uuid END, NULL)";
+
+  /** A firewall may drop an idle connection without a word, so such a one is tried before use. */
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final int PROBE_MILLIS = 500;
 
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
-  private final Connector connector;
-  private final Progress progress;
+  private final Database database;
 
   /** Names this session to the server, across its connections. */
   private final long lane = ThreadLocalRandom.current().nextLong();
 
   private volatile @Nullable Connection connection;
   private long calls;
+  private long answeredCall;
+  private long answeredNanos = System.nanoTime();
+  private long usedNanos;
 
-  Session(Connector connector, Progress progress) {
-    this.progress = progress;
-    this.connector = connector;
+  Session(Database database) {
+    this.database = database;
   }
 
-  /**
-   * Calls a procedure of the schema, and returns its last parameter once that is durable.
-   *
-   * @param lineage the data that this member knows, or null before it has opened the store
-   */
-  <T> T call(Class<T> answer, String procedure, @Nullable UUID lineage, Object... arguments)
-      throws SQLException {
+  /** Calls a procedure of the schema, and returns its last parameter once that is durable. */
+  <T> T call(Class<T> answer, String procedure, @Nullable Object... arguments) throws SQLException {
     long number = ++calls;
-    long[] ticket = progress.ticket(lane, number);
+    List<Progress.Answered> known = database.progress.answered();
+    LongStream.Builder numbers = LongStream.builder().add(lane).add(number).add(answeredCall);
+    known.forEach(each -> numbers.add(each.lane()).add(each.call()));
+    long[] ticket = numbers.build().toArray();
+    UUID lineage = database.lineage();
     @Nullable Object[] all =
-        Stream.concat(Stream.of(ticket, lineage), Stream.of(arguments)).toArray();
+        Stream.concat(Stream.of(ticket, lineage, database.durableWithout), Stream.of(arguments))
+            .toArray();
     try {
       T result =
           query(
               answer,
               "CALL leasehold." + procedure + "(" + "?, ".repeat(all.length) + "NULL)",
               all);
-      progress.answered(lane, number);
+      answeredCall = number;
+      answeredNanos = System.nanoTime();
+      database.progress.advance(known, lastAnswered());
       return result;
     } catch (SQLException e) {
       if (WRITES_LOST.equals(e.getSQLState())) {
@@ -98,6 +108,14 @@ final class Session implements AutoCloseable {
       }
       throw e;
     }
+  }
+
+  boolean answeredSince(long nanos) {
+    return answeredNanos - nanos > 0;
+  }
+
+  Progress.Answered lastAnswered() {
+    return new Progress.Answered(lane, answeredCall);
   }
 
   <T> T query(Class<T> answer, String sql, @Nullable Object... arguments) throws SQLException {
@@ -170,15 +188,45 @@ final class Session implements AutoCloseable {
     }
   }
 
+  /** Connects, unless it is connected. */
+  void connect() throws SQLException {
+    if (connection == null) {
+      connection();
+    }
+  }
+
   private Connection connection() throws SQLException {
     Connection open = connection;
+    if (open != null && System.nanoTime() - usedNanos > IDLE_NANOS && !answers(open)) {
+      close();
+      open = null;
+    }
     if (open == null) {
-      open = connector.connect();
+      open = database.connector.connect();
       connection = open;
       open.setAutoCommit(true);
-      open.setNetworkTimeout(Runnable::run, (int) TimeUnit.SECONDS.toMillis(PATIENCE_SECONDS));
+      waitAtMost(open, PATIENCE_SECONDS * 1000);
     }
+    usedNanos = System.nanoTime();
     return open;
+  }
+
+  private static boolean answers(Connection open) {
+    try {
+      waitAtMost(open, PROBE_MILLIS);
+      if (!open.isValid(0)) {
+        return false;
+      }
+      waitAtMost(open, PATIENCE_SECONDS * 1000);
+      return true;
+    } catch (SQLException e) {
+      LOG.debug("An idle connection is broken", e);
+      return false;
+    }
+  }
+
+  private static void waitAtMost(Connection open, int millis) throws SQLException {
+    open.setNetworkTimeout(Runnable::run, millis);
   }
 
   /** Returns the server's own sentence, without the place in a procedure that it came from. */
@@ -226,11 +274,5 @@ final class Session implements AutoCloseable {
     } catch (SQLException e) {
       LOG.debug("Could not close a connection", e);
     }
-  }
-
-  /** Makes a connection. */
-  @FunctionalInterface
-  interface Connector {
-    Connection connect() throws SQLException;
   }
 }

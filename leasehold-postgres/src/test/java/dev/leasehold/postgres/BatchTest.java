@@ -183,4 +183,16 @@ class BatchTest {
                 commit -> reply -> member.store().commit(commit, reply))
             .toList());
   }
+
+  @Test
+  void aPurgeThatFindsNothingToDropLeavesNoHorizonForALaterClockToStayBehind() throws Exception {
+    try (Session session = SERVER.session()) {
+      Schema.install(session);
+      // A negative retention looks to the purge like clocks that are two days ahead.
+      Upkeep.purge(session, Duration.ofDays(-1), 0);
+    }
+
+    assertThat(SERVER.member("owner").claim("ada", 1).get().horizonMillis())
+        .isLessThan(Instant.now().minusSeconds(3600).toEpochMilli());
+  }
 }

@@ -31,21 +31,21 @@ class ConnectionTest {
 
   @Test
   void aBatchThatTheServerStopsReadingIsResentOnAnotherConnection() throws Exception {
-    TestMember owner = SERVER.member("owner");
+    TestMember owner = SERVER.member("owner&socketFactory=" + FreezingSockets.class.getName());
     owner.create("ada", "old");
     owner.create("bo", "old");
     List<ProcessHandle> reader =
-        SERVER
-            .sql("select pid from pg_stat_activity where query like 'CALL leasehold.commit%'")
-            .stream()
+        SERVER.sql("select pid from pg_stat_activity where application_name = 'owner'").stream()
             .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
             .toList();
     assertThat(reader).isNotEmpty();
     String value = "x".repeat(Limits.MAX_VALUE_BYTES);
 
-    Commands.signal("STOP", reader);
+    // The server stops after the connection has been tried, just before the batch is written.
+    FreezingSockets.BEFORE_COMMIT.set(() -> Commands.signal("STOP", reader));
     try {
       assertThat(owner.commit(write("ada", 1, 2, value), write("bo", 1, 2, value)).get()).isTrue();
+      assertThat(FreezingSockets.BEFORE_COMMIT).hasNullValue();
     } finally {
       Commands.signal("CONT", reader);
     }
@@ -57,19 +57,21 @@ class ConnectionTest {
   void aDeposedPrimaryThatIsBehindDoesNotHaltItsSuccessor() throws Exception {
     SERVER.sql("create database deposed");
     String deposedUrl = SERVER.postgres.url("deposed");
-    try (Session other =
-            new Session(() -> DriverManager.getConnection(deposedUrl), new Progress());
-        Connection deposed = DriverManager.getConnection(deposedUrl);
+    try (Connection deposed = DriverManager.getConnection(deposedUrl);
         Connection primary = DriverManager.getConnection(SERVER.postgres.url())) {
-      UUID lineage = Schema.open(other, TestServer.CLUSTER);
-      SERVER.member("first");
-      SERVER.sql("update leasehold.store set lineage = '" + lineage + "'");
+      SERVER.connect(PostgresStore.at(deposedUrl)).store().close();
+      SERVER.member("first").client().store().close();
+      UUID lineage = UUID.randomUUID();
+      for (Connection server : List.of(deposed, primary)) {
+        server.createStatement().execute("update leasehold.store set lineage = '" + lineage + "'");
+      }
       Connection pool = pool(new ArrayDeque<>(List.of(primary, deposed, primary)));
-      Session session = new Session(() -> pool, new Progress());
-      Loads loads = new Loads(lineage, TestServer.RETENTION);
-      loads.tidy(session);
+      Database database = new Database(() -> pool, "");
+      database.serve(lineage);
+      Session session = new Session(database);
+      Upkeep.purge(session, TestServer.RETENTION, 0);
 
-      assertThatThrownBy(() -> loads.tidy(session))
+      assertThatThrownBy(() -> Upkeep.purge(session, TestServer.RETENTION, 0))
           .isInstanceOf(SQLException.class)
           .hasMessageContaining("lost acknowledged writes");
     }
@@ -86,7 +88,7 @@ class ConnectionTest {
             (proxy, method, arguments) ->
                 method.getName().equals("prepareStatement")
                     ? method.invoke(servers.remove(), arguments)
-                    : null);
+                    : method.getName().equals("isValid") ? true : null);
   }
 
   @Test
@@ -121,6 +123,32 @@ class ConnectionTest {
       member.getInputStream().skipNBytes(1);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void oneConnectionIsEnoughForEverything() throws Exception {
+    SERVER.sql("create user lone connection limit 1; create schema leasehold authorization lone");
+    String url = SERVER.postgres.url().replace("user=postgres", "user=lone");
+    TestMember member = new TestMember(SERVER.connect(PostgresStore.at(url)));
+
+    member.create("ada", "sword");
+
+    assertThat(member.read("ada").get()).isEqualTo("sword");
+  }
+
+  @Test
+  void anIdleConnectionThatWasDroppedSilentlyIsReplacedBeforeItIsUsed() throws Exception {
+    try (Session session = SERVER.session()) {
+      int first = session.query(Integer.class, "select pg_backend_pid()");
+      List<ProcessHandle> silent = ProcessHandle.of(first).stream().toList();
+      Commands.signal("STOP", silent);
+      try {
+        Thread.sleep(300);
+        assertThat(session.query(Integer.class, "select pg_backend_pid()")).isNotEqualTo(first);
+      } finally {
+        Commands.signal("CONT", silent);
+      }
     }
   }
 }

@@ -209,7 +209,7 @@ class DurabilityTest {
     TestServer.await(
         () ->
             !SERVER
-                .sql("select pid" + WAITING_FOR_STANDBY + " and query like '%.commit(%'")
+                .sql("select pid" + WAITING_FOR_STANDBY + " and query like '%.commit_2(%'")
                 .isEmpty());
   }
 

@@ -23,6 +23,9 @@ public final class FreezingSockets extends SocketFactory {
   /** The next statement that holds this text freezes. */
   static final AtomicReference<String> TRIGGER = new AtomicReference<>();
 
+  /** Runs once, before the first byte of the next commit is sent. */
+  static final AtomicReference<Runnable> BEFORE_COMMIT = new AtomicReference<>();
+
   @Override
   public Socket createSocket() {
     return new Socket() {
@@ -31,6 +34,10 @@ public final class FreezingSockets extends SocketFactory {
         return new FilterOutputStream(super.getOutputStream()) {
           @Override
           public void write(byte[] bytes, int offset, int length) throws IOException {
+            if (BEFORE_COMMIT.get() != null
+                && new String(bytes, offset, length, StandardCharsets.ISO_8859_1).contains(".commit")) {
+              BEFORE_COMMIT.getAndSet(null).run();
+            }
             String text = TRIGGER.get();
             int held = 0;
             if (text != null

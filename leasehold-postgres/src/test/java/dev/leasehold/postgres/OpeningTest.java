@@ -29,8 +29,6 @@ import org.postgresql.ds.PGSimpleDataSource;
 class OpeningTest {
   @RegisterExtension static final TestServer SERVER = new TestServer();
 
-  private static final Path FORMAT_ONE = Path.of("src/test/resources/postgres-v1.sql");
-
   @ParameterizedTest
   @CsvSource({
     "fsync,off",
@@ -83,8 +81,8 @@ class OpeningTest {
   @Test
   void aNewerFormatIsRefused() throws Exception {
     SERVER.member("first");
-    SERVER.sql("update leasehold.store set format = 2");
-    assertThatThrownBy(() -> SERVER.member("second")).hasMessageContaining("format 2");
+    SERVER.sql("update leasehold.store set format = 3");
+    assertThatThrownBy(() -> SERVER.member("second")).hasMessageContaining("format 3");
   }
 
   /** These URLs are only parsed. */
@@ -100,7 +98,7 @@ class OpeningTest {
       })
   void beyondLoopbackTlsIsVerifiedUnlessTheUrlSaysOtherwise(String rest, String mode) {
     String url = "jdbc:postgresql://" + rest;
-    assertThat(Driver.parseURL(url, PostgresStore.defaultsFor(url)).getProperty("sslmode"))
+    assertThat(new JdbcUrl(url).settings().getProperty("sslmode"))
         .isEqualTo(mode);
   }
 
@@ -108,13 +106,6 @@ class OpeningTest {
   void aServerWithoutTlsIsRefusedWithTheWayOut() {
     PostgresStore store = PostgresStore.at(SERVER.postgres.url() + "&sslmode=verify-full");
     assertThatThrownBy(() -> SERVER.connect(store)).hasMessageContaining("sslmode=disable");
-  }
-
-  @Test
-  void aUrlThatIsNotJdbcIsRefusedWithoutShowingItsPassword() {
-    assertThatThrownBy(() -> PostgresStore.at("postgres://game:secret@127.0.0.1/game"))
-        .hasMessageContaining("jdbc:postgresql://")
-        .hasMessageNotContaining("secret");
   }
 
   @Test
@@ -142,53 +133,19 @@ class OpeningTest {
     assertThat(member.read("ada").get()).isEqualTo("sword");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void purgingReadsNoRowThatHasAValue(boolean madeByTheFirstRelease) throws Exception {
-    if (madeByTheFirstRelease) {
-      SERVER.sql(Files.readString(FORMAT_ONE));
-    }
-    String url = SERVER.postgres.url();
-    try (Session session = new Session(() -> DriverManager.getConnection(url), new Progress())) {
-      Loads loads = new Loads(Schema.open(session, TestServer.CLUSTER), TestServer.RETENTION);
-      SERVER.sql(
-          "insert into leasehold.rows (key, epoch, version, value)"
-              + " select int4send(n), 1, 1, 'sword' from generate_series(1, 20000) n;"
-              + " analyze leasehold.rows");
-
-      // The server may change its plan from the sixth call on.
-      for (int i = 0; i < 10; i++) {
-        loads.tidy(session);
-      }
-
-      session.execute("select pg_stat_force_next_flush()");
-      String scanned = "select seq_tup_read from pg_stat_user_tables where relname = 'rows'";
-      // Making the stored sample scans its few rows.
-      assertThat(session.query(Long.class, scanned)).isLessThan(100);
-    }
-  }
-
   @Test
-  void aUserWhoMayNotReplaceAnOldProcedureUsesItAsItIs() throws Exception {
-    SERVER.sql(Files.readString(FORMAT_ONE));
-    SERVER.sql("create user guest in role pg_read_all_data, pg_write_all_data");
-    String url = SERVER.postgres.url().replace("user=postgres", "user=guest");
+  void aSettingMayBeOffOnlyIfItIsDeclaredByName() throws Exception {
+    PostgresStore store = PostgresStore.at(SERVER.postgres.url());
+    try {
+      configure("full_page_writes", "off");
 
-    TestMember member = new TestMember(SERVER.connect(PostgresStore.at(url)));
-
-    assertThat(member.read("ada").get()).isEqualTo("sword");
-  }
-
-  @Test
-  void aStoredDatabaseOfFormatOneIsOpened() throws Exception {
-    SERVER.sql(Files.readString(FORMAT_ONE));
-    TestMember member = SERVER.member("member");
-    RequestId order = RequestId.of("order", Instant.parse("2100-01-01T00:00:00Z"));
-
-    assertThat(member.read("ada").get()).isEqualTo("sword");
-    assertThat(member.claim("ada", 6).get().epoch()).isEqualTo(7);
-    assertThat(member.client().findReceipt(TestMember.key("ada"), order).receipt().result())
-        .containsExactly(9);
-    assertThat(member.commit(TestMember.write("ada", 7, 2, "shield")).get()).isTrue();
+      assertThatThrownBy(() -> SERVER.connect(store.durableWithout("fsync")))
+          .hasMessageContaining("durable-without=full_page_writes");
+      new TestMember(SERVER.connect(store.durableWithout(" Full-Page-Writes"))).create("ada", "1");
+    } finally {
+      configure("full_page_writes", "on");
+    }
+    assertThatThrownBy(() -> store.durableWithout("synchronous_commit"))
+        .hasMessageContaining("only fsync and full_page_writes");
   }
 }

@@ -49,7 +49,7 @@ final class TestServer
 
   @Override
   public void afterEach(ExtensionContext context) {
-    members.forEach(member -> member.store().close());
+    members.parallelStream().forEach(member -> member.store().close());
     engines.forEach(ExecutorService::shutdown);
     members.clear();
     engines.clear();
@@ -80,6 +80,11 @@ final class TestServer
   /** Connects a member whose connections carry its name. */
   TestMember member(String name) {
     return new TestMember(connect(PostgresStore.at(postgres.url() + "&ApplicationName=" + name)));
+  }
+
+  /** Returns a session of its own, outside any store. */
+  Session session() {
+    return new Session(new Database(() -> DriverManager.getConnection(postgres.url()), ""));
   }
 
   /** Runs a statement as an operator, and returns the first column of its rows. */

@@ -56,9 +56,11 @@ public record LeaseholdProperties(
    * @param url The JDBC URL.
    * @param username The user, if it is not in the URL.
    * @param password The password, if it is not in the URL.
+   * @param durableWithout The settings that may be off because the service's storage does their
+   *     job: fsync, full_page_writes.
    */
   public record Postgres(
-      @Nullable String url, @Nullable String username, @Nullable String password) {
+      @Nullable String url, @Nullable String username, @Nullable String password, @DefaultValue List<String> durableWithout) {
     /** Leaves out whatever may hold the password. */
     @Override
     public String toString() {

@@ -4,8 +4,6 @@ import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.Security;
 import dev.leasehold.postgres.PostgresStore;
 import dev.leasehold.store.Store;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -58,18 +56,8 @@ final class Settings {
       throw new IllegalArgumentException("add the dependency dev.leasehold:leasehold-postgres");
     }
     String url = required("postgres.url", postgres.url());
-    return PostgresStore.at(
-        with(with(url, "user", postgres.username()), "password", postgres.password()));
-  }
-
-  private static String with(String url, String parameter, @Nullable String value) {
-    return value == null
-        ? url
-        : url
-            + (url.contains("?") ? '&' : '?')
-            + parameter
-            + '='
-            + URLEncoder.encode(value, StandardCharsets.UTF_8);
+    return PostgresStore.at(url, postgres.username(), postgres.password())
+        .durableWithout(postgres.durableWithout().toArray(String[]::new));
   }
 
   private static String required(String property, @Nullable String value) {

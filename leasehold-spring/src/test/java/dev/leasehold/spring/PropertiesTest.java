@@ -1,5 +1,11 @@
 package dev.leasehold.spring;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.springframework.boot.SpringApplication;
+import org.springframework.boot.WebApplicationType;
+import org.springframework.boot.test.system.CapturedOutput;
+import org.springframework.boot.test.system.OutputCaptureExtension;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
@@ -135,7 +141,9 @@ class PropertiesTest {
       tls.certificate=a.crt plaintext=true            | not both
       postgres.username=game                          | leasehold.postgres.url is missing
       postgres.url=postgres://game:pw@db/g            | leasehold.postgres: The store needs a JDBC URL
-      postgres.url=jdbc:postgresql:game               | This cluster has a bundled store
+      postgres.url=jdbc:postgresql://game:pw@db/g     | leasehold.postgres: The store needs a JDBC URL
+postgres.url=jdbc:postgresql:game postgres.durable-without=wal | can name only fsync
+postgres.url=jdbc:postgresql:game               | This cluster has a bundled store
       """)
   void aBadSettingIsReportedInAFewLines(String settings, String expected) {
     runner
@@ -161,5 +169,16 @@ class PropertiesTest {
                     .getFailure()
                     .rootCause()
                     .hasMessageContaining("leasehold.timout"));
+  }
+
+  @Test
+  @ExtendWith(OutputCaptureExtension.class)
+  void theReportOfAMisspeltPropertyDoesNotShowItsValue(CapturedOutput output) {
+    SpringApplication application = new SpringApplication(LeaseholdAutoConfiguration.class);
+    application.setWebApplicationType(WebApplicationType.NONE);
+
+    assertThatThrownBy(() -> application.run("--leasehold.postgres.pasword=hunter2"));
+
+    assertThat(output).contains("no property leasehold.postgres.pasword").doesNotContain("hunter2");
   }
 }

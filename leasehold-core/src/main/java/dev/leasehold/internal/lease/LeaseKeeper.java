@@ -72,6 +72,11 @@ public final class LeaseKeeper implements Actor {
     env.execute(() -> startLeaving(done));
   }
 
+  /** Returns a way for other threads to ask the coordinator what it remembers of the store. */
+  public MemoryClient memory(Layout layout) {
+    return new MemoryClient(env, rpc, layout);
+  }
+
   @Override
   public void receive(Address from, Message message) {
     rpc.receive(from, message);

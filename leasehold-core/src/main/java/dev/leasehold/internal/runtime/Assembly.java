@@ -70,7 +70,7 @@ public final class Assembly {
     return engine;
   }
 
-  public Actor keeper() {
+  public LeaseKeeper keeper() {
     return keeper;
   }
 

@@ -4,6 +4,7 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.member.Sideline;
+import dev.leasehold.internal.lease.MemoryClient;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Layout;
@@ -30,6 +31,7 @@ public final class MemberProcess {
   private final Node keeperNode;
   private final Assembly assembly;
   private volatile @Nullable Store external;
+  private volatile @Nullable MemoryClient memory;
 
   private MemberProcess(Launch launch) {
     this.launch = launch;
@@ -108,9 +110,11 @@ public final class MemberProcess {
   }
 
   private Store open(Store.Provider provider, Layout layout, long deadlineNanos) {
+    MemoryClient client = assembly.keeper().memory(layout);
+    memory = client;
     while (true) {
       try {
-        return provider.open(layout.clusterId(), layout.receiptRetention(), engineNode.env());
+        return provider.open(layout.clusterId(), layout.receiptRetention(), engineNode.env(), client);
       } catch (UncheckedIOException outage) {
         if (Clock.SYSTEM.nanos() - deadlineNanos >= 0 || Thread.currentThread().isInterrupted()) {
           throw new IllegalStateException(outage.getMessage(), outage);
@@ -148,8 +152,9 @@ public final class MemberProcess {
       return;
     }
     engineNode.close();
-    keeperNode.close();
+    // The store leaves a last mark with the coordinator, through the keeper.
     closeStore();
+    keeperNode.close();
   }
 
   /** Stops as a crash would. */
@@ -157,6 +162,10 @@ public final class MemberProcess {
     assembly.abort();
     keeperNode.abort();
     engineNode.abort();
+    MemoryClient client = memory;
+    if (client != null) {
+      client.close();
+    }
     closeStore();
   }
 

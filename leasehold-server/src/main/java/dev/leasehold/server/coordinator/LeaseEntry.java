@@ -14,6 +14,7 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
   private static final int SILENCE = 2;
   private static final int REVOKE = 3;
   private static final int END = 4;
+  private static final int MARK = 5;
 
   sealed interface Change {}
 
@@ -28,6 +29,9 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
 
   /** The member's lease ends, at its own request if {@code left}. */
   record End(long member, boolean left) implements Change {}
+
+  /** Replaces the external store's mark, if it is as expected. It needs the level of 0.4. */
+  record ReplaceMark(byte[] expected, byte[] next) implements Change {}
 
   byte[] toBytes() {
     return Wire.toBytes(
@@ -55,6 +59,9 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
     } else if (change instanceof End end) {
       Wire.putNumber(out.writeByte(END), end.member);
       out.writeBoolean(end.left);
+    } else if (change instanceof ReplaceMark mark) {
+      Wire.putBytes(out.writeByte(MARK), mark.expected);
+      Wire.putBytes(out, mark.next);
     }
   }
 
@@ -65,6 +72,7 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
       case SILENCE -> new Silence(Wire.getNumber(in), Wire.getNumber(in));
       case REVOKE -> new StopRenewing(Wire.getNumber(in));
       case END -> new End(Wire.getNumber(in), in.readBoolean());
+      case MARK -> new ReplaceMark(Wire.getBytes(in), Wire.getBytes(in));
       default -> throw new MalformedException("a lease change of kind " + kind);
     };
   }

@@ -18,7 +18,11 @@ import dev.leasehold.server.coordinator.LeaseEntry.Silence;
 import dev.leasehold.server.coordinator.LeaseEntry.StopRenewing;
 import dev.leasehold.server.coordinator.LeaseTable.Holder;
 import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.internal.lease.MarkMessages.Mark;
+import dev.leasehold.internal.lease.MarkMessages.SwapMark;
+import dev.leasehold.internal.wire.Level;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -200,6 +204,18 @@ final class LeaseLeader {
     count(holder).revoked = true;
     propose(new StopRenewing(member), () -> {});
     return true;
+  }
+
+  void swapMark(Caller caller, SwapMark swap) {
+    Runnable answer = () -> caller.reply(env, new Mark(table.storeMark()));
+    if (Arrays.equals(swap.expected(), swap.next())
+        || !Arrays.equals(swap.expected(), table.storeMark())) {
+      afterConfirm.add(answer);
+    } else if (log.level().has(Level.V0_4)) {
+      propose(new LeaseEntry.ReplaceMark(swap.expected(), swap.next()), answer);
+    } else {
+      caller.reply(env, new Mark(swap.next()));
+    }
   }
 
   Members members(long renewals) {

@@ -17,6 +17,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
+import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -81,6 +82,8 @@ public final class LeaseRole implements Role<Runnable> {
       leader.join(caller, join);
     } else if (body instanceof Leave leave && ours(leave.identity().clusterId())) {
       leader.leave(caller, leave.identity());
+    } else if (body instanceof SwapMark swap) {
+      leader.swapMark(caller, swap);
     } else {
       // The caller wants another group's leader, and must go on looking for it.
       env.send(caller.address(), new NotLeader(caller.call(), null));
@@ -123,7 +126,11 @@ public final class LeaseRole implements Role<Runnable> {
         new Figure(
             "lease_expiries_total",
             "Leases that ended other than by a clean leave",
-            table.expiries()));
+            table.expiries()),
+        new Figure(
+            "external_store_answered_seconds",
+            "Unix time of the external store's last mark, which is renewed each second while it answers",
+            table.storeMarkedMillis() / 1000));
   }
 
   @Override

@@ -14,7 +14,9 @@ import dev.leasehold.server.replication.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -27,12 +29,16 @@ import org.jspecify.annotations.Nullable;
 final class LeaseTable {
   private static final String FILE = "leases";
   private static final String FORMAT = "Leasehold lease snapshot";
+  private static final String MARK_FILE = "store-mark";
+  private static final String MARK_FORMAT = "Leasehold store mark";
 
   private final Map<Long, Holder> holders = new TreeMap<>();
   private final Map<Long, Holder> byNonce = new HashMap<>();
   private long nextMember = 1;
   private long rosterVersion;
   private long expiries;
+  private byte[] storeMark = {};
+  private long storeMarkedMillis;
 
   /** A member that has a lease. */
   static final class Holder {
@@ -68,6 +74,10 @@ final class LeaseTable {
         rosterVersion++;
         expiries += end.left() ? 0 : 1;
         audit.record(new Audit.Expired(entry.wallMillis(), end.member(), end.left()));
+      } else if (change instanceof LeaseEntry.ReplaceMark mark
+          && Arrays.equals(mark.expected(), storeMark)) {
+        storeMark = mark.next();
+        storeMarkedMillis = entry.wallMillis();
       }
     }
     audit.flush();
@@ -116,6 +126,15 @@ final class LeaseTable {
     return expiries;
   }
 
+  /** Returns what an external store last asked to have remembered; empty if nothing. */
+  byte[] storeMark() {
+    return storeMark;
+  }
+
+  long storeMarkedMillis() {
+    return storeMarkedMillis;
+  }
+
   Roster roster() {
     return new Roster(rosterVersion, nextMember, List.copyOf(holders.keySet()));
   }
@@ -131,7 +150,18 @@ final class LeaseTable {
       Wire.putNumber(out.writeLong(holder.nonce), holder.silentNanos);
       out.writeBoolean(holder.revoked);
     }
+    ByteBuf mark = Unpooled.buffer();
+    if (storeMark.length > 0) {
+      Wire.putBytes(mark, storeMark);
+      Wire.putNumber(mark, storeMarkedMillis);
+    }
     return directory -> {
+      if (mark.isReadable()) {
+        try (Blocks file = Blocks.append(directory.resolve(MARK_FILE), MARK_FORMAT)) {
+          file.write(mark);
+          file.sync();
+        }
+      }
       try (Blocks file = Blocks.append(directory.resolve(FILE), FORMAT)) {
         file.write(out);
         file.sync();
@@ -152,7 +182,18 @@ final class LeaseTable {
         holder.revoked = in.readBoolean();
         table.add(holder);
       }
+      table.restoreMark(directory.resolve(MARK_FILE));
       return table;
+    }
+  }
+
+  private void restoreMark(Path path) throws IOException {
+    if (Files.exists(path)) {
+      try (Blocks file = Blocks.read(path, MARK_FORMAT)) {
+        ByteBuf in = file.require();
+        storeMark = Wire.getBytes(in);
+        storeMarkedMillis = Wire.getNumber(in);
+      }
     }
   }
 }

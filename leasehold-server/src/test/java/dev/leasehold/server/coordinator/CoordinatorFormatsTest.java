@@ -1,5 +1,6 @@
 package dev.leasehold.server.coordinator;
 
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,6 +74,17 @@ class CoordinatorFormatsTest {
     assertThat(table.find(1).silentNanos).isEqualTo(800_000_000);
     assertThat(table.find(1).revoked).isTrue();
     assertThat(table.expiries()).isEqualTo(1);
+  }
+
+  @Test
+  void aStoresMarkInTheLogAndInASnapshot() throws IOException {
+    LeaseTable table = new LeaseTable();
+    table.apply(LeaseEntry.of(HexFormat.of().parseHex("01070105000109")), Audit.NONE);
+    table.snapshot().writeTo(folder);
+
+    assertThat(folder.resolve("store-mark")).hasBinaryContent(sample("mark/store-mark"));
+    assertThat(LeaseTable.restore(folder).storeMark()).containsExactly(9);
+    assertThat(LeaseTable.restore(SAMPLES).storeMark()).isEmpty();
   }
 
   @Test

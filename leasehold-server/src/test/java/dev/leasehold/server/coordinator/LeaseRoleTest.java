@@ -1,5 +1,7 @@
 package dev.leasehold.server.coordinator;
 
+import dev.leasehold.internal.lease.MarkMessages.Mark;
+import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
@@ -109,5 +111,15 @@ class LeaseRoleTest {
     List<Message> answers = script.call(new Join("", nonce, Script.CLIENT));
     script.quorum();
     return new Renew(new Identity("one", ((Joined) answers.get(0)).member(), nonce));
+  }
+
+  @Test
+  void ofTwoStoresThatOfferTheFirstMarkOneWinsAndTheOtherIsShownIt() {
+    List<Message> first = script.call(new SwapMark(new byte[0], new byte[] {1}));
+    List<Message> second = script.call(new SwapMark(new byte[0], new byte[] {2}));
+    assertThat(first).isEmpty();
+    script.quorum();
+    assertThat(((Mark) first.get(0)).bytes()).containsExactly(1);
+    assertThat(((Mark) second.get(0)).bytes()).containsExactly(1);
   }
 }

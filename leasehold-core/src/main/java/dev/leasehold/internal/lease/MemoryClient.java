@@ -1,0 +1,97 @@
+package dev.leasehold.internal.lease;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.DirectoryMessages.CountKeys;
+import dev.leasehold.internal.lease.DirectoryMessages.KeyCounts;
+import dev.leasehold.internal.lease.MarkMessages.Mark;
+import dev.leasehold.internal.lease.MarkMessages.SwapMark;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.ClusterMemory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Asks the coordinator, through an actor's calls, on behalf of threads that may block. */
+public final class MemoryClient implements ClusterMemory, AutoCloseable {
+  private static final long PATIENCE_SECONDS = 2;
+  private static final byte[] EMPTY = {};
+
+  private final Env env;
+  private final Rpc rpc;
+  private final Layout layout;
+
+  /** Used on the actor's thread only. */
+  private final Map<List<Address>, Rpc.Group> groups = new HashMap<>();
+
+  private volatile boolean closed;
+
+  /** Calls through {@code rpc}, which the actor of {@code env} drives. */
+  public MemoryClient(Env env, Rpc rpc, Layout layout) {
+    this.env = env;
+    this.rpc = rpc;
+    this.layout = layout;
+  }
+
+  @Override
+  public byte[] mark() {
+    return swap(EMPTY, EMPTY);
+  }
+
+  @Override
+  public boolean replaceMark(byte[] expected, byte[] next) {
+    if (next.length > MAX_MARK_BYTES) {
+      throw new IllegalArgumentException("A mark holds " + MAX_MARK_BYTES + " bytes at most");
+    }
+    return Arrays.equals(swap(expected, next), next);
+  }
+
+  private byte[] swap(byte[] expected, byte[] next) {
+    Message answer = ask(layout.coordinators(), new SwapMark(expected, next));
+    return answer instanceof Mark mark ? mark.bytes() : next;
+  }
+
+  @Override
+  public boolean hasOwnedKeys() {
+    return layout.directories().stream()
+        .anyMatch(partition -> ((KeyCounts) ask(partition, new CountKeys())).keys() > 0);
+  }
+
+  private Message ask(List<Address> group, Message question) {
+    if (closed) {
+      throw new UncheckedIOException(new IOException("This process has stopped."));
+    }
+    CompletableFuture<Message> answer = new CompletableFuture<>();
+    AtomicReference<Call> call = new AtomicReference<>(() -> {});
+    env.execute(
+        () -> call.set(groups.computeIfAbsent(group, rpc::group).call(question, answer::complete)));
+    try {
+      return answer.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException | ExecutionException | TimeoutException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      env.execute(() -> Objects.requireNonNull(call.get()).cancel());
+      throw new UncheckedIOException(
+          "The coordinator did not say which database is this cluster's.", new IOException(e));
+    }
+  }
+
+  /** Makes every later question fail at once, since the actor has stopped. */
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

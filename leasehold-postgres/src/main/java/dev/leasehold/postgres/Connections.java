@@ -1,0 +1,211 @@
+package dev.leasehold.postgres;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A few connections, each with a thread, that send the lanes' batches. Any connection serves any
+ * lane, and one that cannot be made takes no work. So a single one is enough for everything.
+ */
+final class Connections {
+  private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
+  private static final long FIRST_PAUSE_MILLIS = 5;
+  private static final long LONGEST_PAUSE_MILLIS = 200;
+
+  /** While others work, a missing connection is not worth filling the server's log for. */
+  private static final long LONGEST_SPARE_PAUSE_MILLIS = 3000;
+
+  /** A lane gets a second connection only for a batch that is worth a transaction of its own. */
+  private static final int WORTH_ANOTHER = 200;
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition changed = lock.newCondition();
+  private final List<Turn> turns = new ArrayList<>();
+  private final List<Session> sessions = new ArrayList<>();
+
+  private int connected;
+  private int unhurriedOut;
+  private @Nullable String trouble;
+  private volatile boolean closed;
+  private volatile long answeredNanos = System.nanoTime();
+
+  /** A lane, and how many of its batches are out. */
+  private static final class Turn {
+    final Lane<?> lane;
+    int out;
+
+    Turn(Lane<?> lane) {
+      this.lane = lane;
+    }
+  }
+
+  private record Taken(Turn turn, Lane.Batch batch) {}
+
+  /** Adds a lane, before the start. */
+  <R extends Request> Lane<R> lane(Lane.Work<R> work, Executor replies, boolean isUrgent) {
+    Lane<R> lane = new Lane<>(work, replies, isUrgent);
+    turns.add(new Turn(lane));
+    return lane;
+  }
+
+  void start(List<Session> all) {
+    sessions.addAll(all);
+    for (Session session : all) {
+      Thread thread = new Thread(() -> run(session), "leasehold-postgres");
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  /** Sends what has been added to a lane, as soon as a connection is free for it. */
+  void flush(Lane<?> lane) {
+    if (lane.flush()) {
+      locked(this::wakeIfWanted);
+    }
+  }
+
+  /** Returns how long ago the database last gave a durable answer. */
+  long silentNanos() {
+    return System.nanoTime() - answeredNanos;
+  }
+
+  void close() {
+    closed = true;
+    locked(
+        () -> {
+          turns.forEach(turn -> turn.lane.close());
+          changed.signalAll();
+        });
+    sessions.forEach(Session::abort);
+  }
+
+  private void run(Session session) {
+    long pauseMillis = FIRST_PAUSE_MILLIS;
+    try (session) {
+      while (!closed) {
+        long startedNanos = System.nanoTime();
+        try {
+          session.connect();
+          serve(session);
+        } catch (SQLException | RuntimeException e) {
+          // A new connection finds the new primary, if there is one.
+          session.close();
+          long longest = failed(e) ? LONGEST_PAUSE_MILLIS : LONGEST_SPARE_PAUSE_MILLIS;
+          pauseMillis =
+              session.answeredSince(startedNanos)
+                  ? FIRST_PAUSE_MILLIS
+                  : Math.min(longest, pauseMillis * 2);
+          Thread.sleep(pauseMillis);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void serve(Session session) throws SQLException {
+    locked(() -> connected++);
+    try {
+      for (Taken taken = take(); taken != null; taken = take()) {
+        long startedNanos = System.nanoTime();
+        try {
+          taken.batch.send(session);
+        } finally {
+          finished(taken.turn, session.answeredSince(startedNanos));
+        }
+      }
+    } finally {
+      locked(
+          () -> {
+            connected--;
+            wakeIfWanted();
+          });
+    }
+  }
+
+  private @Nullable Taken take() {
+    lock.lock();
+    try {
+      while (!closed) {
+        Turn turn = next();
+        if (turn != null) {
+          // It goes to the back, so that lanes which share a connection take turns.
+          turns.remove(turn);
+          turns.add(turn);
+          turn.out++;
+          unhurriedOut += turn.lane.isUrgent ? 0 : 1;
+          Taken taken = new Taken(turn, turn.lane.take());
+          wakeIfWanted();
+          return taken;
+        }
+        changed.awaitUninterruptibly();
+      }
+      return null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private @Nullable Turn next() {
+    for (Turn turn : turns) {
+      if (turn.lane.waiting() >= (turn.out == 0 ? 1 : WORTH_ANOTHER)
+          && (turn.lane.isUrgent ? turn.out : unhurriedOut) < Math.max(1, connected - 1)) {
+        return turn;
+      }
+    }
+    return null;
+  }
+
+  private void wakeIfWanted() {
+    if (next() != null) {
+      changed.signal();
+    }
+  }
+
+  private void finished(Turn turn, boolean answered) {
+    locked(
+        () -> {
+          turn.out--;
+          unhurriedOut -= turn.lane.isUrgent ? 0 : 1;
+          if (answered) {
+            answeredNanos = System.nanoTime();
+            if (trouble != null && connected == sessions.size()) {
+              trouble = null;
+              LOG.info("PostgreSQL answers again");
+            }
+          }
+        });
+  }
+
+  /** Logs a failure unless it is the same as the last, and returns whether no connection is left. */
+  private boolean failed(Exception failure) {
+    String reason = failure instanceof SQLException e ? Session.reason(e) : failure.toString();
+    lock.lock();
+    try {
+      if (!closed && !reason.equals(trouble)) {
+        LOG.warn("PostgreSQL gave no durable answer, and will be asked again: {}", reason);
+      }
+      trouble = reason;
+      turns.forEach(turn -> turn.lane.dropCancelled());
+      return connected == 0 || silentNanos() > 2 * Upkeep.PERIOD_NANOS;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void locked(Runnable action) {
+    lock.lock();
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

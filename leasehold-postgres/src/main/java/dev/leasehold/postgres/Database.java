@@ -1,0 +1,39 @@
+package dev.leasehold.postgres;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What all of one process's sessions know of their database. */
+final class Database {
+  final Connector connector;
+
+  /** The settings that the operator has declared safe to have off, with commas between them. */
+  final String durableWithout;
+
+  final Progress progress = new Progress();
+  final RowAges ages = new RowAges(System::nanoTime);
+
+  private volatile @Nullable UUID lineage;
+
+  Database(Connector connector, String durableWithout) {
+    this.connector = connector;
+    this.durableWithout = durableWithout;
+  }
+
+  /** Returns the data that this process serves, or null until it has opened the store. */
+  @Nullable UUID lineage() {
+    return lineage;
+  }
+
+  void serve(UUID opened) {
+    lineage = opened;
+  }
+
+  /** Makes a connection. */
+  @FunctionalInterface
+  interface Connector {
+    Connection connect() throws SQLException;
+  }
+}

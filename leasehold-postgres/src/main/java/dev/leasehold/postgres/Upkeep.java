@@ -1,0 +1,196 @@
+package dev.leasehold.postgres;
+
+import dev.leasehold.store.ClusterMemory;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A thread that keeps the cluster's {@link Mark} fresh, and purges. Every process checks the mark
+ * each second. It renews the mark only if no other has since its last check, so one does at a time.
+ */
+final class Upkeep {
+  static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final long LONGEST_PURGE_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** What arrives behind the horizon, or was locked, is found only by a purge from the start. */
+  private static final long FULL_PURGE_GAP_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private static final long LAST_MARK_MILLIS = 1000;
+  private static final int PURGE_ROWS = 2000;
+
+  private final Database database;
+  private final Connections connections;
+  private final ClusterMemory memory;
+  private final Duration retention;
+  private final Lane<Chore<?>> chores;
+  private final Thread thread = new Thread(this::run, "leasehold-postgres-upkeep");
+
+  private volatile boolean closed;
+  private byte[] lastSeen = {};
+  private long purgedMillis = Long.MIN_VALUE;
+  private long purgeAtNanos = System.nanoTime();
+  private long fullPurgeAtNanos = purgeAtNanos;
+
+  Upkeep(Database database, Connections connections, ClusterMemory memory, Duration retention) {
+    this.database = database;
+    this.connections = connections;
+    this.memory = memory;
+    this.retention = retention;
+    chores = connections.lane((session, batch) -> batch.get(0).run(session), Runnable::run, false);
+    thread.setDaemon(true);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Leaves a last mark if it can do so soon, so that no later process accepts less than this saw. */
+  void close() {
+    closed = true;
+    LockSupport.unpark(thread);
+    try {
+      thread.join(LAST_MARK_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    thread.interrupt();
+  }
+
+  private void run() {
+    try {
+      long markAtNanos = System.nanoTime();
+      while (!closed) {
+        long now = System.nanoTime();
+        if (now - markAtNanos >= 0) {
+          markAtNanos = now + PERIOD_NANOS;
+          mark(false);
+        } else if (now - purgeAtNanos >= 0) {
+          purge(now);
+        } else {
+          LockSupport.parkNanos(Math.min(markAtNanos - now, purgeAtNanos - now));
+        }
+      }
+      while (!mark(true)) {
+        LOG.debug("Another process replaced the mark first");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns false if it lost a race to replace the mark. */
+  private boolean mark(boolean isLast) throws InterruptedException {
+    byte[] remembered;
+    try {
+      remembered = memory.mark();
+      Mark last = Mark.parse(remembered);
+      if (last != null) {
+        // Every call now looks for that one, and halts a database that lacks it.
+        database.progress.advance(List.of(), last.call());
+      }
+    } catch (UncheckedIOException | SQLException e) {
+      LOG.debug("Could not read the cluster's mark", e);
+      remembered = null;
+    }
+    Mark.Fresh here = await(session -> Mark.make(session, database.ages, null));
+    if (remembered == null || here == null) {
+      return true;
+    }
+    if (!isLast && remembered.length > 0 && !Arrays.equals(remembered, lastSeen)) {
+      lastSeen = remembered;
+      return true;
+    }
+    lastSeen = here.mark().toBytes();
+    try {
+      return memory.replaceMark(remembered, lastSeen);
+    } catch (UncheckedIOException e) {
+      LOG.debug("Could not renew the cluster's mark", e);
+      return true;
+    }
+  }
+
+  private void purge(long now) throws InterruptedException {
+    if (now - fullPurgeAtNanos >= 0) {
+      fullPurgeAtNanos = now + FULL_PURGE_GAP_NANOS;
+      purgedMillis = Long.MIN_VALUE;
+    }
+    long fromMillis = purgedMillis;
+    Long done = await(session -> purge(session, retention, fromMillis));
+    if (done == null || done != -1) {
+      purgedMillis = done == null ? fromMillis : done;
+      purgeAtNanos =
+          now + Math.min(LONGEST_PURGE_GAP_NANOS, TimeUnit.NANOSECONDS.convert(retention) / 4);
+    }
+  }
+
+  /** Returns the time up to which all is purged, or -1 if there is more to do. */
+  static long purge(Session session, Duration retention, long fromMillis) throws SQLException {
+    return session.call(
+        Long.class,
+        "purge_2",
+        System.currentTimeMillis(),
+        retention.toMillis(),
+        fromMillis,
+        PURGE_ROWS);
+  }
+
+  /** Tries a chore once, on the next free connection. Returns null if that gave no answer. */
+  private <T> @Nullable T await(Work<T> work) throws InterruptedException {
+    Chore<T> chore = new Chore<>(work);
+    chores.add(chore);
+    connections.flush(chores);
+    try {
+      return chore.result.get(Session.PATIENCE_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      return null;
+    } finally {
+      chore.cancel();
+    }
+  }
+
+  @FunctionalInterface
+  private interface Work<T> {
+    T run(Session session) throws SQLException;
+  }
+
+  private static final class Chore<T> extends Request {
+    private final Work<T> work;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+
+    Chore(Work<T> work) {
+      this.work = work;
+    }
+
+    void run(Session session) throws SQLException {
+      cancel();
+      try {
+        result.complete(work.run(session));
+      } finally {
+        result.completeExceptionally(new SQLException("no answer"));
+      }
+    }
+
+    @Override
+    long bytes() {
+      return Lane.BATCH_BYTES;
+    }
+
+    @Override
+    public String toString() {
+      return "its upkeep";
+    }
+  }
+}

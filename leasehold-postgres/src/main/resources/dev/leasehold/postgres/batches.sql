@@ -1,0 +1,165 @@
+-- An erasure finds receipts by key. ReceiptIndex builds this for a large table.
+IF NOT EXISTS (SELECT FROM leasehold.receipts OFFSET 10000) THEN
+  CREATE INDEX receipts_key ON leasehold.receipts (key);
+END IF;
+
+-- A receipt is its request, a fingerprint in groups of 7 bits, an outcome and a result. This finds
+-- the fingerprint's last byte, counting from 0.
+CREATE FUNCTION leasehold.fingerprint_end(request bytea, receipt bytea) RETURNS integer
+LANGUAGE plpgsql IMMUTABLE
+AS $$
+DECLARE
+  at integer := octet_length(request);
+BEGIN
+  WHILE get_byte(receipt, at) >= 128 LOOP
+    at := at + 1;
+  END LOOP;
+  RETURN at;
+END $$;
+
+-- Leaves the request and the outcome, with the fingerprint Receipt.ERASED.
+CREATE FUNCTION leasehold.erased(request bytea, receipt bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
+AS $$ SELECT request || '\x808080808020'::bytea
+  || substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 1) || '\x00'::bytea $$;
+
+-- Runs steps in the order given, and answers for each commit L (landed now), E (landed earlier)
+-- or F (failed). A step with no ledger only locks and checks its row: a commit of several keys
+-- does that to all of them before it writes any. Every batch takes its locks in the order of its
+-- keys, so no two can deadlock.
+CREATE PROCEDURE leasehold.commit_2(
+  ticket bigint[], known_lineage uuid, declared text,
+  members bigint[], sequences bigint[], show_olds bigint[],
+  step_commits bigint[], keys bytea[], epochs bigint[], versions bigint[],
+  newest_requests bigint[], ledgers bytea[], new_values bytea[],
+  receipt_commits bigint[], receipt_keys bytea[], receipt_issues bigint[], requests bytea[],
+  new_receipts bytea[], erasing_commits bigint[], erased_keys bytea[],
+  INOUT answer text) LANGUAGE plpgsql
+AS $$
+DECLARE
+  outcomes "char"[] := array_fill('L'::"char", ARRAY[cardinality(members)]);
+  step record;
+  stored record;
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  FOR step IN
+    SELECT * FROM unnest(step_commits, keys, epochs, versions, newest_requests, ledgers, new_values)
+      AS s(n, key, epoch, version, newest_request, ledger, value)
+  LOOP
+    IF step.ledger IS NOT NULL THEN
+      CONTINUE WHEN outcomes[step.n] <> 'L';
+      UPDATE leasehold.rows SET
+        version = step.version,
+        newest_request_millis = step.newest_request,
+        commit_member = members[step.n],
+        commit_sequence = sequences[step.n],
+        empty_since_millis = CASE WHEN step.value IS NULL
+          THEN greatest(leasehold.now_millis(), step.newest_request) END,
+        show_old_millis = show_olds[step.n],
+        ledger = step.ledger,
+        value = step.value
+      WHERE key = step.key AND epoch = step.epoch AND version = step.version - 1;
+      CONTINUE WHEN FOUND;
+    END IF;
+    SELECT epoch, version, commit_member, commit_sequence INTO stored
+      FROM leasehold.rows WHERE key = step.key FOR NO KEY UPDATE;
+    IF stored.commit_member = members[step.n] AND stored.commit_sequence = sequences[step.n] THEN
+      outcomes[step.n] := 'E';
+    ELSIF outcomes[step.n] = 'L' AND (step.ledger IS NOT NULL OR NOT FOUND
+        OR stored.epoch <> step.epoch OR stored.version <> step.version - 1) THEN
+      outcomes[step.n] := 'F';
+    END IF;
+  END LOOP;
+  FOR i IN 1 .. cardinality(erased_keys) LOOP
+    UPDATE leasehold.receipts SET receipt = leasehold.erased(request, receipt)
+      WHERE key = erased_keys[i] AND outcomes[erasing_commits[i]] = 'L';
+  END LOOP;
+  IF cardinality(requests) > 0 THEN
+    INSERT INTO leasehold.receipts (issued_millis, key, request, receipt)
+      SELECT r.issued, r.key, r.request, r.receipt
+      FROM unnest(receipt_commits, receipt_issues, receipt_keys, requests, new_receipts)
+        AS r(n, issued, key, request, receipt)
+      WHERE outcomes[r.n] = 'L'
+      ON CONFLICT DO NOTHING;
+  END IF;
+  answer := array_to_string(outcomes, '');
+  COMMIT;
+END $$;
+
+-- Answers claims (with an epoch), look-ups (with a request) and reads (with neither), in the
+-- order of their keys. The answer is the horizon, a snapshot and then one part for each, until it
+-- holds max_bytes; the caller asks for the rest again. A read says whether its row is as it was in
+-- old_snapshot.
+CREATE PROCEDURE leasehold.load_2(
+  ticket bigint[], known_lineage uuid, declared text, max_bytes bigint,
+  caller_now_millis bigint, retention_millis bigint, old_snapshot text,
+  keys bytea[], numbers bigint[], requests bytea[], claims boolean[],
+  INOUT answer bytea) LANGUAGE plpgsql
+AS $$
+DECLARE
+  parts bytea[] := '{}';
+  part bytea;
+  size bigint := 0;
+  purged leasehold.store;
+  ask record;
+  stored record;
+  seen text;
+  earlier pg_snapshot := CASE WHEN split_part(old_snapshot, ' ', 1) = leasehold.server()
+    THEN split_part(old_snapshot, ' ', 2) END;
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  seen := leasehold.snapshot();
+  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  -- No row is purged between reading the floors and finding that row absent.
+  PERFORM pg_advisory_xact_lock_shared(1818583411, 2);
+  SELECT * INTO purged FROM leasehold.store WHERE only_row;
+  FOR ask IN
+    SELECT * FROM unnest(keys, numbers, requests, claims) AS a(key, number, request, is_claim)
+  LOOP
+    IF ask.request IS NOT NULL THEN
+      SELECT receipt INTO part FROM leasehold.receipts
+        WHERE issued_millis = ask.number AND key = ask.key AND request = ask.request;
+      part := leasehold.sized(part);
+    ELSE
+      IF NOT ask.is_claim THEN
+        SELECT *, pg_visible_in_snapshot(
+            greatest(0, pg_current_xact_id()::text::bigint - age(xmin))::text::xid8, earlier) AS is_old
+          INTO stored FROM leasehold.rows WHERE key = ask.key;
+      ELSIF ask.number > purged.purged_epoch THEN
+        INSERT INTO leasehold.rows AS r (key, epoch, version, empty_since_millis)
+          VALUES (ask.key, ask.number, purged.purged_version, leasehold.now_millis())
+          ON CONFLICT (key) DO UPDATE SET
+            epoch = greatest(r.epoch, ask.number),
+            empty_since_millis = CASE WHEN r.value IS NULL
+              THEN greatest(leasehold.now_millis(), r.empty_since_millis) END
+          RETURNING *, false AS is_old INTO stored;
+      ELSE
+        UPDATE leasehold.rows SET epoch = greatest(epoch, ask.number)
+          WHERE key = ask.key RETURNING *, false AS is_old INTO stored;
+      END IF;
+      IF ask.is_claim AND stored.epoch IS DISTINCT FROM ask.number THEN
+        part := boolsend(false) || int8send(coalesce(stored.epoch, purged.purged_epoch));
+      ELSE
+        part := boolsend(true)
+          || boolsend(coalesce(stored.is_old, false))
+          || int4send(coalesce(stored.show_old_millis, 0))
+          || int8send(coalesce(stored.version, purged.purged_version))
+          || int8send(coalesce(stored.newest_request_millis, 0))
+          || leasehold.sized(coalesce(stored.ledger, ''))
+          || leasehold.sized(stored.value);
+      END IF;
+    END IF;
+    parts := array_append(parts, part);
+    size := size + octet_length(part);
+    EXIT WHEN size >= max_bytes;
+  END LOOP;
+  -- Read last, so that it covers every receipt that was found missing.
+  SELECT int8send(greatest(horizon_millis,
+                           least(caller_now_millis, leasehold.now_millis()) - retention_millis))
+      || leasehold.sized(seen::bytea)
+      || (SELECT string_agg(p, '') FROM unnest(parts) p) INTO answer
+    FROM leasehold.store WHERE only_row;
+  COMMIT;
+END $$;

@@ -1,0 +1,172 @@
+-- What every call does first, and the calls that check which database this is.
+--
+-- A process calls one procedure for each batch. The procedure commits before it returns, so no
+-- lock is held while the server waits for its caller, however slowly that sends or reads. Names end
+-- in the format's number where processes of format 1 may still be calling a procedure of their own.
+
+-- The newest call on each connection. A call adds a row and deletes the one before, because a row
+-- that was updated instead would get slower to find for as long as any snapshot stayed open.
+CREATE TABLE leasehold.calls (
+  lane      bigint,
+  call      bigint,
+  called_at timestamptz NOT NULL DEFAULT now(),
+  PRIMARY KEY (lane, call)
+);
+
+CREATE OR REPLACE FUNCTION leasehold.now_millis() RETURNS bigint LANGUAGE sql STABLE
+AS $$ SELECT (extract(epoch FROM now()) * 1000)::bigint $$;
+
+CREATE OR REPLACE FUNCTION leasehold.sized(bytes bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
+AS $$ SELECT coalesce(int4send(octet_length(bytes)) || bytes, int4send(-1)) $$;
+
+-- Differs between any two copies of the data, and also changes with a restart or a promotion.
+CREATE FUNCTION leasehold.server() RETURNS text LANGUAGE sql STABLE
+AS $$ SELECT extract(epoch FROM pg_postmaster_start_time())::text || '/'
+  || 'leasehold.store'::regclass::oid::text || '/' || hashtext(current_database())::text $$;
+
+-- Names the transactions that have ended. It must be taken before the caller's own has an id, so
+-- that no id in it can be given out again after a crash.
+CREATE FUNCTION leasehold.snapshot() RETURNS text LANGUAGE sql STABLE
+AS $$ SELECT leasehold.server() || ' ' || pg_current_snapshot()::text $$;
+
+-- Takes pairs of a lane and a call that was answered on it. A promoted standby, a backup or a copy
+-- that lacks one of those calls is behind.
+CREATE FUNCTION leasehold.lacks(answered bigint[]) RETURNS boolean LANGUAGE plpgsql STABLE
+AS $$
+DECLARE
+  newest bigint;
+BEGIN
+  FOR i IN 1 .. cardinality(answered) BY 2 LOOP
+    SELECT call INTO newest FROM leasehold.calls WHERE lane = answered[i] ORDER BY call DESC LIMIT 1;
+    IF coalesce(newest, 0) < answered[i + 1] THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
+END $$;
+
+-- Starts every transaction. A setting can change at any time, so each one checks them.
+--
+-- A ticket is the call's lane, its number, the number of that lane's last answered call, and then
+-- the pairs that the database must not lack. "declared" names the settings that may be off.
+CREATE FUNCTION leasehold.enter_2(ticket bigint[], known_lineage uuid, declared text)
+RETURNS void LANGUAGE plpgsql
+AS $$
+DECLARE
+  store leasehold.store;
+  ignored text;
+  lost constant text := 'The database has lost acknowledged writes, as when an asynchronous '
+    'standby is promoted. Bring back the copy that has them, or accept the loss: stop every '
+    'member and gateway, and CALL leasehold.after_restore().';
+  unsafe text := CASE
+    WHEN current_setting('fsync') = 'off' AND strpos(declared, 'fsync') = 0 THEN 'fsync'
+    WHEN current_setting('full_page_writes') = 'off' AND strpos(declared, 'full_page_writes') = 0
+      THEN 'full_page_writes'
+    WHEN current_setting('synchronous_commit') = 'off'
+      OR current_setting('synchronous_commit') IN ('local', 'remote_write')
+        AND current_setting('synchronous_standby_names') <> '' THEN 'synchronous_commit'
+  END;
+BEGIN
+  IF unsafe IS NOT NULL THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+      'With %s = %s, PostgreSQL can lose acknowledged writes. Set it to on%s.',
+      unsafe, current_setting(unsafe),
+      CASE WHEN unsafe <> 'synchronous_commit' THEN format(
+        ', or declare durable-without=%s if this service''s storage makes up for it', unsafe) END);
+  END IF;
+  ignored :=
+    -- A warning is the only sign of a commit that stopped waiting for its standby.
+    set_config('client_min_messages', 'warning', true)
+    -- A plan made while a table was small must not scan it once it is large.
+    || set_config('enable_seqscan', 'off', true)
+    || set_config('enable_bitmapscan', 'off', true)
+    || set_config('plan_cache_mode', 'force_generic_plan', true)
+    || set_config('jit', 'off', true)
+    || set_config('lock_timeout', '2s', true)
+    -- A server process that waits for its standby does not notice that its caller has hung up.
+    -- Resends queue behind it here, so that they do not leave one more such process each.
+    || pg_advisory_xact_lock(ticket[1])::text;
+  SELECT * INTO store FROM leasehold.store WHERE only_row;
+  IF known_lineage <> store.lineage THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE =
+      'The database has been restored or replaced since this process started. Restart it.';
+  ELSIF store.halted THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = lost;
+  ELSIF leasehold.lacks(ticket[4:]) THEN
+    RAISE SQLSTATE 'LH001' USING MESSAGE = lost;
+  END IF;
+  -- A commit that was cancelled, or cut short by a restart, is visible before the standby has it.
+  -- This row makes even a transaction that only reads write to the log behind all that it saw, and
+  -- wait for the standby.
+  DELETE FROM leasehold.calls WHERE lane = ticket[1] AND call >= ticket[3] AND call < ticket[2];
+  INSERT INTO leasehold.calls (lane, call) VALUES (ticket[1], ticket[2]) ON CONFLICT DO NOTHING;
+END $$;
+
+CREATE OR REPLACE PROCEDURE leasehold.halt(known_lineage uuid, INOUT answer boolean)
+LANGUAGE plpgsql
+AS $$
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  UPDATE leasehold.store SET halted = true WHERE only_row AND lineage = known_lineage;
+  answer := FOUND;
+  COMMIT;
+END $$;
+
+-- Answers the lineage, the time, the horizon, whether the database has the call that the cluster
+-- remembers, the server, and a snapshot.
+CREATE PROCEDURE leasehold.describe(
+  ticket bigint[], known_lineage uuid, declared text, remembered bigint[], INOUT answer text)
+LANGUAGE plpgsql
+AS $$
+DECLARE
+  seen text;
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  seen := leasehold.snapshot();
+  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  SELECT concat_ws(' ', lineage, leasehold.now_millis(), horizon_millis,
+                   (NOT leasehold.lacks(remembered))::text, seen)
+    INTO answer FROM leasehold.store WHERE only_row;
+  COMMIT;
+END $$;
+
+-- Gives a new database to the cluster, or makes sure that it is the cluster's already.
+CREATE PROCEDURE leasehold.open_2(
+  ticket bigint[], known_lineage uuid, declared text, cluster text, remembered_lane bigint,
+  INOUT answer text) LANGUAGE plpgsql
+AS $$
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  IF EXISTS (SELECT FROM pg_class
+             WHERE relnamespace = 'leasehold'::regnamespace AND relpersistence = 'u') THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE =
+      'A table in the schema leasehold is unlogged, so a crash would empty it. Make it logged.';
+  END IF;
+  UPDATE leasehold.store SET cluster_id = cluster WHERE only_row AND cluster_id IS NULL;
+  SELECT cluster_id INTO answer FROM leasehold.store WHERE only_row;
+  IF answer <> cluster THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+      'This database holds the data of cluster %s, but this process belongs to cluster %s.',
+      answer, cluster);
+  END IF;
+  DELETE FROM leasehold.calls WHERE ctid = ANY (ARRAY(
+    SELECT ctid FROM leasehold.calls
+    WHERE called_at < now() - interval '7 days' AND lane <> remembered_lane
+    FOR UPDATE SKIP LOCKED));
+  COMMIT;
+END $$;
+
+-- For an operator, after a restore and before any member or gateway starts. Requests made until now
+-- may have lost their receipts, so the horizon passes them: a retry is answered "unknown", and does
+-- not run. That horizon also shows the cluster that the restore was meant.
+CREATE OR REPLACE PROCEDURE leasehold.after_restore() LANGUAGE sql
+AS $$
+  UPDATE leasehold.store SET
+    lineage = gen_random_uuid(),
+    halted = false,
+    horizon_millis = greatest(horizon_millis, leasehold.now_millis());
+$$;

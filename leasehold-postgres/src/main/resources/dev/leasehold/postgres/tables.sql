@@ -1,0 +1,47 @@
+-- The tables of a new database. Format 1 has the same, so a migration leaves them as they are.
+
+-- IF NOT EXISTS would ask for the right to create a schema even where one has been prepared.
+IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'leasehold') THEN
+  CREATE SCHEMA leasehold;
+END IF;
+
+CREATE TABLE leasehold.store (
+  only_row       boolean PRIMARY KEY DEFAULT true CHECK (only_row),
+  -- The oldest format whose procedures are here. A build that knows only older ones is refused.
+  format         integer NOT NULL DEFAULT 2,
+  cluster_id     text,
+  -- Changes with each restore, which shuts out the members that knew the data before it.
+  lineage        uuid    NOT NULL DEFAULT gen_random_uuid(),
+  -- A member has found that acknowledged writes are gone. Nothing is served until after_restore.
+  halted         boolean NOT NULL DEFAULT false,
+  horizon_millis bigint  NOT NULL DEFAULT 0,
+  -- The highest of any purged row. They stand in for every row that is absent.
+  purged_epoch   bigint  NOT NULL DEFAULT 0,
+  purged_version bigint  NOT NULL DEFAULT 0
+);
+INSERT INTO leasehold.store DEFAULT VALUES;
+
+-- The spare room lets a new version stay on its page, so that a commit writes to no index.
+CREATE TABLE leasehold.rows (
+  epoch                 bigint  NOT NULL,
+  version               bigint  NOT NULL,
+  newest_request_millis bigint  NOT NULL DEFAULT 0,
+  commit_member         bigint,
+  commit_sequence       bigint,
+  -- Null while the row has a value, and never before its newest request.
+  empty_since_millis    bigint,
+  show_old_millis       integer NOT NULL DEFAULT 0,
+  -- The table's name in UTF-8, the byte FF, and the key in UTF-8.
+  key                   bytea   PRIMARY KEY,
+  ledger                bytea   NOT NULL DEFAULT '',
+  value                 bytea
+) WITH (fillfactor = 70);
+CREATE INDEX rows_empty ON leasehold.rows (empty_since_millis) WHERE empty_since_millis IS NOT NULL;
+
+CREATE TABLE leasehold.receipts (
+  issued_millis bigint,
+  key           bytea,
+  request       bytea,
+  receipt       bytea NOT NULL,
+  PRIMARY KEY (issued_millis, key, request)
+) WITH (autovacuum_vacuum_scale_factor = 0.02);

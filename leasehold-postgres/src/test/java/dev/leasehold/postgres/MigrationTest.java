@@ -1,0 +1,148 @@
+package dev.leasehold.postgres;
+
+import java.util.HexFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import dev.leasehold.internal.protocol.Encodings;
+import org.junit.jupiter.params.provider.CsvSource;
+import static dev.leasehold.postgres.TestMember.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
+import dev.leasehold.Table;
+import dev.leasehold.localpostgres.Launcher;
+import dev.leasehold.localpostgres.LocalPostgres;
+import dev.leasehold.store.ClusterMemory;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Margins;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import dev.leasehold.testkit.EmbeddedCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.Handler;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The stored sample of format 1 opens whole, and that format's processes go on working in it. */
+@Timeout(180)
+class MigrationTest {
+  @RegisterExtension static final TestServer SERVER = new TestServer();
+
+  private static final RequestId ORDER =
+      RequestId.of("order", Instant.parse("2100-01-01T00:00:00Z"));
+
+  @BeforeEach
+  void loadTheSample() throws Exception {
+    SERVER.sql(Files.readString(Path.of("src/test/resources/postgres-v1.sql")));
+  }
+
+  @Test
+  void itsRowsEpochsAndReceiptsAreKept() throws Exception {
+    TestMember member = SERVER.member("member");
+
+    assertThat(member.read("ada").get()).isEqualTo("sword");
+    assertThat(member.claim("ada", 6).get().epoch()).isEqualTo(7);
+    assertThat(member.client().findReceipt(TestMember.key("ada"), ORDER).receipt().result())
+        .containsExactly(9);
+    assertThat(member.commit(write("ada", 7, 2, "shield")).get()).isTrue();
+  }
+
+  @Test
+  void processesOfBothFormatsSeeAndFenceEachOther() throws Exception {
+    TestMember member = SERVER.member("member");
+
+    assertThat(SERVER.sql("select format from leasehold.store")).containsExactly("1");
+    assertThat(SERVER.sql("call leasehold.open('{5,1}', null, 'test-cluster', null)")).hasSize(1);
+    assertThat(oldCommit(2, "axe")).containsExactly("L");
+    assertThat(TestMember.valueOf(member.claim("ada", 8).get().row())).isEqualTo("axe");
+    assertThat(oldCommit(3, "bow")).containsExactly("F");
+  }
+
+  /** Bit 33 of a fingerprint says that the result was left out, and bit 40 alone that it was erased. */
+  @ParameterizedTest
+  @CsvSource({"5,5", "-5,-5", "8589934591,8589934591", "17179869189,5", "8589934597,", "1099511627776,"})
+  void aProcessOfFormatOneIsShownNoMarkThatItCannotRead(long stored, Long shown) throws Exception {
+    RequestId id = RequestId.of("marked", Instant.now());
+    Receipt receipt = new Receipt(id, stored, Receipt.Outcome.APPLIED, null);
+    SERVER.member("member").commit(write("ada", 7, 2, "axe", receipt)).get();
+
+    String lookUp =
+        "call leasehold.load('{5,1}', null, 999, array['players\\377ada'::bytea], '{%d}',"
+            + " array['\\x%s'::bytea], '{f}', null)";
+    String hex =
+        SERVER.sql(lookUp.formatted(id.issuedAtMillis(), HexFormat.of().formatHex(Schema.requestBytes(id)))).get(0);
+
+    ByteBuf answer = Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex.substring(2)));
+    assertThat(answer.readLong() >= id.issuedAtMillis()).isEqualTo(shown == null);
+    assertThat(answer.readInt() < 0 ? null : Encodings.getReceipt(answer))
+        .isEqualTo(shown == null ? null : new Receipt(id, shown, Receipt.Outcome.APPLIED, null));
+  }
+
+  private static List<String> oldCommit(long version, String value) throws Exception {
+    return SERVER.sql(
+        """
+        call leasehold.commit('{5,2}', null, '{9}', '{%d}', '{50}', '{1}',
+          array['players\\377ada'::bytea], '{7}', '{%d}', '{0}', '{""}', '{%s}',
+          '{}', '{}', '{}', '{}', '{}', null)
+        """
+            .formatted(version, version, value));
+  }
+
+  @Test
+  void itWaitsForNoReportAndIndexesManyReceiptsInTheBackground() throws Exception {
+    SERVER.sql(
+        "insert into leasehold.receipts"
+            + " select 4102444800000, int4send(n), '', '' from generate_series(1, 20000) n");
+    TestMember member;
+    try (Connection report = DriverManager.getConnection(SERVER.postgres.url())) {
+      report
+          .createStatement()
+          .execute(
+              "begin isolation level repeatable read;"
+                  + " select from leasehold.rows, leasehold.store, leasehold.receipts limit 1");
+
+      member = SERVER.member("member");
+      assertThat(member.commit(write("ada", 7, 2, "shield")).get()).isTrue();
+      assertThat(member.client().store().canErase()).isFalse();
+    }
+    TestServer.await(member.client().store()::canErase);
+
+    Row empty = new Row(3, 0, new byte[0], null);
+    member.commit(new Commit.Write(TestMember.key("ada"), 7, empty, List.of(), Margins.NONE, true)).get();
+    assertThat(member.client().findReceipt(TestMember.key("ada"), ORDER).receipt())
+        .isEqualTo(new Receipt(ORDER, Receipt.ERASED, Receipt.Outcome.APPLIED, null));
+  }
+
+  @Test
+  void aUserWhoMayNotMigrateIsToldSoAndWorksOnceTheOwnerHas() throws Exception {
+    SERVER.sql("create user guest in role pg_read_all_data, pg_write_all_data");
+    PostgresStore guest =
+        PostgresStore.at(SERVER.postgres.url().replace("user=postgres", "user=guest"));
+    assertThatThrownBy(() -> SERVER.connect(guest)).hasMessageContaining("must own that schema");
+
+    SERVER.member("owner");
+
+    assertThat(new TestMember(SERVER.connect(guest)).read("ada").get()).isEqualTo("sword");
+  }
+}
