@@ -102,8 +102,8 @@ public interface Store extends AutoCloseable {
     Store open(String clusterId, Duration receiptRetention, Executor engine);
 
     /**
-     * Connects, and refuses a database that is not the one which the cluster remembers. Members call
-     * this form, so a provider that wraps another must pass it on.
+     * Connects, and refuses a database that is not the one which the cluster remembers. Members
+     * call this form, so a provider that wraps another must pass it on.
      */
     default Store open(
         String clusterId, Duration receiptRetention, Executor engine, ClusterMemory memory) {

@@ -37,7 +37,8 @@ final class Commits implements Lane.Work<Commits.Pending> {
     }
     steps.sort(Comparator.comparing(step -> step.write.key()));
     steps.addAll(lateWrites);
-    List<Step> erasures = steps.stream().filter(step -> step.writes && step.write.erases()).toList();
+    List<Step> erasures =
+        steps.stream().filter(step -> step.writes && step.write.erases()).toList();
     String outcomes =
         session.call(
             String.class,

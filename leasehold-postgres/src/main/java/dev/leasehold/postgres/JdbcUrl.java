@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.postgresql.Driver;
 
 /**
- * A JDBC URL, taken apart. The driver logs the URLs that it is given, so it gets one that names only
- * the database, and all else as properties. No message here shows any part of the URL.
+ * A JDBC URL, taken apart. The driver logs the URLs that it is given, so it gets one that names
+ * only the database, and all else as properties. No message here shows any part of the URL.
  */
 final class JdbcUrl {
   private static final Pattern LOOPBACK = Pattern.compile("(?i)localhost|127(\\.\\d+){3}|\\[::1]");

@@ -1,6 +1,5 @@
 package dev.leasehold.postgres;
 
-import java.time.Duration;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.store.Key;
@@ -10,8 +9,9 @@ import dev.leasehold.store.Store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.sql.SQLException;
 import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -90,8 +90,8 @@ final class Loads implements Lane.Work<Loads.Ask> {
                 "load_2",
                 Lane.BATCH_BYTES,
                 System.currentTimeMillis(),
- retention.toMillis(),
- old.snapshot(),
+                retention.toMillis(),
+                old.snapshot(),
                 Columns.bytes(batch, ask -> Schema.keyBytes(ask.key)),
                 Columns.numbers(batch, ask -> ask.number),
                 Columns.bytes(batch, ask -> ask.request),
@@ -118,7 +118,9 @@ final class Loads implements Lane.Work<Loads.Ask> {
       this.isClaim = isClaim;
     }
 
-    /** Takes its part of the procedure's answer. A row that it calls old is {@code oldNanos} old. */
+    /**
+     * Takes its part of the procedure's answer. A row that it calls old is {@code oldNanos} old.
+     */
     abstract void read(ByteBuf in, long horizonMillis, long oldNanos);
 
     @Override

@@ -50,7 +50,17 @@ record Mark(UUID lineage, String server, long wallMillis, Progress.Answered call
   }
 
   byte[] toBytes() {
-    return (VERSION + " " + lineage + " " + server + " " + wallMillis + " " + call.lane() + " " + call.call())
+    return (VERSION
+            + " "
+            + lineage
+            + " "
+            + server
+            + " "
+            + wallMillis
+            + " "
+            + call.lane()
+            + " "
+            + call.call())
         .getBytes(StandardCharsets.US_ASCII);
   }
 }

@@ -1,14 +1,14 @@
 package dev.leasehold.postgres;
 
-import java.sql.SQLException;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Call;
+import dev.leasehold.store.ClusterMemory;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import dev.leasehold.store.ClusterMemory;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -25,7 +25,8 @@ final class OpenStore implements Store {
       List<Session> sessions,
       ClusterMemory memory,
       Duration retention,
-      Executor engine) throws SQLException {
+      Executor engine)
+      throws SQLException {
     index = new ReceiptIndex(database, sessions.get(0));
     commits = connections.lane(new Commits(), engine, true);
     loads = connections.lane(new Loads(database.ages, retention), engine, false);

@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.store.ClusterMemory;
 import dev.leasehold.store.Store;
 import java.io.EOFException;
 import java.io.IOException;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
-import dev.leasehold.store.ClusterMemory;
 import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -83,7 +83,9 @@ public final class PostgresStore implements Store.Provider {
    */
   public PostgresStore durableWithout(String... settings) {
     List<String> names =
-        Stream.of(settings).map(name -> name.strip().toLowerCase(Locale.ROOT).replace('-', '_')).toList();
+        Stream.of(settings)
+            .map(name -> name.strip().toLowerCase(Locale.ROOT).replace('-', '_'))
+            .toList();
     if (!DECLARABLE.containsAll(names)) {
       throw new IllegalArgumentException(
           "durable-without can name only " + String.join(" and ", DECLARABLE) + ", not " + names);
@@ -109,13 +111,14 @@ public final class PostgresStore implements Store.Provider {
   /**
    * {@inheritDoc}
    *
-   * @throws IllegalStateException if the database refuses the user, is not the cluster's own, has
-   *     a newer format or a setting that can lose acknowledged writes, or is known to have lost some
+   * @throws IllegalStateException if the database refuses the user, is not the cluster's own, has a
+   *     newer format or a setting that can lose acknowledged writes, or is known to have lost some
    */
   @Override
   public Store open(String clusterId, Duration retention, Executor engine, ClusterMemory memory) {
     Database database = new Database(connector, durableWithout);
-    List<Session> sessions = Stream.generate(() -> new Session(database)).limit(connections).toList();
+    List<Session> sessions =
+        Stream.generate(() -> new Session(database)).limit(connections).toList();
     // The store goes on with this connection, which may be the only one that it can have.
     Session first = sessions.get(0);
     try {

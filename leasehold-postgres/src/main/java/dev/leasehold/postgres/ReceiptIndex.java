@@ -62,7 +62,8 @@ final class ReceiptIndex {
             runPatiently("CREATE INDEX CONCURRENTLY receipts_key ON leasehold.receipts (key)");
           }
         } catch (SQLException e) {
-          LOG.warn("Could not index the receipts by key, and will try again: {}", Session.reason(e));
+          LOG.warn(
+              "Could not index the receipts by key, and will try again: {}", Session.reason(e));
         }
       }
     } catch (InterruptedException e) {

@@ -68,7 +68,11 @@ final class Schema {
     int format = session.query(Integer.class, "SELECT format FROM leasehold.store");
     if (format > FORMAT) {
       throw new SQLException(
-          "The data has format " + format + ", but this build knows only formats up to " + FORMAT + ".");
+          "The data has format "
+              + format
+              + ", but this build knows only formats up to "
+              + FORMAT
+              + ".");
     }
   }
 

@@ -57,7 +57,9 @@ final class Upkeep {
     thread.start();
   }
 
-  /** Leaves a last mark if it can do so soon, so that no later process accepts less than this saw. */
+  /**
+   * Leaves a last mark if it can do so soon, so that no later process accepts less than this saw.
+   */
   void close() {
     closed = true;
     LockSupport.unpark(thread);

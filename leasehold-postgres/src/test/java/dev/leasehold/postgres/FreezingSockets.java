@@ -35,7 +35,8 @@ public final class FreezingSockets extends SocketFactory {
           @Override
           public void write(byte[] bytes, int offset, int length) throws IOException {
             if (BEFORE_COMMIT.get() != null
-                && new String(bytes, offset, length, StandardCharsets.ISO_8859_1).contains(".commit")) {
+                && new String(bytes, offset, length, StandardCharsets.ISO_8859_1)
+                    .contains(".commit")) {
               BEFORE_COMMIT.getAndSet(null).run();
             }
             String text = TRIGGER.get();

@@ -1,48 +1,30 @@
 package dev.leasehold.postgres;
 
-import java.util.HexFormat;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import dev.leasehold.internal.protocol.Encodings;
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.leasehold.Codecs;
-import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
-import dev.leasehold.Table;
-import dev.leasehold.localpostgres.Launcher;
-import dev.leasehold.localpostgres.LocalPostgres;
-import dev.leasehold.store.ClusterMemory;
+import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
-import dev.leasehold.store.Store;
-import dev.leasehold.testkit.EmbeddedCluster;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.logging.Handler;
-import java.util.logging.Level;
-import java.util.logging.LogRecord;
-import java.util.logging.Logger;
-import java.util.logging.SimpleFormatter;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The stored sample of format 1 opens whole, and that format's processes go on working in it. */
 @Timeout(180)
@@ -79,9 +61,18 @@ class MigrationTest {
     assertThat(oldCommit(3, "bow")).containsExactly("F");
   }
 
-  /** Bit 33 of a fingerprint says that the result was left out, and bit 40 alone that it was erased. */
+  /**
+   * Bit 33 of a fingerprint says that the result was left out, and bit 40 alone that it was erased.
+   */
   @ParameterizedTest
-  @CsvSource({"5,5", "-5,-5", "8589934591,8589934591", "17179869189,5", "8589934597,", "1099511627776,"})
+  @CsvSource({
+    "5,5",
+    "-5,-5",
+    "8589934591,8589934591",
+    "17179869189,5",
+    "8589934597,",
+    "1099511627776,"
+  })
   void aProcessOfFormatOneIsShownNoMarkThatItCannotRead(long stored, Long shown) throws Exception {
     RequestId id = RequestId.of("marked", Instant.now());
     Receipt receipt = new Receipt(id, stored, Receipt.Outcome.APPLIED, null);
@@ -91,7 +82,11 @@ class MigrationTest {
         "call leasehold.load('{5,1}', null, 999, array['players\\377ada'::bytea], '{%d}',"
             + " array['\\x%s'::bytea], '{f}', null)";
     String hex =
-        SERVER.sql(lookUp.formatted(id.issuedAtMillis(), HexFormat.of().formatHex(Schema.requestBytes(id)))).get(0);
+        SERVER
+            .sql(
+                lookUp.formatted(
+                    id.issuedAtMillis(), HexFormat.of().formatHex(Schema.requestBytes(id))))
+            .get(0);
 
     ByteBuf answer = Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex.substring(2)));
     assertThat(answer.readLong() >= id.issuedAtMillis()).isEqualTo(shown == null);
@@ -129,7 +124,9 @@ class MigrationTest {
     TestServer.await(member.client().store()::canErase);
 
     Row empty = new Row(3, 0, new byte[0], null);
-    member.commit(new Commit.Write(TestMember.key("ada"), 7, empty, List.of(), Margins.NONE, true)).get();
+    member
+        .commit(new Commit.Write(TestMember.key("ada"), 7, empty, List.of(), Margins.NONE, true))
+        .get();
     assertThat(member.client().findReceipt(TestMember.key("ada"), ORDER).receipt())
         .isEqualTo(new Receipt(ORDER, Receipt.ERASED, Receipt.Outcome.APPLIED, null));
   }

@@ -3,11 +3,6 @@ package dev.leasehold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.leasehold.RequestId;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.sql.DriverManager;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -20,8 +15,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.Driver;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** Which databases and settings the store takes, and which it refuses. */
@@ -98,8 +91,7 @@ class OpeningTest {
       })
   void beyondLoopbackTlsIsVerifiedUnlessTheUrlSaysOtherwise(String rest, String mode) {
     String url = "jdbc:postgresql://" + rest;
-    assertThat(new JdbcUrl(url).settings().getProperty("sslmode"))
-        .isEqualTo(mode);
+    assertThat(new JdbcUrl(url).settings().getProperty("sslmode")).isEqualTo(mode);
   }
 
   @Test

@@ -1,36 +1,15 @@
 package dev.leasehold.postgres;
 
-import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
-import dev.leasehold.RequestId;
 import dev.leasehold.Table;
-import dev.leasehold.localpostgres.Launcher;
-import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.store.ClusterMemory;
-import dev.leasehold.store.Commit;
-import dev.leasehold.store.Margins;
-import dev.leasehold.store.Receipt;
-import dev.leasehold.store.Row;
-import dev.leasehold.store.Store;
 import dev.leasehold.testkit.EmbeddedCluster;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.logging.Handler;
-import java.util.logging.Level;
-import java.util.logging.LogRecord;
-import java.util.logging.Logger;
-import java.util.logging.SimpleFormatter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,7 +105,8 @@ class OwnDatabaseTest {
       throws Exception {
     // With its connections ended, the running member renews no mark until the copy is asked about.
     SERVER.sql("alter database game allow_connections false");
-    SERVER.sql("select pg_terminate_backend(pid, 9000) from pg_stat_activity where datname = 'game'");
+    SERVER.sql(
+        "select pg_terminate_backend(pid, 9000) from pg_stat_activity where datname = 'game'");
     SERVER.sql("create database copy template game");
     if (declaredARestore) {
       afterRestore("copy");
@@ -175,7 +155,8 @@ class OwnDatabaseTest {
   }
 
   private Leasehold memberOn(String database) {
-    return cluster.member(builder -> builder.store(PostgresStore.at(SERVER.postgres.url(database))));
+    return cluster.member(
+        builder -> builder.store(PostgresStore.at(SERVER.postgres.url(database))));
   }
 
   private static void afterRestore(String database) throws Exception {

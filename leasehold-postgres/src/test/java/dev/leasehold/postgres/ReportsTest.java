@@ -1,43 +1,13 @@
 package dev.leasehold.postgres;
 
-import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.leasehold.Codecs;
-import dev.leasehold.Leasehold;
-import dev.leasehold.RequestId;
-import dev.leasehold.Table;
-import dev.leasehold.localpostgres.Launcher;
-import dev.leasehold.localpostgres.LocalPostgres;
-import dev.leasehold.store.ClusterMemory;
-import dev.leasehold.store.Commit;
-import dev.leasehold.store.Margins;
-import dev.leasehold.store.Receipt;
-import dev.leasehold.store.Row;
-import dev.leasehold.store.Store;
-import dev.leasehold.testkit.EmbeddedCluster;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.logging.Handler;
-import java.util.logging.Level;
-import java.util.logging.LogRecord;
-import java.util.logging.Logger;
-import java.util.logging.SimpleFormatter;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Analysts can read the data, and what they do costs the game nothing. */
 @Timeout(180)
@@ -50,11 +20,13 @@ class ReportsTest {
     member.create("ada", "{\"gold\": 5}");
     member.create("b\0o", "\0 is not JSON");
     member.create("deleted", null);
-    SERVER.sql("create user analyst; grant usage on schema leasehold to analyst;"
-        + " grant select on leasehold.entries to analyst");
+    SERVER.sql(
+        "create user analyst; grant usage on schema leasehold to analyst;"
+            + " grant select on leasehold.entries to analyst");
 
     try (Connection analyst =
-        DriverManager.getConnection(SERVER.postgres.url().replace("user=postgres", "user=analyst"))) {
+        DriverManager.getConnection(
+            SERVER.postgres.url().replace("user=postgres", "user=analyst"))) {
       var rows =
           analyst
               .createStatement()
@@ -83,8 +55,7 @@ class ReportsTest {
   }
 
   private static long pagesReadByCalls(Session session, int calls) throws Exception {
-    String pages =
-        "select sum(heap_blks_hit + idx_blks_hit)::bigint from pg_statio_user_tables";
+    String pages = "select sum(heap_blks_hit + idx_blks_hit)::bigint from pg_statio_user_tables";
     long before = session.query(Long.class, pages);
     for (int i = 0; i < calls; i++) {
       Upkeep.purge(session, TestServer.RETENTION, 0);

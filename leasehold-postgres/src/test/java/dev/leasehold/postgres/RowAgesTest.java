@@ -2,42 +2,16 @@ package dev.leasehold.postgres;
 
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.leasehold.Codecs;
-import dev.leasehold.Leasehold;
-import dev.leasehold.RequestId;
-import dev.leasehold.Table;
-import dev.leasehold.localpostgres.Launcher;
-import dev.leasehold.localpostgres.LocalPostgres;
-import dev.leasehold.store.ClusterMemory;
-import dev.leasehold.store.Commit;
-import dev.leasehold.store.Margins;
-import dev.leasehold.store.Receipt;
-import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
-import dev.leasehold.testkit.EmbeddedCluster;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.logging.Handler;
-import java.util.logging.Level;
-import java.util.logging.LogRecord;
-import java.util.logging.Logger;
-import java.util.logging.SimpleFormatter;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read of a row that is surely old need not wait, and any other waits for the whole window. */
 @Timeout(180)

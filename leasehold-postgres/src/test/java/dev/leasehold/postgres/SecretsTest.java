@@ -1,37 +1,18 @@
 package dev.leasehold.postgres;
 
-import org.assertj.core.util.Throwables;
-import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.leasehold.Codecs;
-import dev.leasehold.Leasehold;
-import dev.leasehold.RequestId;
-import dev.leasehold.Table;
-import dev.leasehold.localpostgres.Launcher;
-import dev.leasehold.localpostgres.LocalPostgres;
-import dev.leasehold.store.ClusterMemory;
-import dev.leasehold.store.Commit;
-import dev.leasehold.store.Margins;
-import dev.leasehold.store.Receipt;
-import dev.leasehold.store.Row;
-import dev.leasehold.store.Store;
-import dev.leasehold.testkit.EmbeddedCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.logging.Handler;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
+import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,12 +28,12 @@ class SecretsTest {
 
   private static final Logger DRIVER = Logger.getLogger("org.postgresql");
 
-  private final StringBuffer shown = new StringBuffer();
+  private final List<String> shown = new CopyOnWriteArrayList<>();
   private final Handler handler =
       new Handler() {
         @Override
         public void publish(LogRecord record) {
-          shown.append(new SimpleFormatter().format(record));
+          shown.add(new SimpleFormatter().format(record));
         }
 
         @Override
@@ -95,22 +76,24 @@ class SecretsTest {
     String url = typed.replace("HOST", "127.0.0.1:" + SERVER.postgres.primaryPort());
 
     assertThatThrownBy(() -> SERVER.connect(PostgresStore.at(url)))
-        .satisfies(failure -> assertThat(Throwables.getStackTrace(failure)).doesNotContain("hunter2"));
-    assertThat(shown).doesNotContain("hunter2");
+        .satisfies(
+            failure -> assertThat(Throwables.getStackTrace(failure)).doesNotContain("hunter2"));
+    assertThat(shown.toString()).doesNotContain("hunter2");
   }
 
   @Test
   void aPasswordIsUsedAndNeverLoggedWhetherItIsInTheUrlOrBesideIt() throws Exception {
     SERVER.sql("create user secret superuser password 'hunter2&%'");
     Path rules = Path.of(SERVER.sql("show hba_file").get(0));
-    Files.writeString(rules, "host all secret 127.0.0.1/32 scram-sha-256\n" + Files.readString(rules));
+    Files.writeString(
+        rules, "host all secret 127.0.0.1/32 scram-sha-256\n" + Files.readString(rules));
     SERVER.sql("select pg_reload_conf()");
     String url = SERVER.postgres.url();
-    shown.setLength(0);
+    shown.clear();
 
     SERVER.connect(PostgresStore.at(url + "&user=secret&password=hunter2%26%25"));
     SERVER.connect(PostgresStore.at(url, "secret", "hunter2&%"));
 
-    assertThat(shown).contains("SASL").doesNotContain("hunter2");
+    assertThat(shown.toString()).contains("SASL").doesNotContain("hunter2");
   }
 }

@@ -60,7 +60,10 @@ public record LeaseholdProperties(
    *     job: fsync, full_page_writes.
    */
   public record Postgres(
-      @Nullable String url, @Nullable String username, @Nullable String password, @DefaultValue List<String> durableWithout) {
+      @Nullable String url,
+      @Nullable String username,
+      @Nullable String password,
+      @DefaultValue List<String> durableWithout) {
     /** Leaves out whatever may hold the password. */
     @Override
     public String toString() {

@@ -8,7 +8,9 @@ import org.springframework.boot.diagnostics.FailureAnalysis;
 import org.springframework.core.Ordered;
 import org.springframework.core.annotation.Order;
 
-/** Names a misspelt property. Spring's own report also prints its value, which may be a password. */
+/**
+ * Names a misspelt property. Spring's own report also prints its value, which may be a password.
+ */
 @Order(Ordered.HIGHEST_PRECEDENCE)
 final class MisspeltPropertyAnalyzer
     extends AbstractFailureAnalyzer<UnboundConfigurationPropertiesException> {

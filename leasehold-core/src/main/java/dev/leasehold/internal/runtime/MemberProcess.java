@@ -3,8 +3,8 @@ package dev.leasehold.internal.runtime;
 import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.member.Sideline;
 import dev.leasehold.internal.lease.MemoryClient;
+import dev.leasehold.internal.member.Sideline;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Layout;
@@ -114,7 +114,8 @@ public final class MemberProcess {
     memory = client;
     while (true) {
       try {
-        return provider.open(layout.clusterId(), layout.receiptRetention(), engineNode.env(), client);
+        return provider.open(
+            layout.clusterId(), layout.receiptRetention(), engineNode.env(), client);
       } catch (UncheckedIOException outage) {
         if (Clock.SYSTEM.nanos() - deadlineNanos >= 0 || Thread.currentThread().isInterrupted()) {
           throw new IllegalStateException(outage.getMessage(), outage);

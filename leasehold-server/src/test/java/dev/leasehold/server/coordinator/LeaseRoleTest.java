@@ -1,7 +1,5 @@
 package dev.leasehold.server.coordinator;
 
-import dev.leasehold.internal.lease.MarkMessages.Mark;
-import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
@@ -10,6 +8,8 @@ import dev.leasehold.internal.lease.LeaseMessages.Joined;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.Revoke;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
+import dev.leasehold.internal.lease.MarkMessages.Mark;
+import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
