@@ -75,7 +75,8 @@ final class LoadOptions {
 
   @Option(
       names = "--cold",
-      description = "Starts the full rate with no warm-up, and measures from the first call.")
+      description =
+          "Starts the full rate with no warm-up, and measures from the first call. A sweep does so in place of its warm-up.")
   boolean cold;
 
   @Option(

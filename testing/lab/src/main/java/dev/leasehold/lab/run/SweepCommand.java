@@ -87,8 +87,8 @@ public final class SweepCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     LoadOptions load = options.load;
-    if (load.cold) {
-      throw new IllegalArgumentException("--cold is for 'lab run'");
+    if (load.cold && load.warmUpSeconds < 1) {
+      throw new IllegalArgumentException("In a sweep, --cold measures the --warm-up, which is 0");
     }
     if (stepSeconds < 1) {
       throw new IllegalArgumentException("--step-seconds must be at least 1");
@@ -97,12 +97,20 @@ public final class SweepCommand implements Callable<Integer> {
       throw new IllegalArgumentException("Each of --rates must be at least 1");
     }
     Map<Limits, Optional<Figures>> sustained = new TreeMap<>();
+    Map<String, Object> fields = new LinkedHashMap<>();
     Findings findings;
     try (LocalRun run = new LocalRun(options, false, expectedOperations(), say)) {
       Driver driver = run.start();
       // Reports bring repeated writes, and the first of both make members recompile hot code. So
       // the warm-up has them, though the steps do not.
-      driver.offer(load.rate, load.warmUpSeconds, 1, FaultOptions.of());
+      if (load.cold) {
+        Figures cold =
+            new Figures(driver.offer(load.rate, 0, load.warmUpSeconds, FaultOptions.of()));
+        say.accept("from cold:\n" + cold.summary());
+        fields.put("cold", cold.fields());
+      } else {
+        driver.offer(load.rate, load.warmUpSeconds, 1, FaultOptions.of());
+      }
       driver.reportEvery(Integer.MAX_VALUE);
       if (rates.isEmpty()) {
         step(driver, Collections.min(limits), load.rate);
@@ -119,7 +127,7 @@ public final class SweepCommand implements Callable<Integer> {
       }
       findings = run.check();
     }
-    Map<String, Object> fields = new LinkedHashMap<>();
+
     System.out.println("\n" + findings.report());
     sustained.forEach(
         (each, figures) -> {
