@@ -1,15 +1,21 @@
 package game;
 
+import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
+import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.UpdateFailedException;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.ProblemDetail;
+import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.RestControllerAdvice;
 
-/** After a 4xx, nothing has changed. After a 5xx, the client repeats the request with its id. */
+/**
+ * After a 4xx, this call has changed nothing. After a 5xx, the client repeats the request with its
+ * id.
+ */
 @RestControllerAdvice
 class Outcomes {
   @ExceptionHandler
@@ -25,6 +31,19 @@ class Outcomes {
   @ExceptionHandler
   ProblemDetail failed(UpdateFailedException e) {
     return ProblemDetail.forStatusAndDetail(HttpStatus.UNPROCESSABLE_CONTENT, e.getMessage());
+  }
+
+  @ExceptionHandler
+  ProblemDetail reused(RequestIdReusedException e) {
+    ProblemDetail problem =
+        ProblemDetail.forStatusAndDetail(HttpStatus.UNPROCESSABLE_CONTENT, e.getMessage());
+    problem.setProperty("firstOutcome", e.firstOutcome());
+    return problem;
+  }
+
+  @ExceptionHandler(AlreadyAppliedException.class)
+  ResponseEntity<Void> alreadyApplied() {
+    return ResponseEntity.noContent().build();
   }
 
   @ExceptionHandler

@@ -42,6 +42,14 @@ public interface AsyncTable<V> {
     return delete(key, null);
   }
 
+  /** See {@link Table#erase}. */
+  CompletableFuture<Void> erase(String key, @Nullable RequestId id);
+
+  /** See {@link Table#erase}. */
+  default CompletableFuture<Void> erase(String key) {
+    return erase(key, null);
+  }
+
   /** See {@link Table#compareAndSet}. */
   CompletableFuture<Boolean> compareAndSet(
       String key, @Nullable V expected, @Nullable V value, @Nullable RequestId id);

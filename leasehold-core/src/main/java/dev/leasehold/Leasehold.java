@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write ends in one of these ways: it returns (applied and durable), or it throws {@link
  * RefusedException}, {@link UpdateFailedException}, {@link NotAppliedException} or {@link
- * OutcomeUnknownException}. Only the last leaves open whether it happened. An argument past one of
- * the {@link Limits} throws {@link IllegalArgumentException} at once, from asynchronous calls too.
+ * OutcomeUnknownException}. Only the last leaves open whether it happened. A retry can also throw
+ * {@link AlreadyAppliedException} or {@link RequestIdReusedException}, which say that it has run.
+ * An argument past one of the {@link Limits} throws {@link IllegalArgumentException} at once, from
+ * asynchronous calls too.
  */
 public interface Leasehold extends AutoCloseable {
   /** Returns a builder with safe defaults. Only the coordinators' addresses are required. */
@@ -91,6 +93,18 @@ public interface Leasehold extends AutoCloseable {
       Transaction<A, R> transaction, List<? extends TableKey<?>> keys, A argument) {
     return transactAsync(transaction, keys, argument, null);
   }
+
+  /**
+   * Says what became of a request, without running it or moving its keys. A read that begins after
+   * it has said {@link RequestOutcome#APPLIED} shows the request's effect.
+   *
+   * @param keys all of the keys of the request's call
+   * @throws NotAppliedException if no answer came in time
+   */
+  RequestOutcome outcomeOf(RequestId id, TableKey<?>... keys);
+
+  /** The asynchronous form of {@link #outcomeOf}. */
+  CompletableFuture<RequestOutcome> outcomeOfAsync(RequestId id, TableKey<?>... keys);
 
   /**
    * Whether this process holds a valid lease now. Suits a readiness probe, not a liveness probe.

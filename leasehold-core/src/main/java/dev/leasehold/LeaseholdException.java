@@ -8,6 +8,8 @@ public abstract sealed class LeaseholdException extends RuntimeException
         NotAppliedException,
         OutcomeUnknownException,
         UpdateFailedException,
+        AlreadyAppliedException,
+        RequestIdReusedException,
         CodecException {
   private static final long serialVersionUID = 1;
 

@@ -20,5 +20,11 @@ public final class Limits {
   /** The most keys in one {@code getAll}. */
   public static final int MAX_GET_ALL_KEYS = 10_000;
 
+  /**
+   * The largest result of an {@code update} that is kept for retries. See {@link
+   * AlreadyAppliedException}. The results of commands and transactions are kept whole.
+   */
+  public static final int MAX_REMEMBERED_UPDATE_BYTES = 256;
+
   private Limits() {}
 }

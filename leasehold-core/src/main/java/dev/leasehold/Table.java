@@ -64,6 +64,21 @@ public interface Table<V> {
   }
 
   /**
+   * Removes the key, and also the results and reasons that are kept for retries of its earlier
+   * requests. No command, query or new backup shows them afterwards. Such a retry still does not
+   * run twice; one that was applied throws {@link AlreadyAppliedException}. What a transaction
+   * returned is kept with each of its keys, until all are erased.
+   *
+   * @throws UpdateFailedException if the store cannot erase, as while its servers run 0.3.0
+   */
+  void erase(String key, @Nullable RequestId id);
+
+  /** See {@link #erase(String, RequestId)}. */
+  default void erase(String key) {
+    erase(key, null);
+  }
+
+  /**
    * Replaces the value if it equals {@code expected} (arrays by content); returns whether it did.
    */
   boolean compareAndSet(
@@ -79,7 +94,10 @@ public interface Table<V> {
   /**
    * Replaces the value with what {@code update} makes of it, and returns the new value. The
    * function runs in this process. It must be quick and pure, since it may run more than once; one
-   * result takes effect. It may throw {@link RefusedException}.
+   * result takes effect. It may throw {@link RefusedException}. If it makes a blocking call, or
+   * waits for an asynchronous one, that throws {@link IllegalStateException}.
+   *
+   * @throws AlreadyAppliedException on a retry, if the first result was large and is replaced
    */
   @Nullable V update(String key, UnaryOperator<@Nullable V> update, @Nullable RequestId id);
 

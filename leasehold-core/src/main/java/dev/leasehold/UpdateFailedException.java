@@ -3,8 +3,8 @@ package dev.leasehold;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The write is at fault, and nothing changed: its function threw, its value could not be decoded or
- * stored, or its request id was used before with other arguments. A plain retry will not help.
+ * The write is at fault, and nothing changed: its function threw, or its value could not be decoded
+ * or stored. A plain retry will not help.
  */
 public final class UpdateFailedException extends LeaseholdException {
   private static final long serialVersionUID = 1;

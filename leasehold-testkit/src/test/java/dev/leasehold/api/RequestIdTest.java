@@ -10,8 +10,9 @@ import dev.leasehold.Codecs;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
+import dev.leasehold.RequestIdReusedException;
+import dev.leasehold.RequestOutcome;
 import dev.leasehold.Transfer;
-import dev.leasehold.UpdateFailedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -59,7 +60,9 @@ class RequestIdTest extends ClusterTest {
   void anIdThatIsReusedWithOtherArgumentsIsAnError() {
     a.banks().apply("k", ADD, 5L, order);
     assertThatThrownBy(() -> b.banks().apply("k", ADD, 6L, order))
-        .isInstanceOf(UpdateFailedException.class)
+        .isInstanceOfSatisfying(
+            RequestIdReusedException.class,
+            e -> assertThat(e.firstOutcome()).isEqualTo(RequestOutcome.APPLIED))
         .hasMessageContaining("other arguments");
     assertThat(a.banks().get("k")).isEqualTo(5);
     assertThat(a.banks().apply("another key", ADD, 6L, order)).isEqualTo(6);

@@ -52,12 +52,14 @@ final class BlockingTable<V> implements Table<V> {
 
   @Override
   public @Nullable V get(String key) {
+    gate.requireMayBlock();
     V value = local(key);
     return value != Entry.HIDDEN ? value : gate.await(orders.get(key));
   }
 
   @Override
   public Map<String, V> getAll(Collection<String> keys) {
+    gate.requireMayBlock();
     Map<String, V> found = new LinkedHashMap<>();
     FutureTable.parts(gate, orders, keys).forEach(part -> read(part, found));
     return found;
@@ -101,6 +103,11 @@ final class BlockingTable<V> implements Table<V> {
   @Override
   public void delete(String key, @Nullable RequestId id) {
     gate.await(orders.delete(key, id));
+  }
+
+  @Override
+  public void erase(String key, @Nullable RequestId id) {
+    gate.await(orders.erase(key, id));
   }
 
   @Override

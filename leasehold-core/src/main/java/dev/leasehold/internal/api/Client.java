@@ -5,11 +5,13 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
+import dev.leasehold.RequestOutcome;
 import dev.leasehold.Stats;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
+import dev.leasehold.internal.caller.OutcomeOp;
 import dev.leasehold.internal.owner.Entries;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Leasehold} that a service holds. */
@@ -85,6 +88,30 @@ public final class Client implements Leasehold {
       List<? extends TableKey<?>> named,
       A argument,
       @Nullable RequestId id) {
+    List<Key> keys = keys(named);
+    return orders(named.get(0)).invoke(procedure, keys, argument, id);
+  }
+
+  @Override
+  public RequestOutcome outcomeOf(RequestId id, TableKey<?>... keys) {
+    return gate.await(outcomeOrder(id, keys));
+  }
+
+  @Override
+  public CompletableFuture<RequestOutcome> outcomeOfAsync(RequestId id, TableKey<?>... keys) {
+    return gate.async(outcomeOrder(id, keys));
+  }
+
+  private Order<RequestOutcome, RequestOutcome> outcomeOrder(RequestId id, TableKey<?>[] named) {
+    Objects.requireNonNull(id, "id");
+    if (named.length == 0) {
+      throw new IllegalArgumentException("A request id is scoped to its keys, so name them");
+    }
+    List<Key> keys = keys(List.of(named));
+    return new Order<>(done -> new OutcomeOp(id, keys, done), Function.identity(), 0, null);
+  }
+
+  private List<Key> keys(List<? extends TableKey<?>> named) {
     if (named.isEmpty() || named.size() > Limits.MAX_TRANSACTION_KEYS) {
       throw new IllegalArgumentException(
           "A transaction takes 1 to " + Limits.MAX_TRANSACTION_KEYS + " keys, not " + named.size());
@@ -97,7 +124,7 @@ public final class Client implements Leasehold {
       }
       keys.add(key);
     }
-    return orders(named.get(0)).invoke(procedure, keys, argument, id);
+    return keys;
   }
 
   private Orders<?> orders(TableKey<?> key) {

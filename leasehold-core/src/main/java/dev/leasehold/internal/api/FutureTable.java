@@ -40,7 +40,7 @@ final class FutureTable<V> implements AsyncTable<V> {
       return CompletableFuture.failedFuture(e);
     }
     return value != Entry.HIDDEN
-        ? CompletableFuture.completedFuture(value)
+        ? NoWaitFuture.guard(CompletableFuture.completedFuture(value))
         : gate.async(orders.get(key));
   }
 
@@ -51,13 +51,13 @@ final class FutureTable<V> implements AsyncTable<V> {
     for (List<String> part : parts(gate, orders, keys)) {
       all = all.thenCompose(found -> read(part, found));
     }
-    return all;
+    return NoWaitFuture.guard(all);
   }
 
   private CompletableFuture<Map<String, V>> read(List<String> keys, Map<String, V> found) {
     List<CompletableFuture<@Nullable V>> reads = keys.stream().map(this::get).toList();
     return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
-        .thenApply(unused -> addPresent(found, keys, i -> reads.get(i).join()));
+        .thenApply(unused -> addPresent(found, keys, i -> reads.get(i).getNow(null)));
   }
 
   /** Checks a {@code getAll}'s keys, and divides them into parts that the gate has room for. */
@@ -99,6 +99,11 @@ final class FutureTable<V> implements AsyncTable<V> {
   @Override
   public CompletableFuture<Void> delete(String key, @Nullable RequestId id) {
     return gate.async(orders.delete(key, id));
+  }
+
+  @Override
+  public CompletableFuture<Void> erase(String key, @Nullable RequestId id) {
+    return gate.async(orders.erase(key, id));
   }
 
   @Override

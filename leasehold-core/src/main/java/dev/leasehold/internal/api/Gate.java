@@ -1,7 +1,9 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.Codec;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.Stats;
 import dev.leasehold.internal.actor.Clock;
@@ -11,9 +13,8 @@ import dev.leasehold.internal.caller.Router;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.peer.Stamp;
-import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.value.UserCode;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import java.util.Iterator;
 import java.util.List;
@@ -33,7 +34,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Where calls cross from their callers' threads to the engine's, within the in-flight limit. */
@@ -79,8 +79,9 @@ public final class Gate {
     return open.get();
   }
 
-  /** Stamps a write. The parts tell one request from another that reuses a caller's id. */
-  Stamp stamp(@Nullable RequestId id, String kind, List<Key> keys, Value... parts) {
+  /** Stamps a write. All but the id are its {@link Arguments}. */
+  Stamp stamp(
+      @Nullable RequestId id, String call, List<Key> keys, Codec<?> codec, Value... values) {
     if (id == null) {
       return new Stamp(
           new RequestId("", member, sequence.incrementAndGet(), clock.wallMillis()), false, 0);
@@ -89,32 +90,42 @@ public final class Gate {
       throw new IllegalArgumentException(
           "Request id " + id + " is dated more than an hour ahead of this machine's clock");
     }
-    CRC32C digest = new CRC32C();
-    digest.update(
-        Wire.toBytes(
-            out -> {
-              Wire.putString(out, kind);
-              Wire.putList(out, keys, Encodings::putKey);
-              Wire.putList(out, List.of(parts), Value::put);
-            }));
-    return new Stamp(id, true, digest.getValue() + 1);
+    return new Stamp(id, true, new Arguments(call, keys, codec, List.of(values)).fingerprint());
+  }
+
+  /** Whether this process has registered other code under a procedure's name and version. */
+  boolean hasNamesakeOf(Procedure<?, ?> procedure) {
+    for (Procedure<?, ?> registered : context.settings.procedures()) {
+      if (registered.version() == procedure.version()
+          && registered.name().equals(procedure.name())) {
+        return registered != procedure && !registered.equals(procedure);
+      }
+    }
+    return false;
   }
 
   <A, T> CompletableFuture<T> async(Order<A, T> order) {
-    return submit(order, order.decode(), CallbackPool.forCall(context.settings.callbacks())).future;
+    Executor callbacks = CallbackPool.forCall(context.settings.callbacks());
+    return NoWaitFuture.guard(submit(order, order::result, callbacks).future);
   }
 
   /** Makes a call and waits. The answer is decoded on the caller's thread. */
   <A, T> T await(Order<A, T> order) {
-    return order.decode().apply(await(begin(order)));
+    return order.result(await(begin(order)));
   }
 
   <A> Pending<A, A> begin(Order<A, ?> order) {
+    requireMayBlock();
+    return submit(order, Function.identity(), Runnable::run);
+  }
+
+  /** Every blocking call asks, also one that the heap can answer, so that none works by luck. */
+  void requireMayBlock() {
+    UserCode.forbidWaiting();
     if (mustNotBlock.getAsBoolean()) {
       throw new IllegalStateException(
-          "An update, a command or a callback on the engine's thread must not make a blocking call");
+          "A callback on the engine's thread must not make a blocking call");
     }
-    return submit(order, Function.identity(), Runnable::run);
   }
 
   /** The engine ends each call in time. The wait has its own limit in case the engine hangs. */

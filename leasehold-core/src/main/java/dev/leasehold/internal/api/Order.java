@@ -1,5 +1,6 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.internal.caller.Completion;
 import dev.leasehold.internal.caller.Op;
 import dev.leasehold.internal.peer.Stamp;
@@ -14,4 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param stamp null unless it is a write
  */
 record Order<A, T>(
-    Function<Completion<A>, Op> op, Function<A, T> decode, int bytes, @Nullable Stamp stamp) {}
+    Function<Completion<A>, Op> op, Function<A, T> decode, int bytes, @Nullable Stamp stamp) {
+  /** Decodes the engine's answer. A write has committed by now, whatever its codec throws. */
+  T result(A answer) {
+    try {
+      return decode.apply(answer);
+    } catch (RuntimeException | Error e) {
+      if (stamp == null) {
+        throw e;
+      }
+      throw new AlreadyAppliedException(
+          "The write took effect, but this process cannot decode its result", e);
+    }
+  }
+}

@@ -63,8 +63,14 @@ final class Orders<V> {
     return set(key(name), Value.ABSENT, id);
   }
 
+  Order<Value, Void> erase(String name, @Nullable RequestId id) {
+    Key key = key(name);
+    Stamp stamp = gate.stamp(id, "=erase", List.of(key), codec);
+    return new Order<>(done -> WriteOp.erasing(key, codec, stamp, done), unused -> null, 0, stamp);
+  }
+
   private Order<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
-    Stamp stamp = gate.stamp(id, "=set", List.of(key), value);
+    Stamp stamp = gate.stamp(id, "=set", List.of(key), codec, value);
     if (value.bytes() != null && codec.keepsUnknownFields()) {
       return run(
           key,
@@ -93,7 +99,7 @@ final class Orders<V> {
     Key key = key(name);
     Value before = Value.encode(codec, expected);
     Value after = Value.encode(codec, value);
-    Stamp stamp = gate.stamp(id, "=compareAndSet", List.of(key), before, after);
+    Stamp stamp = gate.stamp(id, "=compareAndSet", List.of(key), codec, before, after);
     return run(
         key,
         stamp,
@@ -123,7 +129,7 @@ final class Orders<V> {
     Key key = key(name);
     return run(
         key,
-        gate.stamp(id, "=update", List.of(key)),
+        gate.stamp(id, "=update", List.of(key), codec),
         0,
         value -> value.decode(codec),
         cells -> {
@@ -138,10 +144,14 @@ final class Orders<V> {
       Procedure<A, R> procedure, List<Key> keys, A argument, @Nullable RequestId id) {
     Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
     Value encoded = Value.encode(procedure.argument(), argument);
-    Stamp stamp = gate.stamp(id, procedure.name(), keys, encoded);
+    Stamp stamp = gate.stamp(id, procedure.name(), keys, procedure.argument(), encoded);
     WriteOp.Invocation invocation = new WriteOp.Invocation(procedure, encoded, keys);
+    boolean here = gate.hasNamesakeOf(procedure);
     return new Order<>(
-        done -> WriteOp.invoking(invocation, codec, stamp, done),
+        done ->
+            here
+                ? WriteOp.invokingHere(invocation, codec, stamp, done)
+                : WriteOp.invoking(invocation, codec, stamp, done),
         result -> result.decode(procedure.result()),
         encoded.size(),
         stamp);

@@ -6,7 +6,6 @@ import dev.leasehold.internal.caller.Completion;
 import dev.leasehold.internal.peer.Stamp;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +83,9 @@ final class Pending<A, T> implements Completion<A> {
     gate.leave(weight, failure);
     try {
       executor.execute(complete);
-    } catch (RejectedExecutionException e) {
-      // The user's executor has shut down, and the caller must hear the outcome all the same.
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The user's executor has shut down or cannot start a thread, and the caller must hear the
+      // outcome all the same.
       complete.run();
     }
     return true;

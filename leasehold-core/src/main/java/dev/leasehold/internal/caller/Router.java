@@ -334,6 +334,12 @@ public final class Router {
     return ops.size() + reads.held() + writes.held();
   }
 
+  /** Ends the calls that have begun, each as in doubt, since a turn has thrown. */
+  public void failAll() {
+    ops.forEach(op -> op.inDoubt = true);
+    ops.forEach(op -> giveUp(op, "An internal error ended the call on " + op.key));
+  }
+
   /** Ends every call, since the member is closing. */
   public void giveUpAll() {
     ops.forEach(op -> giveUp(op, "The member closed during the call on " + op.key));

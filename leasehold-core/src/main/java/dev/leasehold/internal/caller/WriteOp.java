@@ -13,6 +13,7 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.value.Effect;
@@ -51,6 +52,10 @@ public final class WriteOp extends Op {
   private @Nullable Throwable cause;
   private @Nullable Runnable afterAttempt;
   private boolean turnedRound;
+  private boolean erases;
+
+  /** The results of earlier attempts that may have landed. */
+  private List<Value> sentInDoubt = List.of();
 
   private WriteOp(
       Key key,
@@ -70,6 +75,26 @@ public final class WriteOp extends Op {
   public static WriteOp invoking(
       Invocation invocation, Codec<?> codec, Stamp stamp, Completion<Value> completion) {
     return new WriteOp(invocation.keys.get(0), codec, stamp, completion, invocation);
+  }
+
+  /** Calls a procedure in this process, whatever the owner has under its name. */
+  public static WriteOp invokingHere(
+      Invocation invocation, Codec<?> codec, Stamp stamp, Completion<Value> completion) {
+    WriteOp op = invoking(invocation, codec, stamp, completion);
+    op.runHere(invocation);
+    return op;
+  }
+
+  private void runHere(Invocation call) {
+    logic = Logic.of(call.procedure, call.argument);
+    carriedBytes = call.argument.size();
+  }
+
+  public static WriteOp erasing(
+      Key key, Codec<?> codec, Stamp stamp, Completion<Value> completion) {
+    WriteOp op = new WriteOp(key, codec, stamp, completion, null);
+    op.erases = true;
+    return op;
   }
 
   public static WriteOp running(
@@ -143,6 +168,9 @@ public final class WriteOp extends Op {
 
   @Override
   Ask ask(Router router, Member owner) {
+    if (erases) {
+      return new Ask.Erase(stamp);
+    }
     if (swap != null) {
       return swap;
     }
@@ -160,13 +188,7 @@ public final class WriteOp extends Op {
       }
     }
     return new Ask.Run(
-        stamp,
-        call.procedure.name(),
-        call.procedure.version(),
-        call.argument,
-        call.keys,
-        loans,
-        local ? logic : null);
+        stamp, Signature.of(call.procedure), call.argument, call.keys, loans, local ? logic : null);
   }
 
   /** Whether its code is too slow on this value for the engine's thread. */
@@ -206,6 +228,10 @@ public final class WriteOp extends Op {
 
   private Value send(
       Router router, Member owner, long lastWrite, Effect effect, boolean endsReservation) {
+    if (inDoubt && swap != null) {
+      sentInDoubt = new ArrayList<>(sentInDoubt);
+      sentInDoubt.add(swap.result());
+    }
     Value after = effect.values().get(0);
     boolean applied = effect.outcome() == Receipt.Outcome.APPLIED;
     swap =
@@ -230,25 +256,25 @@ public final class WriteOp extends Op {
     } else if (result == Result.Plain.CONFLICT) {
       attempt(router);
     } else if (result == Result.Plain.NO_PROCEDURE && invocation != null) {
-      logic = Logic.of(invocation.procedure, invocation.argument);
-      carriedBytes = invocation.argument.size();
+      runHere(invocation);
       attempt(router);
+    } else if (result == Result.Plain.NO_PROCEDURE && erases) {
+      reject(
+          router,
+          "This store cannot erase " + key + ". If it is being upgraded, finish that first");
     } else if (result == Result.Plain.FORGOTTEN) {
       inDoubt = true;
       router.giveUp(
           this, "The request is too old to tell whether it has run, so it was not run again");
-    } else if (result == Result.Plain.ID_REUSED) {
-      reject(router, "Request id " + stamp.id() + " was used on " + key + " with other arguments");
+    } else if (Endings.covers(result)) {
+      router.end(this);
+      Endings.tell(completion, stamp, result, sentInDoubt);
     } else if (result == Result.Plain.TOO_LARGE) {
-      String reason =
+      reject(
+          router,
           "A transaction's values and results may hold at most "
               + Limits.MAX_TRANSACTION_BYTES
-              + " bytes";
-      if (inDoubt) {
-        router.giveUp(this, reason);
-      } else {
-        reject(router, reason);
-      }
+              + " bytes");
     } else {
       throw unexpected(result);
     }
@@ -273,7 +299,12 @@ public final class WriteOp extends Op {
     }
   }
 
+  /** Ends a write that left no receipt. An earlier copy that is in doubt may have run. */
   private void reject(Router router, String reason) {
+    if (inDoubt) {
+      router.giveUp(this, reason);
+      return;
+    }
     router.end(this);
     completion.fail(new UpdateFailedException(reason, null));
   }

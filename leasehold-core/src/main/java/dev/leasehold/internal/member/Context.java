@@ -32,6 +32,9 @@ public final class Context {
   private @Nullable Locator locator;
   private @Nullable Store store;
   private long lastNumber;
+  private long retentionMillis = Long.MAX_VALUE;
+  private int failures;
+  private boolean muted;
 
   public Context(Env env, MemberSettings settings) {
     this.env = env;
@@ -72,9 +75,35 @@ public final class Context {
   public void send(Address to, PeerMessage message) {
     if (isSelf(to)) {
       toSelf.add(message);
-    } else {
+    } else if (!muted) {
       env.send(to, message);
     }
+  }
+
+  /** Runs a clean-up after a turn has thrown. Nothing that it concludes reaches a caller. */
+  public void afterFailure(Runnable cleanUp) {
+    failures++;
+    muted = true;
+    try {
+      cleanUp.run();
+    } finally {
+      muted = false;
+      toSelf.clear();
+    }
+  }
+
+  /** Counts the turns that have thrown. A reply to a call from before the last must be ignored. */
+  public int failures() {
+    return failures;
+  }
+
+  /** Returns how long the cluster keeps receipts. */
+  public long retentionMillis() {
+    return retentionMillis;
+  }
+
+  public void retainFor(long millis) {
+    retentionMillis = millis;
   }
 
   /** Sends a message that may wait for other traffic to the same member. */

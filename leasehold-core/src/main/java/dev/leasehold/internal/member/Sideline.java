@@ -2,6 +2,7 @@ package dev.leasehold.internal.member;
 
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.value.Effect;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -22,7 +23,7 @@ public final class Sideline {
 
   private record Run(Supplier<Effect> code, BooleanSupplier wanted, Consumer<Effect> then) {}
 
-  private static final class Worker extends Thread {
+  private static final class Worker extends FastThreadLocalThread {
     Worker(Runnable work) {
       super(work, "leasehold-sideline");
       setDaemon(true);

@@ -74,6 +74,7 @@ final class Committer {
     int showOldMillis = batch.loans.isEmpty() ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
     Commit commit = new Commit(context.self().id(), context.nextNumber(), showOldMillis, writes);
     context.count(Counters.Counter.COMMITS);
+    int failures = context.failures();
     batch.sentNanos = context.now();
     batch.call =
         context
@@ -81,6 +82,9 @@ final class Committer {
             .commit(
                 commit,
                 landed -> {
+                  if (context.failures() != failures) {
+                    return;
+                  }
                   if (!landed) {
                     rejected.run();
                     return;
@@ -103,6 +107,7 @@ final class Committer {
         version + 1,
         context.store().takesPatches() ? stored : null,
         draft.value,
-        context.env.clock().wallMillis());
+        context.env.clock().wallMillis(),
+        context.store().canErase());
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.internal.receipt.Ledger;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 

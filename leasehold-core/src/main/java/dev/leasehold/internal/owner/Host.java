@@ -239,6 +239,11 @@ public final class Host {
     ownership.dropAll();
   }
 
+  /** Ends the jobs that no key knows of. */
+  public void dropJobs() {
+    jobs.answerAll(Result.Plain.GONE);
+  }
+
   /** Runs what is due, and returns whether there was anything. */
   public boolean advance() {
     return dispatcher.advance();

@@ -56,6 +56,10 @@ final class Jobs {
     }
   }
 
+  void answerAll(Result result) {
+    waiting.forEach(job -> answer(job, result));
+  }
+
   void addLoan(Job job, Borrowed borrowed) {
     notePossession(job);
     job.loans.add(borrowed);

@@ -8,6 +8,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.receipt.Ledger;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
@@ -85,6 +86,9 @@ final class Ownership {
   }
 
   private void claimed(Work work, Store.Claim claim) {
+    if (work.dropped) {
+      return;
+    }
     work.taking = null;
     Row row = claim.row();
     if (row == null) {

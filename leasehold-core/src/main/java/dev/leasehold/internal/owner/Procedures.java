@@ -35,15 +35,14 @@ final class Procedures {
 
   /** Returns the code for a call that this process {@linkplain #canRun can run}. */
   Logic logic(Ask.Run run) {
-    Procedure<?, ?> procedure = find(run);
-    return procedure == null
-        ? Objects.requireNonNull(run.logic())
-        : Logic.of(procedure, run.argument());
+    return run.logic() != null
+        ? run.logic()
+        : Logic.of(Objects.requireNonNull(find(run)), run.argument());
   }
 
   private @Nullable Procedure<?, ?> find(Ask.Run run) {
-    for (Procedure<?, ?> procedure : byName.getOrDefault(run.procedure(), List.of())) {
-      if (procedure.version() == run.version()) {
+    for (Procedure<?, ?> procedure : byName.getOrDefault(run.procedure().name(), List.of())) {
+      if (run.procedure().fits(procedure, run.keys().size())) {
         return procedure;
       }
     }

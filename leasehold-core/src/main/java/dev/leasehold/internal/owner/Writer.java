@@ -7,6 +7,8 @@ import dev.leasehold.internal.member.Sideline;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.receipt.ArchiveCache;
+import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
@@ -56,18 +58,22 @@ final class Writer {
       // A retry that is answered from its receipt writes nothing, and must free the key too.
       work.swapDueNanos = 0;
     }
+    List<Draft> drafts = drafts(job, work);
     if (job.archived != null) {
       // The commit that stored it may be so new that its owner still shows the value from before.
       // A commit of our own lands only once no owner does.
-      commit(job, replay(write.stamp(), job.archived), 0, work);
+      commit(job, Receipts.replay(write.stamp(), job.archived, drafts.get(0).value), 0, work);
       return;
     }
-    List<Draft> drafts = drafts(job, work);
     if (!isFirstRun(job, write.stamp(), drafts, work)) {
       return;
     }
     if (write instanceof Ask.Swap swap) {
       swap(job, swap, Objects.requireNonNull(work));
+      return;
+    }
+    if (write instanceof Ask.Erase) {
+      erase(job, write.stamp(), Objects.requireNonNull(work));
       return;
     }
     List<Codec<?>> codecs = new ArrayList<>(drafts.size());
@@ -135,6 +141,22 @@ final class Writer {
         Result.Plain.OK);
   }
 
+  private void erase(Job job, Stamp stamp, Work work) {
+    if (!context.store().canErase()) {
+      jobs.answer(job, Result.Plain.NO_PROCEDURE);
+      return;
+    }
+    work.draft().ledger.erase();
+    Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(Value.ABSENT), Value.ABSENT, null);
+    record(
+        job,
+        stamp,
+        List.of(work.draft()),
+        effect,
+        work,
+        new Result.Done(effect.outcome(), Value.ABSENT, null));
+  }
+
   private void record(
       Job job, Stamp stamp, List<Draft> drafts, Effect effect, @Nullable Work work, Result result) {
     long resultBytes = (long) effect.result().size() * drafts.size();
@@ -150,7 +172,7 @@ final class Writer {
       // A retry looks at all of its keys, so one receipt would do; a caller's id is on each key so
       // that its reuse is noticed on any of them.
       if (stamp.supplied() || draft.key.equals(job.key())) {
-        draft.ledger.add(receipt, stamp.supplied());
+        draft.ledger.add(receipt, stamp.supplied(), draft.value);
       }
     }
     if (work != null) {
@@ -189,15 +211,15 @@ final class Writer {
         Batch newest = work == null ? null : work.open != null ? work.open : work.sent;
         jobs.giveBackLoans(job);
         if (newest == null) {
-          jobs.answer(job, replay(stamp, receipt));
+          jobs.answer(job, Receipts.replay(stamp, receipt, draft.value));
         } else {
-          newest.await(job, replay(stamp, receipt));
+          newest.await(job, Receipts.replay(stamp, receipt, draft.value));
         }
         return false;
       }
     }
     for (Draft draft : drafts) {
-      if (draft.ledger.needsLookup(stamp.id(), wallMillis)) {
+      if (draft.ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
         lookUp(job, stamp, draft, work);
         return false;
       }
@@ -222,12 +244,16 @@ final class Writer {
                 draft.key,
                 stamp.id(),
                 found -> {
+                  if (job.answered) {
+                    return;
+                  }
                   job.onAnswer = null;
                   unpin.run();
                   job.archived = found.receipt();
                   if (job.archived != null) {
                     resume.accept(job);
-                  } else if (stamp.id().issuedAtMillis() <= found.horizonMillis()) {
+                  } else if (Receipts.isTooLate(
+                      stamp, found, context.env.clock().wallMillis(), context.retentionMillis())) {
                     jobs.answer(job, Result.Plain.FORGOTTEN);
                   } else {
                     archive.noteAbsent(stamp.id(), mark);
@@ -247,16 +273,6 @@ final class Writer {
       bytes += value.size();
     }
     return bytes;
-  }
-
-  private static Result replay(Stamp stamp, Receipt receipt) {
-    boolean reused =
-        stamp.fingerprint() != 0
-            && receipt.fingerprint() != 0
-            && stamp.fingerprint() != receipt.fingerprint();
-    return reused
-        ? Result.Plain.ID_REUSED
-        : new Result.Done(receipt.outcome(), Value.of(receipt.result()), null);
   }
 
   /** Returns the job's keys, in its caller's order. */

@@ -14,19 +14,24 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Ask {
   void put(ByteBuf out);
 
+  /** Returns what an owner of release 0.3.0 is asked in its place. */
+  default Ask plain() {
+    return this;
+  }
+
   static Ask get(ByteBuf in) {
     int kind = in.readUnsignedByte();
     return switch (kind) {
       case Run.KIND ->
           new Run(
               Stamp.get(in),
-              Wire.getString(in),
-              (int) Wire.getNumber(in),
+              Signature.get(in),
               Value.get(in),
               Wire.getList(in, Encodings::getKey),
               Wire.getList(in, Loan::get),
               null);
       case Swap.KIND -> Swap.get(in);
+      case Erase.KIND -> new Erase(Stamp.get(in));
       default -> Wire.getEnum(in.readerIndex(in.readerIndex() - 1), Plain.ALL);
     };
   }
@@ -67,8 +72,7 @@ public sealed interface Ask {
    */
   record Run(
       Stamp stamp,
-      String procedure,
-      int version,
+      Signature procedure,
       Value argument,
       List<Key> keys,
       List<Loan> loans,
@@ -77,10 +81,14 @@ public sealed interface Ask {
     static final int KIND = 64;
 
     @Override
+    public Ask plain() {
+      return new Run(stamp.plain(), procedure, argument, keys, loans, logic);
+    }
+
+    @Override
     public void put(ByteBuf out) {
       Stamp.put(out.writeByte(KIND), stamp);
-      Wire.putString(out, procedure);
-      Wire.putNumber(out, version);
+      Signature.put(out, procedure);
       Value.put(out, argument);
       Wire.putList(out, keys, Encodings::putKey);
       Wire.putList(out, loans, Loan::put);
@@ -105,6 +113,11 @@ public sealed interface Ask {
     static final int KIND = 65;
 
     @Override
+    public Ask plain() {
+      return new Swap(stamp.plain(), after, endsReservation, outcome, value, result);
+    }
+
+    @Override
     public void put(ByteBuf out) {
       Stamp.put(out.writeByte(KIND), stamp);
       out.writeLong(after).writeBoolean(endsReservation).writeByte(outcome.ordinal());
@@ -123,6 +136,22 @@ public sealed interface Ask {
       Value value = Value.get(in);
       return new Swap(
           stamp, after, endsReservation, outcome, value, in.readBoolean() ? value : Value.get(in));
+    }
+  }
+
+  /** Deletes the value, and the results in the key's receipts. */
+  record Erase(Stamp stamp) implements Write {
+    static final int KIND = 66;
+
+    /** An owner that cannot erase hands the key to the caller, which can. */
+    @Override
+    public Ask plain() {
+      return Plain.TAKE;
+    }
+
+    @Override
+    public void put(ByteBuf out) {
+      Stamp.put(out.writeByte(KIND), stamp);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.leasehold.internal.peer;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
@@ -68,6 +69,23 @@ public sealed interface PeerMessage extends Message {
     static final int TAG = 16;
 
     @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_4)
+          ? this
+          : new Forward(
+              call,
+              sequence,
+              fromMember,
+              toMember,
+              key,
+              confirmed,
+              wantsKey,
+              load,
+              budgetMillis,
+              ask.plain());
+    }
+
+    @Override
     public int tag() {
       return TAG;
     }
@@ -89,6 +107,11 @@ public sealed interface PeerMessage extends Message {
   /** The answer to a {@link Forward}. */
   record Response(long call, Result result) implements PeerMessage {
     static final int TAG = 17;
+
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_4) ? this : new Response(call, result.plain());
+    }
 
     @Override
     public int tag() {

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Result {
   void put(ByteBuf out);
 
+  /** Returns what a caller of release 0.3.0 is told in its place. */
+  default Result plain() {
+    return this;
+  }
+
   static Result get(ByteBuf in) {
     int kind = in.readUnsignedByte();
     return switch (kind) {
@@ -20,6 +25,8 @@ public sealed interface Result {
       case Done.KIND -> new Done(Encodings.getOutcome(in), Value.get(in), null);
       case Reserved.KIND -> new Reserved(in.readLong(), Value.get(in));
       case Lent.KIND -> new Lent(Loan.get(in));
+      case Reused.KIND -> new Reused(Encodings.getOutcome(in));
+      case ResultGone.KIND -> new ResultGone(Value.get(in));
       case Redirect.KIND ->
           new Redirect(
               in.readBoolean() ? Member.get(in) : null, in.readBoolean(), in.readBoolean());
@@ -46,7 +53,7 @@ public sealed interface Result {
     NO_LEASE,
     /** The request is too old to tell whether it has run. */
     FORGOTTEN,
-    /** The request id has a receipt for other arguments. */
+    /** {@link Reused}, as release 0.3.0 says it. */
     ID_REUSED,
     TOO_LARGE;
 
@@ -114,6 +121,36 @@ public sealed interface Result {
         Member.put(out, owner);
       }
       out.writeBoolean(confirmed).writeBoolean(inDoubt);
+    }
+  }
+
+  /** The request id has a receipt for other arguments, and that request ended so. */
+  record Reused(Receipt.Outcome first) implements Result {
+    static final int KIND = 69;
+
+    @Override
+    public Result plain() {
+      return Plain.ID_REUSED;
+    }
+
+    @Override
+    public void put(ByteBuf out) {
+      out.writeByte(KIND).writeByte(first.ordinal());
+    }
+  }
+
+  /** The write was applied earlier. Only a digest of its result is kept, or nothing if erased. */
+  record ResultGone(Value digest) implements Result {
+    static final int KIND = 70;
+
+    @Override
+    public Result plain() {
+      return Plain.FORGOTTEN;
+    }
+
+    @Override
+    public void put(ByteBuf out) {
+      Value.put(out.writeByte(KIND), digest);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.leasehold.internal.peer;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.wire.Wire;
 import io.netty.buffer.ByteBuf;
 
@@ -9,7 +10,7 @@ import io.netty.buffer.ByteBuf;
  * What makes a write happen once.
  *
  * @param supplied the caller gave the id, so it may come again long after it was answered
- * @param fingerprint a digest of the arguments if the id was supplied; otherwise 0
+ * @param fingerprint of the arguments if the id was supplied; see {@link Fingerprints}
  */
 public record Stamp(RequestId id, boolean supplied, long fingerprint) {
   /**
@@ -18,6 +19,11 @@ public record Stamp(RequestId id, boolean supplied, long fingerprint) {
    */
   public boolean retriesUnknown() {
     return supplied && id.generated();
+  }
+
+  /** Returns it as an owner of release 0.3.0 can compare it. */
+  Stamp plain() {
+    return new Stamp(id, supplied, Fingerprints.plain(fingerprint));
   }
 
   static void put(ByteBuf out, Stamp stamp) {

@@ -105,6 +105,7 @@ public final class Assembly {
     if (current != null) {
       current.lease.end();
     }
+    engine.failed();
   }
 
   /** Refuses new calls, finishes those in flight, and gives up every key. It does not block. */

@@ -198,6 +198,7 @@ public final class Engine implements Actor {
 
   void joined(Lease lease, Layout layout) {
     left();
+    context.retainFor(layout.receiptRetention().toMillis());
     if (context.locator() == null) {
       context.locateWith(new Locator(lastingRpc, layout));
     }
@@ -207,6 +208,19 @@ public final class Engine implements Actor {
     lastingRpc.findLeaders();
     rpc.findLeaders();
     context.become(new Context.Incarnation(lease, directory.client));
+  }
+
+  /**
+   * Drops all state after a turn has thrown. The turn may have stopped between any two steps, such
+   * as sending a commit and noting that, so that state may tell nobody that a write did not run.
+   */
+  void failed() {
+    context.afterFailure(
+        () -> {
+          router.failAll();
+          left();
+          host.dropJobs();
+        });
   }
 
   /** Drops everything that was held under the last lease. */

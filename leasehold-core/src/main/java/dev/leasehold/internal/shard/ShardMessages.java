@@ -2,6 +2,7 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -163,6 +164,11 @@ public final class ShardMessages {
     @Override
     public int tag() {
       return RECEIPT_FOUND;
+    }
+
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_4) ? this : new ReceiptFound(Fingerprints.plain(lookup));
     }
 
     @Override

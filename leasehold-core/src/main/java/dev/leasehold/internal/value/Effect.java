@@ -21,6 +21,7 @@ public record Effect(
 
   /** Runs user code on copies of the values. Whatever it throws fails this write alone. */
   public static Effect of(Logic logic, List<? extends Codec<?>> codecs, List<Value> values) {
+    UserCode.setRunning(true);
     try {
       Sheet sheet = new Sheet(codecs, values);
       Value result = logic.run(sheet);
@@ -33,7 +34,18 @@ public record Effect(
       return new Effect(
           Receipt.Outcome.REFUSED, values, reason(String.valueOf(e.getMessage())), null);
     } catch (Throwable e) {
-      return new Effect(Receipt.Outcome.FAILED, values, reason(e.toString()), e);
+      return new Effect(Receipt.Outcome.FAILED, values, reason(describe(e)), e);
+    } finally {
+      UserCode.setRunning(false);
+    }
+  }
+
+  /** An exception's own methods are user code too. */
+  private static String describe(Throwable thrown) {
+    try {
+      return String.valueOf(thrown.toString());
+    } catch (Throwable e) {
+      return thrown.getClass().getName();
     }
   }
 

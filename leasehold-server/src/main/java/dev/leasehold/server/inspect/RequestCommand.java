@@ -3,7 +3,8 @@ package dev.leasehold.server.inspect;
 import static dev.leasehold.server.inspect.Terminal.row;
 
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.owner.Receipts;
+import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
@@ -55,8 +56,15 @@ public final class RequestCommand extends InspectCommand {
             case REFUSED -> "It ran and refused, and changed nothing.";
             case FAILED -> "It ran and threw, and changed nothing.";
           };
-      return new Verdict(
-          key, receipt.id(), Terminal.word(receipt.outcome()), meaning, receipt.result());
+      String outcome = Terminal.word(receipt.outcome());
+      if (!Fingerprints.lacksResult(receipt)) {
+        return new Verdict(key, receipt.id(), outcome, meaning, receipt.result());
+      }
+      String why =
+          receipt.result() == null
+              ? " Its result was erased with the key."
+              : " It returned a large value, which is not kept.";
+      return new Verdict(key, receipt.id(), outcome, meaning + why, null);
     }
 
     @Override

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
 import dev.leasehold.Limits;
+import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.TableKey;
 import dev.leasehold.UpdateFailedException;
-import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
@@ -108,9 +108,9 @@ class GameScenarioTest extends Stage {
   void anIdThatIsReusedWithOtherArgumentsChangesNothing() {
     Request original = purchase();
     cluster.await(b, original, order("17"));
-    Answer reused = finished(purchase().call(c.leasehold(), order("17")).handle(Answer::of)).join();
-    assertThat(reused.outcome()).isEqualTo(Outcome.FAILED);
-    assertThat(reused.text()).contains("with other arguments");
+    assertThatThrownBy(finished(purchase().call(c.leasehold(), order("17")))::join)
+        .hasCauseInstanceOf(RequestIdReusedException.class)
+        .hasMessageContaining("with other arguments, and that request took effect");
     assertThat(read(c)).containsExactly(first, original.number());
   }
 }

@@ -1,8 +1,9 @@
-package dev.leasehold.internal.owner;
+package dev.leasehold.internal.receipt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class LedgerTest {
   private static final long NOW = 1_800_000_000_000L;
+  private static final long DAY = TimeUnit.DAYS.toMillis(1);
   private static final Key KEY = new Key("players", "ada");
   private static final Value VALUE = Value.of(new byte[1000]);
 
@@ -36,9 +38,13 @@ class LedgerTest {
   }
 
   private Commit.Write commit(long wallMillis) {
-    Commit.Write write = ledger.seal(KEY, 1, 1, null, VALUE, wallMillis);
+    Commit.Write write = ledger.seal(KEY, 1, 1, null, VALUE, wallMillis, true);
     ledger.committed();
     return write;
+  }
+
+  private static boolean needsLookup(Ledger ledger, RequestId id, long wallMillis) {
+    return ledger.needsLookup(new Stamp(id, !id.generated(), 0), wallMillis, DAY);
   }
 
   private static Ledger reload(Commit.Write write) {
@@ -54,7 +60,8 @@ class LedgerTest {
     int patches = 0;
     for (int version = 1; version <= 20_000; version++) {
       Value after = Value.of(edit(before.bytes(), random));
-      Commit.Write write = Ledger.decode(stored, before).seal(KEY, 1, version, before, after, NOW);
+      Commit.Write write =
+          Ledger.decode(stored, before).seal(KEY, 1, version, before, after, NOW, true);
       if (write.isPatch()) {
         patches++;
         assertThat(write.margins().fill(write.row().value(), whole)).isEqualTo(after.bytes());
@@ -91,18 +98,19 @@ class LedgerTest {
     byte[] changed = VALUE.bytes().clone();
     changed[10] = 1;
     Value next = Value.of(changed);
-    Commit.Write first = ledger.seal(KEY, 1, 1, VALUE, VALUE, NOW);
+    Commit.Write first = ledger.seal(KEY, 1, 1, VALUE, VALUE, NOW, true);
     assertThat(first.isPatch()).isFalse();
-    Commit.Write second = reload(first).seal(KEY, 1, 2, VALUE, next, NOW);
+    Commit.Write second = reload(first).seal(KEY, 1, 2, VALUE, next, NOW, true);
     assertThat(second.margins()).isEqualTo(new Margins(10, 989));
     assertThat(second.row().value()).containsExactly(1);
-    assertThat(reload(first).seal(KEY, 1, 2, null, next, NOW).row().value()).isEqualTo(changed);
+    assertThat(reload(first).seal(KEY, 1, 2, null, next, NOW, true).row().value())
+        .isEqualTo(changed);
   }
 
   @Test
   void aReceiptFollowsTheRowUntilItIsSettled() {
     Receipt receipt = generated(1, NOW);
-    ledger.add(receipt, false);
+    ledger.add(receipt, false, VALUE);
     assertThat(reload(commit(NOW)).find(receipt.id()))
         .usingRecursiveComparison()
         .isEqualTo(receipt);
@@ -113,7 +121,7 @@ class LedgerTest {
   @Test
   void anUpdatesResultIsNotStoredTwice() {
     RequestId id = generated(1, NOW).id();
-    ledger.add(new Receipt(id, 0, Receipt.Outcome.APPLIED, VALUE.bytes()), false);
+    ledger.add(new Receipt(id, 0, Receipt.Outcome.APPLIED, VALUE.bytes()), false, VALUE);
     Commit.Write write = commit(NOW);
     assertThat(write.row().ledger()).hasSizeLessThan(50);
     assertThat(reload(write).find(id).result()).isEqualTo(VALUE.bytes());
@@ -122,54 +130,54 @@ class LedgerTest {
   @Test
   void aCallersIdIsLookedUpOnlyIfItCouldBeInTheArchive() {
     Receipt receipt = supplied("order-1", NOW, 1);
-    ledger.add(receipt, true);
+    ledger.add(receipt, true, VALUE);
     Commit.Write write = commit(NOW);
     assertThat(write.archive()).containsExactly(receipt);
-    assertThat(ledger.needsLookup(supplied("order-2", NOW - 1, 1).id(), NOW)).isFalse();
-    assertThat(reload(write).needsLookup(receipt.id(), NOW)).isTrue();
-    assertThat(reload(write).needsLookup(supplied("order-3", NOW + 1, 1).id(), NOW)).isFalse();
+    assertThat(needsLookup(ledger, supplied("order-2", NOW - 1, 1).id(), NOW)).isFalse();
+    assertThat(needsLookup(reload(write), receipt.id(), NOW)).isTrue();
+    assertThat(needsLookup(reload(write), supplied("order-3", NOW + 1, 1).id(), NOW)).isFalse();
   }
 
   @Test
   void aLookupStopsCountingOnceAReceiptThatItCouldHaveMissedIsDropped() {
     Receipt twin = supplied("order-1", NOW, 1);
     ledger.archive().noteAbsent(twin.id(), ledger.archive().mark());
-    ledger.add(twin, true);
-    ledger.add(supplied("order-2", NOW, 2 << 20), true);
+    ledger.add(twin, true, VALUE);
+    ledger.add(supplied("order-2", NOW, 2 << 20), true, VALUE);
     commit(NOW);
     assertThat(ledger.find(twin.id())).isNull();
-    assertThat(ledger.needsLookup(twin.id(), NOW)).isTrue();
+    assertThat(needsLookup(ledger, twin.id(), NOW)).isTrue();
   }
 
   @Test
   void anOldReceiptLeavesTheRowForTheArchive() {
     Receipt old = generated(1, NOW);
     long later = NOW + TimeUnit.MINUTES.toMillis(11);
-    ledger.add(old, false);
-    ledger.add(generated(2, later), false);
+    ledger.add(old, false, VALUE);
+    ledger.add(generated(2, later), false, VALUE);
     Commit.Write write = commit(later);
     assertThat(write.archive()).containsExactly(old);
     Ledger reloaded = reload(write);
     assertThat(reloaded.find(old.id())).isNull();
-    assertThat(reloaded.needsLookup(old.id(), NOW)).isTrue();
-    assertThat(reloaded.needsLookup(generated(3, NOW + 1).id(), later)).isFalse();
+    assertThat(needsLookup(reloaded, old.id(), NOW)).isTrue();
+    assertThat(needsLookup(reloaded, generated(3, NOW + 1).id(), later)).isFalse();
   }
 
   @Test
   void anOwnersClockThatIsFarAheadDropsNothing() {
     Receipt receipt = generated(1, NOW);
-    ledger.add(receipt, false);
+    ledger.add(receipt, false, VALUE);
     assertThat(reload(commit(NOW + TimeUnit.DAYS.toMillis(1))).find(receipt.id())).isNotNull();
   }
 
   @Test
   void aRowStaysSmallWhenNobodySettles() {
     for (int i = 1; i <= 50_000; i++) {
-      ledger.add(generated(i, NOW), false);
+      ledger.add(generated(i, NOW), false, VALUE);
     }
     Commit.Write write = commit(NOW);
     assertThat(write.row().ledger()).hasSizeLessThan(130 << 10);
-    assertThat(reload(write).needsLookup(generated(1, NOW).id(), NOW)).isTrue();
+    assertThat(needsLookup(reload(write), generated(1, NOW).id(), NOW)).isTrue();
   }
 
   @Test
@@ -177,7 +185,9 @@ class LedgerTest {
     int batch = 2048;
     for (int i = 1; i <= 10 * batch; i++) {
       ledger.add(
-          new Receipt(generated(i, NOW).id(), 0, Receipt.Outcome.APPLIED, new byte[24]), false);
+          new Receipt(generated(i, NOW).id(), 0, Receipt.Outcome.APPLIED, new byte[24]),
+          false,
+          VALUE);
       ledger.settle(generated(i - 3 * batch, NOW).id());
       if (i % batch == 0) {
         assertThat(commit(NOW).archive()).isEmpty();
@@ -188,12 +198,12 @@ class LedgerTest {
   @Test
   void unsettledReceiptsLeaveACrowdedRowForTheArchive() {
     for (int i = 1; i <= 100; i++) {
-      ledger.add(generated(i, NOW), false);
+      ledger.add(generated(i, NOW), false, VALUE);
     }
-    ledger.add(generated(101, NOW + 5_000), false);
+    ledger.add(generated(101, NOW + 5_000), false, VALUE);
     Commit.Write write = commit(NOW + 5_000);
     assertThat(write.archive()).hasSize(93);
-    assertThat(reload(write).needsLookup(generated(1, NOW).id(), NOW + 5_000)).isTrue();
+    assertThat(needsLookup(reload(write), generated(1, NOW).id(), NOW + 5_000)).isTrue();
   }
 
   @Test

@@ -1,7 +1,10 @@
-package dev.leasehold.internal.owner;
+package dev.leasehold.internal.receipt;
 
+import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
@@ -12,10 +15,13 @@ import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +33,18 @@ import org.jspecify.annotations.Nullable;
  * asked for later goes to the store's archive instead. A mark says when to look there. It is the
  * issue time of a request, so no clock decides whether a request runs twice.
  *
+ * <p>An update returns the key's whole value. If that is large, the archive gets only its digest.
+ * In the row it stays whole, since an owner of release 0.3.0 may read it there; the positions of
+ * such receipts come last in the encoding, where that release does not look.
+ *
  * <p>The value's {@link Margins} follow the receipts, if it has any, so that a borrower or the next
  * owner can send a patch too. A ledger that lacks them costs one whole write.
  */
-final class Ledger {
+public final class Ledger {
   private static final int FORMAT = 1;
   private static final long QUIET_ROW_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
-  /** A caller's id of this age is looked up in any case, so that the store's horizon applies. */
+  /** A retry of this age is looked up in any case, so that the store's horizon applies. */
   private static final long FRESH_MILLIS = 30_000;
 
   private static final int FEW_RECEIPTS = 8;
@@ -70,29 +80,45 @@ final class Ledger {
 
   private @Nullable ArchiveCache archive;
   private Margins margins = Margins.NONE;
+  private boolean erasing;
+
+  /** The receipts, in the row or not yet sent to the archive, that hold a large value. */
+  private @Nullable Set<RequestId> largeUpdates;
 
   /** Returns the ledger of a row that has none: its past is known only as far as the store's. */
-  static byte[] blank(long horizonMillis) {
+  public static byte[] blank(long horizonMillis) {
     Ledger ledger = new Ledger();
     ledger.archivedUpToMillis = horizonMillis;
     return ledger.encode(Value.ABSENT);
   }
 
-  @Nullable Receipt find(RequestId id) {
+  public @Nullable Receipt find(RequestId id) {
     Receipt receipt = inRow.get(id);
     return receipt != null || archive == null ? receipt : archive.find(id);
   }
 
   /** Whether a request that {@link #find} lacks could have a receipt in the store's archive. */
-  boolean needsLookup(RequestId id, long wallMillis) {
+  public boolean needsLookup(Stamp stamp, long wallMillis, long retentionMillis) {
+    if (Receipts.isPastRetention(stamp, wallMillis, retentionMillis)) {
+      return true;
+    }
+    RequestId id = stamp.id();
     boolean possible =
         id.issuedAtMillis() <= archivedEarlierMillis
             || (archive != null && archive.mayHaveDropped(id))
-            || (!id.generated() && id.issuedAtMillis() < wallMillis - FRESH_MILLIS);
+            || (stamp.supplied() && id.issuedAtMillis() < wallMillis - FRESH_MILLIS);
     return possible && (archive == null || !archive.knownAbsent(id));
   }
 
-  void add(Receipt receipt, boolean supplied) {
+  /**
+   * Records how a request ended.
+   *
+   * @param value the key's value after it. A result that is this very array is an update's.
+   */
+  public void add(Receipt receipt, boolean supplied, Value value) {
+    if (value.size() > Limits.MAX_REMEMBERED_UPDATE_BYTES && isValue(receipt, value)) {
+      noteLargeUpdate(receipt.id());
+    }
     newestMillis = Math.max(newestMillis, receipt.id().issuedAtMillis());
     if (supplied) {
       toArchive(receipt);
@@ -102,11 +128,22 @@ final class Ledger {
     }
   }
 
-  void settle(RequestId id) {
-    inRow.remove(id);
+  public void settle(RequestId id) {
+    if (inRow.remove(id) != null && largeUpdates != null) {
+      largeUpdates.remove(id);
+    }
   }
 
-  ArchiveCache archive() {
+  /** Drops the results of all earlier requests, here and, with the next commit, in the store. */
+  public void erase() {
+    inRow.values().forEach(this::toArchive);
+    inRow.clear();
+    largeUpdates = null;
+    archive().erase();
+    erasing = true;
+  }
+
+  public ArchiveCache archive() {
     if (archive == null) {
       archive = new ArchiveCache();
     }
@@ -117,9 +154,17 @@ final class Ledger {
    * Returns the key's part of a commit, after moving out of the row what would bloat it.
    *
    * @param stored the value of the version before, or null if the store takes no patches
+   * @param marks whether the store {@linkplain dev.leasehold.store.Store#canErase can erase}. Only
+   *     such a store hides the {@link Fingerprints}' marks from members that would misread them.
    */
-  Commit.Write seal(
-      Key key, long epoch, long version, @Nullable Value stored, Value value, long wallMillis) {
+  public Commit.Write seal(
+      Key key,
+      long epoch,
+      long version,
+      @Nullable Value stored,
+      Value value,
+      long wallMillis,
+      boolean marks) {
     // One wrong clock, the owner's or a caller's, must not age everyone's receipts.
     long nowMillis = Math.min(wallMillis, newestMillis);
     int mostBytes = MAX_ROW_BYTES + SMALL_RECEIPT_BYTES * recentReceipts;
@@ -133,20 +178,46 @@ final class Ledger {
       Receipt receipt = receipts.next();
       long ageMillis = nowMillis - receipt.id().issuedAtMillis();
       if (ageMillis > (inRow.size() > FEW_RECEIPTS ? CROWDED_ROW_MILLIS : QUIET_ROW_MILLIS)
-          || bytes > mostBytes) {
+          || bytes > mostBytes
+          || (value.bytes() == null && isLargeUpdate(receipt))) {
         bytes -= rowBytes(receipt, value);
         toArchive(receipt);
         receipts.remove();
       }
     }
-    Margins spared = spare(stored, value.bytes());
+    Margins spared = spare(erasing ? null : stored, value.bytes());
     byte[] sent = value.bytes();
     if (sent != null && spared.bytes() > 0) {
       sent = spared.cut(sent);
     }
     Row row = new Row(version, newestMillis, encode(value), sent);
-    return new Commit.Write(
-        key, epoch, row, archive == null ? List.of() : archive.takeUnsent(), spared);
+    List<Receipt> archived = List.of();
+    if (archive != null) {
+      archived = archive.takeUnsent();
+      archived.replaceAll(receipt -> archivedForm(receipt, marks));
+    }
+    Commit.Write write = new Commit.Write(key, epoch, row, archived, spared, erasing);
+    erasing = false;
+    return write;
+  }
+
+  private Receipt archivedForm(Receipt receipt, boolean marks) {
+    boolean large = largeUpdates != null && largeUpdates.remove(receipt.id());
+    if (!marks && !erasing) {
+      return Fingerprints.plain(receipt);
+    }
+    return large ? Receipts.digested(receipt) : receipt;
+  }
+
+  private void noteLargeUpdate(RequestId id) {
+    if (largeUpdates == null) {
+      largeUpdates = new HashSet<>();
+    }
+    largeUpdates.add(id);
+  }
+
+  private boolean isLargeUpdate(Receipt receipt) {
+    return largeUpdates != null && largeUpdates.contains(receipt.id());
   }
 
   /** Brings the margins up to date, and returns those that the write leaves out. */
@@ -166,18 +237,18 @@ final class Ledger {
   }
 
   /** Notes that the last {@link #seal} is durable. */
-  void committed() {
+  public void committed() {
     if (archive != null) {
       archive.committed();
     }
   }
 
-  Row row(long version, Value value) {
+  public Row row(long version, Value value) {
     return new Row(version, newestMillis, encode(value), value.bytes());
   }
 
   /** An update's result is the row's value until the next write, and is not stored twice. */
-  byte[] encode(Value value) {
+  public byte[] encode(Value value) {
     return Wire.toBytes(
         out -> {
           out.writeByte(FORMAT);
@@ -190,13 +261,17 @@ final class Ledger {
             Encodings.putReceipt(
                 out.writeBoolean(isValue), isValue ? withResult(receipt, null) : receipt);
           }
-          if (margins.bytes() > 0) {
+          boolean anyLarge = largeUpdates != null && !largeUpdates.isEmpty();
+          if (margins.bytes() > 0 || anyLarge) {
             Encodings.putMargins(out, margins);
+          }
+          if (anyLarge) {
+            putLargeUpdates(out);
           }
         });
   }
 
-  static Ledger decode(byte[] bytes, Value value) {
+  public static Ledger decode(byte[] bytes, Value value) {
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
     int format = in.readUnsignedByte();
     if (format != FORMAT) {
@@ -213,7 +288,20 @@ final class Ledger {
       ledger.inRow.put(receipt.id(), isValue ? withResult(receipt, value.bytes()) : receipt);
     }
     ledger.margins = in.isReadable() ? Encodings.getMargins(in) : Margins.NONE;
+    if (in.isReadable()) {
+      List<RequestId> ids = List.copyOf(ledger.inRow.keySet());
+      BitSet.valueOf(Wire.getBytes(in)).stream().forEach(at -> ledger.noteLargeUpdate(ids.get(at)));
+    }
     return ledger;
+  }
+
+  private void putLargeUpdates(ByteBuf out) {
+    BitSet positions = new BitSet(inRow.size());
+    int position = 0;
+    for (Receipt receipt : inRow.values()) {
+      positions.set(position++, isLargeUpdate(receipt));
+    }
+    Wire.putBytes(out, positions.toByteArray());
   }
 
   private void toArchive(Receipt receipt) {

@@ -1,4 +1,4 @@
-package dev.leasehold.internal.owner;
+package dev.leasehold.internal.receipt;
 
 import dev.leasehold.RequestId;
 import java.util.BitSet;

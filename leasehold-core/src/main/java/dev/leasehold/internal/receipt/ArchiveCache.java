@@ -1,4 +1,4 @@
-package dev.leasehold.internal.owner;
+package dev.leasehold.internal.receipt;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Receipt;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The receipts that a busy key has lately sent to the archive, and the ids that it lately failed to
  * find there. With it a hot key needs no look-up for a fresh id, and never pauses for one.
  */
-final class ArchiveCache {
+public final class ArchiveCache {
   private static final int MAX_BYTES = 1 << 20;
   private static final int RECEIPT_BYTES = 200;
   private static final int MAX_ABSENT = 4096;
@@ -38,6 +38,13 @@ final class ArchiveCache {
 
   @Nullable Receipt find(RequestId id) {
     return receipts.get(id);
+  }
+
+  /** Keeps only the ids and outcomes, as the store will. */
+  void erase() {
+    receipts.replaceAll((id, receipt) -> receipt.erased());
+    unsent.replaceAll(Receipt::erased);
+    bytes = (long) RECEIPT_BYTES * receipts.size();
   }
 
   List<Receipt> takeUnsent() {
@@ -66,11 +73,11 @@ final class ArchiveCache {
   }
 
   /** Returns how many of this cache's receipts a look-up that begins now is sure to see. */
-  long mark() {
+  public long mark() {
     return durable;
   }
 
-  void noteAbsent(RequestId id, long mark) {
+  public void noteAbsent(RequestId id, long mark) {
     absent.put(id, mark);
     if (absent.size() > MAX_ABSENT) {
       absent.remove(absent.keySet().iterator().next());

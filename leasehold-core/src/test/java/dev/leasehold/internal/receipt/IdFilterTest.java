@@ -1,4 +1,4 @@
-package dev.leasehold.internal.owner;
+package dev.leasehold.internal.receipt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

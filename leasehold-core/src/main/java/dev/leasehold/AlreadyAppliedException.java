@@ -1,0 +1,23 @@
+package dev.leasehold;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write <b>took effect</b>, once, and is durable, but its result cannot be returned. Treat it
+ * as a success, and read the key if you need its value. There are three causes:
+ *
+ * <ul>
+ *   <li>It is a retry of an {@link Table#update update} that returned more than {@link
+ *       Limits#MAX_REMEMBERED_UPDATE_BYTES} bytes, and the key has changed since.
+ *   <li>It is a retry, and the key has been {@linkplain Table#erase erased} since.
+ *   <li>This process cannot decode the result. That failure is the cause.
+ * </ul>
+ */
+public final class AlreadyAppliedException extends LeaseholdException {
+  private static final long serialVersionUID = 1;
+
+  /** Creates one with the reason. */
+  public AlreadyAppliedException(String reason, @Nullable Throwable cause) {
+    super(reason, cause, true);
+  }
+}

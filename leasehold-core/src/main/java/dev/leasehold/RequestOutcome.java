@@ -1,0 +1,22 @@
+package dev.leasehold;
+
+/** What became of a request id; see {@link Leasehold#outcomeOf}. */
+public enum RequestOutcome {
+  /** It took effect, once. A retry changes nothing more. */
+  APPLIED,
+
+  /** Its function threw {@link RefusedException}. It changed nothing, and no retry will. */
+  REFUSED,
+
+  /** It ended in {@link UpdateFailedException}. It changed nothing, and no retry will. */
+  FAILED,
+
+  /**
+   * It has not run so far. A call that is still under way may yet run it, so retry under the same
+   * id, never under a new one.
+   */
+  NOT_SO_FAR,
+
+  /** It may have taken effect. The id is older than the receipts that are kept. */
+  UNKNOWN
+}

@@ -1,0 +1,55 @@
+package dev.leasehold.internal.peer;
+
+import dev.leasehold.Command;
+import dev.leasehold.Procedure;
+import dev.leasehold.Transfer;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** Names a procedure between processes. A command and a transfer of one name are not the same. */
+public record Signature(String name, int version, Kind kind) {
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
+  /** The interface that it implements. Callers of release 0.3.0 do not say. */
+  public enum Kind {
+    UNSTATED,
+    COMMAND,
+    TRANSFER,
+    TRANSACTION;
+
+    static Kind of(Procedure<?, ?> procedure) {
+      return procedure instanceof Command
+          ? COMMAND
+          : procedure instanceof Transfer ? TRANSFER : TRANSACTION;
+    }
+  }
+
+  public static Signature of(Procedure<?, ?> procedure) {
+    return new Signature(procedure.name(), procedure.version(), Kind.of(procedure));
+  }
+
+  /** Whether a procedure of this name is the one that a call with so many keys asks for. */
+  public boolean fits(Procedure<?, ?> procedure, int keys) {
+    Kind offered = Kind.of(procedure);
+    if (procedure.version() != version || kind != Kind.UNSTATED) {
+      return procedure.version() == version && kind == offered;
+    }
+    return offered == Kind.TRANSACTION || keys == (offered == Kind.COMMAND ? 1 : 2);
+  }
+
+  /** The kind goes above the version's 32 bits, which is all that 0.3.0 reads of that number. */
+  static void put(ByteBuf out, Signature signature) {
+    Wire.putString(out, signature.name);
+    Wire.putNumber(
+        out, (long) signature.kind.ordinal() << 32 | Integer.toUnsignedLong(signature.version));
+  }
+
+  static Signature get(ByteBuf in) {
+    String name = Wire.getString(in);
+    long number = Wire.getNumber(in);
+    long kind = number >>> 32;
+    return new Signature(
+        name, (int) number, kind < KINDS.size() ? KINDS.get((int) kind) : Kind.UNSTATED);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.leasehold.internal.receipt;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.RequestOutcome;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** What a receipt, or the lack of one, says about a request. */
+public final class Receipts {
+  private static final Value ERASED_REASON =
+      Value.of("The reason was erased with the key".getBytes(StandardCharsets.UTF_8));
+
+  private Receipts() {}
+
+  /** Returns a request's receipt if the row holds it. The store's archive may have it otherwise. */
+  public static @Nullable Receipt inRow(Row row, RequestId id) {
+    return row.ledger().length == 0
+        ? null
+        : Ledger.decode(row.ledger(), Value.of(row.value())).find(id);
+  }
+
+  /**
+   * Returns the answer to a request that has a receipt.
+   *
+   * @param present the key's newest value, which may still be what an update returned
+   */
+  public static Result replay(Stamp stamp, Receipt receipt, Value present) {
+    if (!Fingerprints.match(stamp.fingerprint(), receipt.fingerprint())) {
+      return new Result.Reused(receipt.outcome());
+    }
+    Value kept = Value.of(receipt.result());
+    if (!Fingerprints.lacksResult(receipt)) {
+      return new Result.Done(receipt.outcome(), kept, null);
+    }
+    if (receipt.outcome() != Receipt.Outcome.APPLIED) {
+      return new Result.Done(receipt.outcome(), ERASED_REASON, null);
+    }
+    return isDigestOf(kept, present)
+        ? new Result.Done(receipt.outcome(), present, null)
+        : new Result.ResultGone(kept);
+  }
+
+  /** Whether a request for which the look-up found nothing is too old to be run. */
+  public static boolean isTooLate(
+      Stamp stamp, Store.Lookup lookup, long wallMillis, long retentionMillis) {
+    return stamp.id().issuedAtMillis() <= lookup.horizonMillis()
+        || isPastRetention(stamp, wallMillis, retentionMillis);
+  }
+
+  /** The store's horizon lags after an outage, so the owner's clock can also rule a retry out. */
+  static boolean isPastRetention(Stamp stamp, long wallMillis, long retentionMillis) {
+    return stamp.supplied() && stamp.id().issuedAtMillis() < wallMillis - retentionMillis;
+  }
+
+  public static RequestOutcome outcome(Receipt.Outcome stored) {
+    return switch (stored) {
+      case APPLIED -> RequestOutcome.APPLIED;
+      case REFUSED -> RequestOutcome.REFUSED;
+      case FAILED -> RequestOutcome.FAILED;
+    };
+  }
+
+  public static boolean isDigestOf(Value digest, Value result) {
+    byte[] bytes = result.bytes();
+    return digest.bytes() != null && bytes != null && Arrays.equals(digest.bytes(), digest(bytes));
+  }
+
+  /** Returns the receipt with a digest in place of its result. */
+  static Receipt digested(Receipt receipt) {
+    byte[] result = receipt.result();
+    return result == null
+        ? receipt
+        : new Receipt(
+            receipt.id(),
+            Fingerprints.markDigest(receipt.fingerprint()),
+            receipt.outcome(),
+            digest(result));
+  }
+
+  /** Two checksums with different polynomials, which processors compute at memory speed. */
+  private static byte[] digest(byte[] bytes) {
+    CRC32C first = new CRC32C();
+    CRC32 second = new CRC32();
+    first.update(bytes);
+    second.update(bytes);
+    return ByteBuffer.allocate(3 * Integer.BYTES)
+        .putInt(bytes.length)
+        .putInt((int) first.getValue())
+        .putInt((int) second.getValue())
+        .array();
+  }
+}
