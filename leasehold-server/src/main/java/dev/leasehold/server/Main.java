@@ -50,6 +50,9 @@ public final class Main {
   public static void main(String[] args) {
     // JRaft narrates each heartbeat that fails; the replicas log what an operator needs.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.com.alipay", "error");
+    // It takes a vote that the restart rule withholds for a disk's failure.
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.log.com.alipay.sofa.jraft.core.NodeImpl", "off");
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
     System.getProperties()
         .putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");

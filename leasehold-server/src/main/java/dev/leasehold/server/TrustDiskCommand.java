@@ -3,6 +3,7 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.inspect.LostData;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
@@ -40,23 +41,7 @@ final class TrustDiskCommand implements Callable<Integer> {
     }
     try (ReplicaClient client = cluster.client()) {
       for (Group group : cluster.groupsOf(server)) {
-        Address replica = group.replicaIn(server);
-        ReplicaStatus status =
-            client.status(replica).orElseThrow(() -> new IOException(replica + " does not answer"));
-        if (status.state() != ReplicaStatus.State.CATCHING_UP) {
-          System.out.println(group.name() + " has caught up, and needs no override.");
-          continue;
-        }
-        System.out.printf(
-            "%s: %s%s.%n",
-            group.name(),
-            loss(group, client.statuses(group.replicas())),
-            group.kind() == Group.Kind.SHARD
-                ? ""
-                : ", and epochs may be used twice (rebuild-coordinator has no such risk)");
-        if (acceptLoss && client.trustDisk(replica).isEmpty()) {
-          throw new IOException(replica + " does not answer");
-        }
+        override(client, group);
       }
     }
     System.out.println(
@@ -64,11 +49,55 @@ final class TrustDiskCommand implements Callable<Integer> {
     return acceptLoss ? 0 : 1;
   }
 
-  private static String loss(Group group, List<ReplicaStatus> answers) {
+  private void override(ReplicaClient client, Group group) throws IOException {
+    Address named = group.replicaIn(server);
+    List<ReplicaStatus> answers = client.statuses(group.replicas());
+    if (answers.stream().noneMatch(answer -> answer.replica().equals(named))) {
+      throw new IOException(named + " does not answer");
+    }
+    // With nobody missing and nobody leading, what stops the group is lost data, which each of its
+    // replicas has to accept.
+    boolean wholeGroup =
+        answers.size() == group.replicas().size()
+            && answers.stream().noneMatch(answer -> answer.state() == ReplicaStatus.State.LEADER);
+    List<Address> waiting =
+        answers.stream()
+            .filter(answer -> answer.state() == ReplicaStatus.State.CATCHING_UP)
+            .map(ReplicaStatus::replica)
+            .filter(replica -> wholeGroup || replica.equals(named))
+            .toList();
+    if (waiting.isEmpty()) {
+      System.out.println(group.name() + " has caught up, and needs no override.");
+      return;
+    }
+    if (LostData.hasTwoHistories(answers)) {
+      throw new IOException(
+          "The replicas of %s hold different histories, which no override can join. Move away the folders of the one that you give up, and start those servers empty"
+              .formatted(group.name()));
+    }
+    System.out.printf(
+        "%s: %s%s.%n",
+        group.name(),
+        loss(group, answers, wholeGroup),
+        group.kind() == Group.Kind.SHARD
+            ? ""
+            : ", and epochs may be used twice (rebuild-coordinator has no such risk)");
+    for (Address replica : waiting) {
+      if (acceptLoss && client.trustDisk(replica).isEmpty()) {
+        throw new IOException(replica + " does not answer");
+      }
+    }
+  }
+
+  private static String loss(Group group, List<ReplicaStatus> answers, boolean wholeGroup) {
     List<Address> silent = new ArrayList<>(group.replicas());
     answers.forEach(answer -> silent.remove(answer.replica()));
     if (silent.isEmpty() && answers.stream().allMatch(ReplicaStatus::isUnused)) {
       return "every replica is empty, so all that the group held will be lost for good. Stop every"
+          + " member first, or they will go on showing the values that they own";
+    }
+    if (wholeGroup) {
+      return "acknowledged writes that none of its disks now holds will be lost for good. Stop every"
           + " member first, or they will go on showing the values that they own";
     }
     return "if this server's disk is empty or older than when it last ran, then acknowledged writes"

@@ -10,6 +10,8 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.process.Server;
+import dev.leasehold.server.replication.ReplicaClient;
+import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -25,8 +27,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A group that comes back with every disk empty must not pass for a new one. */
+/** A group must not serve, or overwrite, anything less than the data that it once had. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LostGroupTest {
   private static final String MEMORY = "started-groups";
@@ -97,9 +101,139 @@ class LostGroupTest {
 
   /** Waits for longer than a new group takes to elect its first leader. */
   private void assertRefuses(String group) throws InterruptedException {
+    assertRefusesSaying("Every replica of " + group + " is empty");
+  }
+
+  private void assertRefusesSaying(String reason) throws InterruptedException {
     Thread.sleep(3000);
+    output.getBuffer().setLength(0);
     assertThat(run("status")).isOne();
-    assertThat(output.toString()).contains("Every replica of " + group + " is empty");
+    assertThat(output.toString()).contains(reason);
+  }
+
+  private Path aside(Address address) {
+    return root.resolve("aside-" + address.port());
+  }
+
+  /** Swaps each stopped server's folder with the one that was set aside, or with an empty one. */
+  private void swapFolders(List<Address> which) throws IOException {
+    for (Address address : which) {
+      Path spare = root.resolve("spare");
+      Files.move(data(address), spare);
+      Files.move(Files.createDirectories(aside(address)), data(address));
+      Files.move(spare, aside(address));
+    }
+  }
+
+  private void restartOnOtherFolders(List<Address> which) throws IOException {
+    stop(which);
+    swapFolders(which);
+    start(which);
+  }
+
+  private void put(String value) {
+    withTable(table -> table.update("key", old -> value));
+  }
+
+  private String get() {
+    return withTable(table -> table.get("key"));
+  }
+
+  /**
+   * Leaves "new" on two replicas, and restarts those on empty folders beside one that has "old".
+   */
+  private List<Address> hideTheMajority() throws Exception {
+    startCluster(3, 0);
+    put("old");
+
+    try (ReplicaClient client = cluster.client()) {
+      while (client.statuses(shard).stream().map(ReplicaStatus::appliedIndex).distinct().count()
+          > 1) {
+        Thread.sleep(20);
+      }
+    }
+    stop(shard.subList(2, 3));
+    put("new");
+    restartOnOtherFolders(shard.subList(0, 2));
+    start(shard.subList(2, 3));
+    assertRefusesSaying("Most replicas of shard-0 are empty");
+    return shard.subList(0, 2);
+  }
+
+  @Test
+  void aLaggingReplicaWaitsForAMajorityWhoseVolumesAreNotMounted() throws Exception {
+    restartOnOtherFolders(hideTheMajority().subList(0, 1));
+    assertThat(get()).isEqualTo("new");
+  }
+
+  @Test
+  void aFolderThatReturnsAfterItsLossWasAcceptedIsNotOverwritten() throws Exception {
+    List<Address> hidden = hideTheMajority();
+    assertThat(run("trust-disk", "--server=" + shard.get(2), "--accept-loss")).isZero();
+    assertThat(get()).isEqualTo("old");
+    servers.values().forEach(server -> server.ready().join());
+
+    restartOnOtherFolders(hidden);
+    assertRefusesSaying("hold different histories");
+    assertThat(run("trust-disk", "--server=" + shard.get(0), "--accept-loss")).isOne();
+
+    wipe(shard.subList(2, 3));
+    assertRefusesSaying("their disks are older");
+    assertThat(run("trust-disk", "--server=" + shard.get(0), "--accept-loss")).isZero();
+    assertThat(get()).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aShardWhoseDisksAreAllRolledBackServesNothing(int replicas) throws Exception {
+    startCluster(replicas, 0);
+    put("old");
+    stop(shard);
+    for (Address address : shard) {
+      Folders.copy(data(address), aside(address));
+    }
+    start(shard);
+    put("new");
+    restartOnOtherFolders(shard);
+    assertRefusesSaying("their disks are older");
+    restartOnOtherFolders(shard);
+    assertThat(get()).isEqualTo("new");
+  }
+
+  @Test
+  void theCoordinatorsWaitForTheirMajorityToo() throws Exception {
+    List<Address> coordinators = TestPorts.servers(3);
+    coordinator = coordinators.get(2);
+    cluster = ClusterFile.create(coordinators, 1, List.of());
+    cluster.write(root.resolve("cluster"));
+    start(coordinators);
+    servers.values().forEach(server -> server.ready().join());
+    restartOnOtherFolders(coordinators.subList(0, 2));
+    assertRefusesSaying("Most replicas of leases are empty");
+    assertThat(output.toString()).contains("Most replicas of directory-0 are empty");
+    restartOnOtherFolders(coordinators.subList(0, 1));
+    servers.values().forEach(server -> server.ready().join());
+  }
+
+  @Test
+  void anotherGroupsFolderIsRefused() throws Exception {
+    startCluster(1, 0);
+    stopAll();
+    Folders.delete(data(coordinator).resolve("directory-0"));
+    Folders.copy(data(coordinator).resolve("leases"), data(coordinator).resolve("directory-0"));
+    assertThatThrownBy(() -> start(List.of(coordinator))).hasMessageContaining("belongs to leases");
+  }
+
+  @Test
+  void marksOfFormatOneAreReadAndALaterOneIsRefused() throws Exception {
+    startCluster(1, 0);
+    stopAll();
+    Path file = data(coordinator).resolve("commit-marks");
+    Files.writeString(file, "format=2\n");
+    assertThatThrownBy(() -> start(List.of(coordinator))).hasMessageContaining("commit-marks");
+    Files.writeString(file, "format=1\ncommitted shard-0 8000000000000000000 7\n");
+    start(cluster.servers());
+    assertRefusesSaying("their disks are older");
   }
 
   private <R> R withTable(Function<Table<String>, R> use) {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -109,18 +110,16 @@ public final class StatusCommand extends InspectCommand {
                     group.name(),
                     replica.toString(),
                     Terminal.word(status.state()),
-                    status.term(),
+                    status.elections(),
                     status.appliedIndex(),
                     versions.get(replica)));
       }
       if (!led) {
         leaderless.add(group);
       }
-      if (group.replicas().stream().map(statuses::get).allMatch(s -> s != null && s.isUnused())) {
-        problems.add(
-            "Every replica of %s is empty. Either it is new and waits for every coordinator, or it has lost its data; its servers' logs say which, and what to do."
-                .formatted(group.name()));
-      }
+      List<ReplicaStatus> answers =
+          group.replicas().stream().map(statuses::get).filter(Objects::nonNull).toList();
+      LostData.in(group, answers).ifPresent(problems::add);
     }
     if (!leaderless.isEmpty()) {
       problems.add("No leader in " + leaderless.stream().map(Group::name).toList() + ".");

@@ -89,7 +89,8 @@ final class ServerMetrics implements MultiCollector {
               "1 if the replica leads its group",
               status.state() == ReplicaStatus.State.LEADER ? 1 : 0));
       figures.add(
-          new Figure("replica_term", "The Raft term, which each election raises", status.term()));
+          new Figure(
+              "replica_term", "The Raft term, which each election raises", status.elections()));
       figures.add(
           new Figure("replica_applied_index", "The last log entry applied", status.appliedIndex()));
       figures.addAll(answer.get().figures());

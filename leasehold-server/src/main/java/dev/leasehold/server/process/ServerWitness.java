@@ -13,6 +13,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.disk.DiskFiles;
+import dev.leasehold.server.replication.LogPosition;
 import dev.leasehold.server.replication.StartedGroups;
 import dev.leasehold.server.replication.Witness;
 import dev.leasehold.server.replication.log.DamagedDiskException;
@@ -28,17 +29,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the names of the groups that have started in a server's folder, and trades them with the
- * other servers, so that the loss of a group's disks does not take the memory of it along.
+ * Keeps the names of the groups that have started, and their {@link CommitMarks}, in a server's
+ * folder. It trades them with the other servers, so that the loss of a group's disks does not take
+ * the memory of it along.
  */
 final class ServerWitness implements Witness, Actor, Closeable {
   private static final String FILE = "started-groups";
   private static final String FORMAT = "format=1";
   private static final long TRADE_NANOS = 5000 * Timing.MILLISECOND_NANOS;
+  private static final long PROGRESS_NANOS = 1000 * Timing.MILLISECOND_NANOS;
   private static final long ASK_NANOS = 200 * Timing.MILLISECOND_NANOS;
 
   /** The shards' servers know too, in case the coordinators are empty, but need not be running. */
@@ -54,13 +59,17 @@ final class ServerWitness implements Witness, Actor, Closeable {
   private final Address self;
   private final Path file;
   private final Node node;
+  private final CommitMarks marks;
   private final List<String> witnessed;
   private final List<String> own;
   private final Set<String> started = new ConcurrentSkipListSet<>();
   private final Set<Address> answered = ConcurrentHashMap.newKeySet();
   private volatile long waitEndNanos = Long.MAX_VALUE;
+  private final AtomicBoolean progressed = new AtomicBoolean();
   private final AtomicBoolean warned = new AtomicBoolean();
+  private volatile long marksWaitEndNanos = Long.MAX_VALUE;
   private int saved;
+  private boolean newTerm;
   private long sendNanos;
 
   ServerWitness(ClusterFile cluster, Address self, Path data, Consumer<Throwable> onFailure)
@@ -83,6 +92,7 @@ final class ServerWitness implements Witness, Actor, Closeable {
     this.own =
         cluster.groupsOf(self).stream().map(Group::name).filter(witnessed::contains).toList();
     load();
+    this.marks = new CommitMarks(data);
     this.node =
         Node.bind(
             new NodeSettings("witness", Envelopes.reader(StartedGroups.READER))
@@ -104,6 +114,7 @@ final class ServerWitness implements Witness, Actor, Closeable {
 
   /** Begins to call the servers, this one among them. */
   void start() {
+    marksWaitEndNanos = Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS;
     node.start(this);
   }
 
@@ -125,14 +136,46 @@ final class ServerWitness implements Witness, Actor, Closeable {
     return started.contains(group) ? Past.STARTED : heardAll ? Past.NEW : Past.UNKNOWN;
   }
 
+  /** A group can restart while other servers are down, so it waits only a second for them. */
+  @Override
+  public @Nullable LogPosition committedBy(String group) {
+    return isAskingForMarks() ? null : marks.of(group);
+  }
+
+  private boolean isAskingForMarks() {
+    return Clock.SYSTEM.nanos() < marksWaitEndNanos && !answered.containsAll(cluster.servers());
+  }
+
+  @Override
+  public void sawCommit(String group, LogPosition position) {
+    boolean laterTerm = marks.raise(group, position);
+    if (laterTerm || !progressed.getAndSet(true)) {
+      node.env()
+          .execute(
+              () -> {
+                newTerm |= laterTerm;
+                sendNanos =
+                    laterTerm ? 0 : Math.min(sendNanos, Clock.SYSTEM.nanos() + PROGRESS_NANOS);
+              });
+    }
+  }
+
+  private StartedGroups known() {
+    return new StartedGroups(
+        Stream.concat(shardCount.addedTo(started).stream(), marks.lines().stream()).toList());
+  }
+
   @Override
   public StartedGroups exchange(StartedGroups heard) {
     takeIn(heard.names());
-    return new StartedGroups(shardCount.addedTo(started));
+    // The marks of a new term are saved at once, on this actor's thread.
+    node.env().execute(() -> {});
+    return known();
   }
 
   /** Returns whether the names came from a server with the same number of shards. */
-  private boolean takeIn(List<String> names) {
+  private boolean takeIn(List<String> lines) {
+    List<String> names = marks.takeFrom(lines);
     if (!ShardCount.differs(cluster.shards().size(), names)) {
       names.forEach(this::sawStart);
       return true;
@@ -155,7 +198,7 @@ final class ServerWitness implements Witness, Actor, Closeable {
     if (message instanceof Reply reply
         && reply.body() instanceof StartedGroups heard
         && takeIn(heard.names())) {
-      shardCount.answered(from, heard.names());
+      shardCount.answered(from, CommitMarks.without(heard.names()));
       if (answered.add(from) && answered.containsAll(cluster.coordinators())) {
         waitEndNanos = Math.min(waitEndNanos, Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS);
       }
@@ -171,13 +214,20 @@ final class ServerWitness implements Witness, Actor, Closeable {
   @Override
   public long endTurn() {
     long now = Clock.SYSTEM.nanos();
+    try {
+      marks.save(now);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     if (now >= sendNanos) {
+      progressed.set(false);
       save(List.copyOf(started));
-      StartedGroups known = new StartedGroups(shardCount.addedTo(started));
-      boolean asking = !started.containsAll(own);
-      for (Address server : asking ? cluster.servers() : cluster.coordinators()) {
+      StartedGroups known = known();
+      boolean asking = !started.containsAll(own) || isAskingForMarks();
+      for (Address server : asking || newTerm ? cluster.servers() : cluster.coordinators()) {
         node.env().send(server, new Request(0, known));
       }
+      newTerm = false;
       sendNanos = now + (asking ? ASK_NANOS : TRADE_NANOS);
     }
     return sendNanos;

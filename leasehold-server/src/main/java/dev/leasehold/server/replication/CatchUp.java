@@ -1,8 +1,10 @@
 package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.replication.log.VoteFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,13 +13,19 @@ final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
   private static final long POLL_NANOS = 40 * Timing.MILLISECOND_NANOS;
   private static final long EXPLAIN_NANOS = 5000 * Timing.MILLISECOND_NANOS;
+  private static final String REMEDY =
+      " Start the servers on their own, newest folders: nothing has been overwritten. If those are"
+          + " lost, restore a backup for a shard, or run rebuild-coordinator for the coordinator. To"
+          + " go on with what is left, stop every member and run trust-disk on one of these servers";
 
   private final Env env;
   private final ReplicaSettings settings;
   private final NodeImpl raft;
+  private final VoteFile votes;
   private final RestartRule rule;
   private final Witness witness;
   private final Runnable onCaughtUp;
+  private boolean withholding;
   private boolean done;
   private long pollNanos;
   private long explainNanos;
@@ -26,21 +34,53 @@ final class CatchUp {
       Env env,
       ReplicaSettings settings,
       NodeImpl raft,
+      VoteFile votes,
       RestartRule rule,
       Witness witness,
       Runnable onCaughtUp) {
     this.env = env;
     this.settings = settings;
     this.raft = raft;
+    this.votes = votes;
     this.rule = rule;
     this.witness = witness;
     this.onCaughtUp = onCaughtUp;
     this.explainNanos = env.clock().nanos() + EXPLAIN_NANOS;
+    // A lone replica asks nobody for a vote, so only its own can be withheld.
+    withholding = settings.replicas().size() == 1;
+    votes.withhold(withholding);
   }
 
   /** Whether this replica has no log, and has not been allowed to begin one. */
   boolean isEmpty() {
     return raft.getCurrentConf().isEmpty();
+  }
+
+  /** Obeys an operator's trust-disk. */
+  void override() {
+    RestartRule.Loss loss = rule.loss();
+    if (loss == null) {
+      // A leader of a lower term would seem rolled back at the next start.
+      raiseTerm(rule.highestTerm());
+      rule.trustDisk();
+    } else if (loss != RestartRule.Loss.OTHER_HISTORY) {
+      beginHistory();
+      rule.acceptLoss();
+    }
+  }
+
+  private void beginHistory() {
+    raiseTerm(Terms.beginHistory(env.clock().wallMillis(), rule.highestTerm()));
+  }
+
+  /** JRaft takes up the term of any request. One of these, from a later term, does nothing more. */
+  private void raiseTerm(long term) {
+    if (term > votes.getTerm()) {
+      String self = raft.getServerId().toString();
+      TimeoutNowRequest.Builder request = TimeoutNowRequest.newBuilder().setTerm(term);
+      raft.handleTimeoutNowRequest(
+          request.setGroupId(raft.getGroupId()).setServerId(self).setPeerId(self).build(), null);
+    }
   }
 
   /** Returns when another turn is needed. */
@@ -49,8 +89,16 @@ final class CatchUp {
       return Long.MAX_VALUE;
     }
     Witness.Past past = witness.pastOf(settings.group());
-    if (isEmpty() && rule.mayBeginLog(past)) {
+    rule.witnessed(past, witness.committedBy(settings.group()));
+    if (isEmpty() && rule.mayBeginLog()) {
+      if (Terms.history(votes.getTerm()) == 0) {
+        beginHistory();
+      }
       raft.resetPeers(Peers.configuration(settings.replicas()));
+    }
+    if (withholding && rule.mayLeadAlone()) {
+      withholding = false;
+      votes.withhold(false);
     }
     if (raft.isLeader(false)) {
       rule.trustDisk();
@@ -74,19 +122,32 @@ final class CatchUp {
   }
 
   private void explain(Witness.Past past) {
-    if (!isEmpty() || !rule.foundNoLog()) {
+    RestartRule.Loss loss = rule.loss();
+    if (loss == null) {
       LOG.info("{} is waiting for {}", settings.name(), rule.awaited());
-    } else if (past == Witness.Past.STARTED) {
-      LOG.error(
-          "{} does not serve: the group has run before, but every replica's data folder is empty."
-              + " Start the servers on their old folders. If those are lost, restore a backup for a"
-              + " shard, or run rebuild-coordinator for a directory partition. To go on with no"
-              + " data, stop every member and run trust-disk on one of these servers",
+    } else if (loss == RestartRule.Loss.ALL_EMPTY && past == Witness.Past.UNKNOWN) {
+      LOG.info(
+          "{} is empty, and waits for every coordinator, and a shard also for a server of every"
+              + " other shard, to say that it is new",
           settings.name());
     } else {
-      LOG.info(
-          "{} is empty, and waits for every coordinator, and a shard also for a server of every other shard, to say that it is new",
-          settings.name());
+      LOG.error("{} does not serve: {}", settings.name(), describe(loss));
     }
+  }
+
+  private String describe(RestartRule.Loss loss) {
+    return switch (loss) {
+      case ALL_EMPTY ->
+          "the group has run before, but every replica's data folder is empty." + REMEDY;
+      case MOST_EMPTY ->
+          "most replicas' data folders are empty, and the rest may lack writes." + REMEDY;
+      case ROLLED_BACK ->
+          "the group had committed " + rule.committed() + ", but no replica has it now." + REMEDY;
+      case OTHER_HISTORY ->
+          "its data and its peers' are of different histories, since the group has begun again"
+              + " without some of these folders. Each holds writes that the other lacks, and"
+              + " neither will be overwritten. Move away the folders of the history that you give"
+              + " up, and start those servers empty";
+    };
   }
 }

@@ -68,7 +68,8 @@ final class RaftCalls {
     Election<Runnable> election = null;
     if (request instanceof RequestVoteRequest vote) {
       // A pre-vote at or below the floor may go out: its answers raise this replica's term.
-      if (vote.getPreVote() ? !rule.polled() : !rule.mayVote(vote.getTerm())) {
+      LogPosition last = new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex());
+      if (!(vote.getPreVote() ? rule.mayElect(last) : rule.mayVote(vote.getTerm(), last))) {
         return;
       }
       election = electionOf(vote, peer, now);

@@ -19,7 +19,6 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.server.replication.log.VoteFile;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,7 +40,7 @@ final class RaftLink implements Actor {
   private final Env env;
   private final ReplicaSettings settings;
   private final NodeImpl raft;
-  private final VoteFile votes;
+  private final GroupFolder folder;
   private final Applier<?> applier;
   private final Executor background;
   private final RestartRule rule;
@@ -58,7 +57,7 @@ final class RaftLink implements Actor {
       Env env,
       ReplicaSettings settings,
       NodeImpl raft,
-      VoteFile votes,
+      GroupFolder folder,
       Witness witness,
       Applier<?> applier,
       Executor roleThread,
@@ -66,16 +65,15 @@ final class RaftLink implements Actor {
     this.env = env;
     this.settings = settings;
     this.raft = raft;
-    this.votes = votes;
+    this.folder = folder;
     this.applier = applier;
     this.background = background;
     long now = env.clock().nanos();
     this.rule =
-        new RestartRule(
-            settings.self(), settings.replicas(), votes.getTerm(), env.random().nextLong(), now);
+        new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);
     this.role = new RoleWatch(settings.name(), roleThread);
     this.calls = new RaftCalls(env, rule, role, this::voters);
-    this.catchUp = new CatchUp(env, settings, raft, rule, witness, applier::caughtUp);
+    this.catchUp = new CatchUp(env, settings, raft, folder.votes, rule, witness, applier::caughtUp);
   }
 
   /** The JRaft node has loaded its disk, or is about to be shut down. */
@@ -84,7 +82,7 @@ final class RaftLink implements Actor {
   }
 
   void trustDisk() {
-    rule.trustDisk();
+    catchUp.override();
   }
 
   /** During a replacement these are the new list; JRaft also counts a quorum of the old one. */
@@ -108,11 +106,14 @@ final class RaftLink implements Actor {
   }
 
   private RaftMessages.Report report(long nonce) {
+    if (folder.isBlank() && !rule.caughtUp()) {
+      return new RaftMessages.Report(nonce, false, false, 0, 0, settings.replicas());
+    }
     // If the term is the same before and after, a leader has led it throughout.
-    long termBefore = votes.getTerm();
+    long termBefore = folder.term();
     boolean leading = raft.isLeader();
     long lastIndex = raft.getLastLogIndex();
-    long term = votes.getTerm();
+    long term = folder.term();
     return new RaftMessages.Report(
         nonce,
         rule.caughtUp(),
@@ -153,7 +154,9 @@ final class RaftLink implements Actor {
   private com.google.protobuf.@Nullable Message append(
       AppendEntriesRequest request, RpcRequestClosure done) {
     if (!rule.mayFollow(request.getTerm())) {
-      return AppendEntriesResponse.newBuilder().setSuccess(false).setTerm(rule.floorTerm()).build();
+      return request.getTerm() >= rule.floorTerm()
+          ? busy("waiting for the right disks")
+          : AppendEntriesResponse.newBuilder().setSuccess(false).setTerm(rule.floorTerm()).build();
     }
     // JRaft holds every entry in memory until it is applied.
     return request.getEntriesCount() > 0 && applier.isBacklogged()
@@ -174,14 +177,15 @@ final class RaftLink implements Actor {
   }
 
   private com.google.protobuf.Message vote(RequestVoteRequest request) {
+    LogPosition last = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     // JRaft's leader can grant a pre-vote against itself, to a follower that wakes from a pause.
-    if (!rule.mayVote(request.getTerm()) || (request.getPreVote() && raft.isLeader())) {
-      long term = Math.max(rule.floorTerm(), votes.getTerm());
+    if (!rule.mayVote(request.getTerm(), last) || (request.getPreVote() && raft.isLeader())) {
+      long term = Math.max(rule.floorTerm(), folder.term());
       return RequestVoteResponse.newBuilder().setGranted(false).setTerm(term).build();
     }
     if (request.getPreVote() && catchUp.isEmpty()) {
       // JRaft would turn down a candidate that is not on its list, and it has no list yet.
-      return RequestVoteResponse.newBuilder().setGranted(true).setTerm(votes.getTerm()).build();
+      return RequestVoteResponse.newBuilder().setGranted(true).setTerm(folder.term()).build();
     }
     return request.getPreVote()
         ? raft.handlePreVoteRequest(request)

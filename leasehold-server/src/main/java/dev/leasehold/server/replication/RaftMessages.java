@@ -107,6 +107,11 @@ final class RaftMessages {
       long lastIndex,
       List<Address> replicas)
       implements Message {
+    /** A replica that is being refilled reports so too, since its copy proves nothing yet. */
+    boolean isBlank() {
+      return !caughtUp && term == 0 && lastIndex == 0;
+    }
+
     boolean isAheadOf(Report other) {
       return term != other.term ? term > other.term : lastIndex > other.lastIndex;
     }

@@ -28,6 +28,7 @@ final class Reception implements Actor {
   private static final long ELECTION_NANOS = 250 * Timing.MILLISECOND_NANOS;
 
   private static final int MOST_HELD = 20_000;
+  private static final long TELL_NANOS = 100 * Timing.MILLISECOND_NANOS;
 
   /** Completes, after {@link #leave}, once this replica does not lead and holds no call. */
   final CompletableFuture<Void> left = new CompletableFuture<>();
@@ -38,6 +39,8 @@ final class Reception implements Actor {
   private final Runnable trustDisk;
   private final ArrayDeque<Runnable> held = new ArrayDeque<>();
   private boolean leaving;
+  private LogPosition told = LogPosition.NONE;
+  private long tellNanos;
 
   Reception(RoleHost<?> host, Witness witness, Runnable trustDisk) {
     this.host = host;
@@ -129,8 +132,24 @@ final class Reception implements Actor {
         left.complete(null);
       }
     }
-    long nextNanos = host.endTurn();
+    long nextNanos = Math.min(host.endTurn(), tellWitness());
     boolean waitsForElection = host.leader() == null && (leaving || !held.isEmpty()) && holding;
     return waitsForElection ? Math.min(nextNanos, electionEndNanos()) : nextNanos;
+  }
+
+  /** Returns when there will be more to tell. */
+  private long tellWitness() {
+    LogPosition committed = host.committed();
+    if (!committed.isAheadOf(told)) {
+      return Long.MAX_VALUE;
+    }
+    long now = env.clock().nanos();
+    if (now < tellNanos && committed.term() == told.term()) {
+      return tellNanos;
+    }
+    told = committed;
+    tellNanos = now + TELL_NANOS;
+    witness.sawCommit(host.group(), committed);
+    return Long.MAX_VALUE;
   }
 }

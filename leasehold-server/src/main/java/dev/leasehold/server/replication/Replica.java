@@ -6,7 +6,6 @@ import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import dev.leasehold.server.replication.log.FileLog;
 import dev.leasehold.server.replication.log.VoteFile;
@@ -97,11 +96,10 @@ public final class Replica<T> implements AutoCloseable {
     this.settings = settings;
     this.onFailure = onFailure;
     this.pool = new RaftPool(settings.group());
-    Path folder = Folders.create(settings.folder());
-    // JRaft would make this folder without syncing its name.
-    Folders.create(settings.snapshotFolder());
+    Path folder = GroupFolder.take(settings, network.clusterId());
     VoteFile votes = new VoteFile(folder.resolve("vote"), this::fail);
     this.log = new FileLog(folder.resolve("log"), settings.segmentBytes(), pool, this::fail);
+    GroupFolder disk = new GroupFolder(folder, votes, log);
     Node bound = null;
     try {
       bound = Node.bind(network.forRole(settings, reader).onFailure(this::fail));
@@ -119,13 +117,12 @@ public final class Replica<T> implements AutoCloseable {
     ThreadPoolsFactory.registerThreadPool(name, pool);
     this.raft = new NodeImpl(name, Peers.id(settings.self()));
     this.host =
-        new RoleHost<>(
-            roleNode.env(), settings, raft, log, votes, raftNode::requireLevel, this::fail);
+        new RoleHost<>(roleNode.env(), settings, raft, disk, raftNode::requireLevel, this::fail);
     this.reception = new Reception(host, witness, this::trustDisk);
     Applier<T> applier =
         new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), pool, this::fail);
     this.link =
-        new RaftLink(raftNode.env(), settings, raft, votes, witness, applier, host.env, pool);
+        new RaftLink(raftNode.env(), settings, raft, disk, witness, applier, host.env, pool);
     this.options = new RaftSetup(settings, log, votes, this::onRaftThread, link.calls);
     options.setFsm(applier);
   }

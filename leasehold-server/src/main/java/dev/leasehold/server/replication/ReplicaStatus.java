@@ -41,9 +41,19 @@ public record ReplicaStatus(
     LEADER
   }
 
-  /** Whether the replica has seen no election since its folder was empty. */
+  /** Whether the replica's folder was empty, and it has neither voted nor caught up since. */
   public boolean isUnused() {
     return term == 0;
+  }
+
+  /** Returns the part of the term that counts elections, which is the one to show. */
+  public long elections() {
+    return Terms.elections(term);
+  }
+
+  /** Replicas with different histories hold data that cannot be merged. */
+  public long history() {
+    return Terms.history(term);
   }
 
   @Override

@@ -3,9 +3,11 @@ package dev.leasehold.server.replication;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,27 +20,69 @@ import org.jspecify.annotations.Nullable;
  *   <li>It copies a leader of at least that term up to the leader's last index, which covers every
  *       acknowledgement that the leader may still be counting. It casts no vote in that term.
  *   <li>In between, its vote counts only in a unanimous election; see {@link Election}.
- *   <li>If it is empty, it stands for election only in a group that is new; see {@link Witness}.
  * </ol>
+ *
+ * <p>That keeps every entry while only a minority of the disks is bad. Where it can be seen that
+ * more are, the replica waits for the right disks or for an operator; {@link Loss} lists the signs.
  */
 final class RestartRule {
   private final Address self;
+  private final Disk disk;
   private final long nonce;
   private final long startNanos;
   private final Map<Address, RaftMessages.Report> reports = new HashMap<>();
+  private final Set<Address> ofOtherHistory = new HashSet<>();
   private List<Address> replicas;
   private RaftMessages.@Nullable Report newestSound;
   private RaftMessages.@Nullable Report leader;
+  private Witness.Past past = Witness.Past.UNKNOWN;
+  private @Nullable LogPosition committed;
+  private LogPosition bestCandidate = LogPosition.NONE;
   private long floorTerm;
   private boolean polled;
   private boolean caughtUp;
+  private boolean lossAccepted;
 
-  RestartRule(Address self, List<Address> replicas, long storedTerm, long nonce, long nowNanos) {
+  /** What the replica has stored. */
+  interface Disk {
+    long term();
+
+    long lastIndex();
+
+    /** Whether it started empty, has begun to copy a leader, and has not caught up since. */
+    boolean isRefilling();
+
+    void setRefilling(boolean refilling);
+
+    /** A partial copy may lack what the replica once acknowledged, so it counts as nothing. */
+    default boolean isBlank() {
+      return isRefilling() || (term() == 0 && lastIndex() == 0);
+    }
+  }
+
+  /** A sign that an election or a copy could destroy committed entries. */
+  enum Loss {
+    /** Every replica is blank, and the {@link Witness} does not say that the group is new. */
+    ALL_EMPTY,
+    /** A majority is blank, so it may have committed entries that the rest never saw. */
+    MOST_EMPTY,
+    /** No candidate's log reaches what the {@link Witness} knows to have been committed. */
+    ROLLED_BACK,
+    /** This replica's log and a peer's are of different histories; see {@link Terms}. */
+    OTHER_HISTORY
+  }
+
+  RestartRule(Address self, List<Address> replicas, Disk disk, long nonce, long nowNanos) {
     this.self = self;
     this.replicas = replicas;
-    this.floorTerm = storedTerm;
+    this.disk = disk;
+    this.floorTerm = disk.term();
     this.nonce = nonce;
     this.startNanos = nowNanos;
+    if (peers().isEmpty()) {
+      polled = true;
+      bestCandidate = new LogPosition(disk.term(), disk.lastIndex());
+    }
   }
 
   RaftMessages.Poll poll() {
@@ -54,10 +98,22 @@ final class RestartRule {
     return caughtUp || early ? List.of() : peers();
   }
 
+  /** Takes what the other servers remember; {@code committed} is null while they are asked. */
+  void witnessed(Witness.Past past, @Nullable LogPosition committed) {
+    this.past = past;
+    this.committed = committed;
+  }
+
   void reported(Address from, RaftMessages.Report report) {
     if (caughtUp || report.nonce() != nonce || !peers().contains(from)) {
       return;
     }
+    if (!polled && isOfOtherHistory(report)) {
+      ofOtherHistory.add(from);
+      reports.remove(from);
+      return;
+    }
+    ofOtherHistory.remove(from);
     if (report.caughtUp() && (newestSound == null || report.isAheadOf(newestSound))) {
       // A replica may have been replaced since the cluster file or this disk was written.
       newestSound = report;
@@ -71,41 +127,75 @@ final class RestartRule {
     if (report.leading() && (leader == null || report.term() > leader.term())) {
       leader = report;
     }
+    if (polled && disk.isBlank() && !isMostEmpty()) {
+      disk.setRefilling(seesLog() || disk.lastIndex() > 0);
+    }
+  }
+
+  private boolean isOfOtherHistory(RaftMessages.Report report) {
+    return disk.lastIndex() > 0
+        && report.lastIndex() > 0
+        && Math.min(disk.term(), report.term()) > 0
+        && Terms.history(disk.term()) != Terms.history(report.term());
   }
 
   /** A peer that is catching up may have forgotten too, so it counts only if all have answered. */
   private boolean meetsEveryQuorum() {
-    List<RaftMessages.Report> heard =
-        peers().stream().map(reports::get).filter(Objects::nonNull).toList();
-    long sound = heard.stream().filter(RaftMessages.Report::caughtUp).count();
-    return heard.size() == peers().size() || sound > (replicas.size() - 1) / 2;
+    long sound = heard().stream().filter(RaftMessages.Report::caughtUp).count();
+    return heard().size() == peers().size() || sound > (replicas.size() - 1) / 2;
+  }
+
+  private boolean seesLog() {
+    return heard().stream().anyMatch(report -> report.lastIndex() > 0);
+  }
+
+  private boolean isMostEmpty() {
+    long blankPeers = heard().stream().filter(RaftMessages.Report::isBlank).count();
+    return disk.isBlank() && seesLog() && 1 + blankPeers > replicas.size() / 2;
   }
 
   void applied(long index) {
-    if (polled && leader != null && leader.term() >= floorTerm && index >= leader.lastIndex()) {
+    if (leader != null && index >= leader.lastIndex() && mayFollow(leader.term())) {
       floorTerm = leader.term();
-      caughtUp = true;
+      trustDisk();
     }
   }
 
   /** This replica won a unanimous election, or an operator vouches for its disk. */
   void trustDisk() {
+    disk.setRefilling(false);
     polled = true;
     caughtUp = true;
   }
 
-  /** Whether the peers have been polled, and all that answered are empty. */
-  boolean foundNoLog() {
-    return (polled || peers().isEmpty())
-        && reports.values().stream().allMatch(report -> report.lastIndex() == 0);
+  /** An operator gives up what is missing. Elections still need every replica, so the best wins. */
+  void acceptLoss() {
+    lossAccepted = true;
   }
 
-  /**
-   * Whether this replica, if it is empty, may stand for its group's first election. A group that
-   * had lost its disks would show its keys as absent, and overwrite a disk that came back later.
-   */
-  boolean mayBeginLog(Witness.Past past) {
-    return foundNoLog() && (past == Witness.Past.NEW || caughtUp);
+  /** Returns what keeps this replica from going on, if that is lost data. */
+  @Nullable Loss loss() {
+    if (isExcused()) {
+      return null;
+    } else if (!polled) {
+      return ofOtherHistory.isEmpty() ? null : Loss.OTHER_HISTORY;
+    } else if (isMostEmpty()) {
+      return Loss.MOST_EMPTY;
+    } else if (disk.isBlank() && !seesLog()) {
+      return past == Witness.Past.NEW && disk.lastIndex() == 0 ? null : Loss.ALL_EMPTY;
+    }
+    boolean led = leader != null && mayFollow(leader.term());
+    return !led && committed().isAheadOf(bestCandidate) ? Loss.ROLLED_BACK : null;
+  }
+
+  /** Whether this replica, if it has no log, may stand for its group's first election. */
+  boolean mayBeginLog() {
+    return polled && !seesLog() && (isExcused() || (past == Witness.Past.NEW && committed != null));
+  }
+
+  /** Whether a replica that has no peers may elect itself. */
+  boolean mayLeadAlone() {
+    return isExcused() || (disk.lastIndex() == 0 ? mayBeginLog() : mayElect(bestCandidate));
   }
 
   boolean polled() {
@@ -120,12 +210,48 @@ final class RestartRule {
     return floorTerm;
   }
 
-  boolean mayFollow(long term) {
-    return polled && term >= floorTerm;
+  /** Returns the highest term that this replica has heard of. */
+  long highestTerm() {
+    long reported = heard().stream().mapToLong(RaftMessages.Report::term).max().orElse(0);
+    return Math.max(Math.max(reported, disk.term()), committed().term());
   }
 
-  boolean mayVote(long term) {
-    return polled && term > floorTerm;
+  /** Returns the furthest that the other servers know the group to have committed. */
+  LogPosition committed() {
+    return Objects.requireNonNullElse(committed, LogPosition.NONE);
+  }
+
+  boolean mayFollow(long term) {
+    return polled
+        && term >= floorTerm
+        && (isExcused() || (mayJoinLog() && term >= committed().term()));
+  }
+
+  /** Whether to vote for a candidate whose log ends at {@code last}. It may be this replica. */
+  boolean mayVote(long term, LogPosition last) {
+    return mayElect(last) && term > floorTerm;
+  }
+
+  /** The same, in whatever term. */
+  boolean mayElect(LogPosition last) {
+    if (last.isAheadOf(bestCandidate)) {
+      bestCandidate = last;
+    }
+    if (!polled || isExcused()) {
+      return polled;
+    }
+    return last.index() == 0
+        ? !seesLog()
+        : mayJoinLog() && committed != null && !committed.isAheadOf(last);
+  }
+
+  /** Until it has seen the log in a report, a blank replica has not counted who else is blank. */
+  private boolean mayJoinLog() {
+    return !disk.isBlank() || (disk.isRefilling() && seesLog() && !isMostEmpty());
+  }
+
+  private boolean isExcused() {
+    return caughtUp || lossAccepted;
   }
 
   /** Says what a replica that has not caught up is waiting for. */
@@ -136,6 +262,10 @@ final class RestartRule {
     return leader == null || leader.term() < floorTerm
         ? "a leader, whose election may need every replica"
         : "the leader's entries up to " + leader.lastIndex();
+  }
+
+  private List<RaftMessages.Report> heard() {
+    return peers().stream().map(reports::get).filter(Objects::nonNull).toList();
   }
 
   private List<Address> peers() {

@@ -7,8 +7,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.wire.Level;
-import dev.leasehold.server.replication.log.FileLog;
-import dev.leasehold.server.replication.log.VoteFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,8 +28,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   private final ReplicaSettings settings;
   private final NodeImpl raft;
-  private final FileLog log;
-  private final VoteFile votes;
+  private final GroupFolder disk;
   private final Consumer<Throwable> onFailure;
   private @Nullable Role<T> role;
   private @Nullable Reign<T> reign;
@@ -53,16 +50,14 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
       Env env,
       ReplicaSettings settings,
       NodeImpl raft,
-      FileLog log,
-      VoteFile votes,
+      GroupFolder disk,
       Consumer<Level> levelRaised,
       Consumer<Throwable> onFailure) {
     this.groupLevel = new GroupLevel(env, levelRaised);
     this.env = env;
     this.settings = settings;
     this.raft = raft;
-    this.log = log;
-    this.votes = votes;
+    this.disk = disk;
     this.onFailure = onFailure;
     this.replicas = settings.replicas();
     this.succession = new Succession(env, settings, this);
@@ -117,7 +112,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     if (stopping) {
       return;
     }
-    LOG.info("{} leads in term {}", settings.name(), term);
+    LOG.info("{} leads in term {}", settings.name(), Terms.elections(term));
     leader = settings.self();
     reign = new Reign<>(term, raft, env.clock()::nanos, task -> whileLeading(term, task));
     succession.startedLeading(term);
@@ -181,6 +176,15 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     }
   }
 
+  /** Returns what this replica has committed, if it leads. No later leader's log ends before. */
+  LogPosition committed() {
+    return reign == null ? LogPosition.NONE : new LogPosition(reign.term, appliedIndex);
+  }
+
+  String group() {
+    return settings.group();
+  }
+
   boolean hasFailed() {
     return failed;
   }
@@ -203,8 +207,9 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
         !caughtUp
             ? ReplicaStatus.State.CATCHING_UP
             : reign == null ? ReplicaStatus.State.FOLLOWER : ReplicaStatus.State.LEADER;
+    long term = disk.isRefilling() ? 0 : disk.term();
     return new ReplicaStatus(
-        settings.group(), settings.self(), state, votes.getTerm(), appliedIndex, replicas);
+        settings.group(), settings.self(), state, term, appliedIndex, replicas);
   }
 
   /** Returns when another turn is needed. */
@@ -216,7 +221,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     nextTurnNanos = role().endTurn();
     if (reign != null && !succession.holdsProposals()) {
       nextTurnNanos = Math.min(nextTurnNanos, groupLevel.lead(this));
-      long unsynced = Math.max(0, appliedIndex - log.getLastLogIndex());
+      long unsynced = Math.max(0, appliedIndex - disk.lastIndex());
       nextTurnNanos = Math.min(nextTurnNanos, reign.endTurn(unsynced));
     }
     boolean wasHolding = succession.holdsCalls();

@@ -1,5 +1,7 @@
 package dev.leasehold.server.replication;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the cluster's servers remember of each other. A group whose replicas are all empty cannot
  * tell its first start from the loss of all its disks, so it asks here. Any thread may call.
@@ -13,6 +15,12 @@ public interface Witness {
   }
 
   Past pastOf(String group);
+
+  /** Returns the furthest that a group is known to have committed, or null while that is asked. */
+  @Nullable LogPosition committedBy(String group);
+
+  /** Takes a leader's word that its group has committed this far. */
+  void sawCommit(String group, LogPosition position);
 
   /** Takes in what another server knows, and returns all that this one does. */
   StartedGroups exchange(StartedGroups heard);

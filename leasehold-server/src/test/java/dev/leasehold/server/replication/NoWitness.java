@@ -8,6 +8,14 @@ final class NoWitness implements Witness {
   }
 
   @Override
+  public LogPosition committedBy(String group) {
+    return LogPosition.NONE;
+  }
+
+  @Override
+  public void sawCommit(String group, LogPosition position) {}
+
+  @Override
   public StartedGroups exchange(StartedGroups heard) {
     return heard;
   }

@@ -214,7 +214,7 @@ class ReplicaGroupTest {
 
     assertNothingLost();
 
-    // Only a replica that has run since before the replacement has the log, and so can win.
+    // Only a replica that has run since before the replacement has the newest log, and so can win.
     Address veteran =
         group.addresses.stream().filter(a -> !a.equals(successor)).findFirst().orElseThrow();
     List<Address> others = group.addresses.stream().filter(a -> !a.equals(veteran)).toList();
@@ -226,6 +226,8 @@ class ReplicaGroupTest {
       group.wipe(other);
       group.start(other);
     }
+    group.assertLeaderless();
+    others.forEach(other -> assertThat(group.client.trustDisk(other)).isPresent());
     assertNothingLost();
   }
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class RestartRuleTest {
   private static final long NONCE = 42;
+  private static final LogPosition LOG = new LogPosition(1, 5);
   private static final Address A = new Address("a", 1);
   private static final Address B = new Address("b", 1);
   private static final Address C = new Address("c", 1);
@@ -15,10 +16,143 @@ class RestartRuleTest {
   private static final Address E = new Address("e", 1);
 
   private List<Address> group = List.of(A, B, C);
+  private final MemoryDisk disk = new MemoryDisk();
   private RestartRule rule = restart(0);
 
   private RestartRule restart(long storedTerm) {
-    return new RestartRule(A, group, storedTerm, NONCE, 0);
+    disk.term = Math.max(1, storedTerm);
+    disk.lastIndex = LOG.index();
+    return start();
+  }
+
+  private RestartRule start() {
+    RestartRule started = new RestartRule(A, group, disk, NONCE, 0);
+    started.witnessed(Witness.Past.STARTED, LogPosition.NONE);
+    return started;
+  }
+
+  private void startEmpty() {
+    disk.term = 0;
+    disk.lastIndex = 0;
+    rule = start();
+  }
+
+  private void empty(Address peer) {
+    catchingUp(peer, 0);
+  }
+
+  private void restarted(Address peer, long term) {
+    rule.reported(peer, new RaftMessages.Report(NONCE, false, false, term, LOG.index(), group));
+  }
+
+  private static final class MemoryDisk implements RestartRule.Disk {
+    long term;
+    long lastIndex;
+    boolean refilling;
+
+    @Override
+    public long term() {
+      return term;
+    }
+
+    @Override
+    public long lastIndex() {
+      return lastIndex;
+    }
+
+    @Override
+    public boolean isRefilling() {
+      return refilling;
+    }
+
+    @Override
+    public void setRefilling(boolean wanted) {
+      refilling = wanted;
+    }
+  }
+
+  @Test
+  void oneEmptyReplicaIsRefilledAndCountsAsEmptyUntilItHasCaughtUp() {
+    startEmpty();
+    restarted(B, 4);
+    leader(C, 4, 10);
+    assertThat(rule.mayFollow(4)).isTrue();
+    disk.term = 4;
+    disk.lastIndex = 9;
+    assertThat(disk.isBlank()).isTrue();
+    rule.applied(10);
+    assertThat(disk.isBlank()).isFalse();
+  }
+
+  @Test
+  void anEmptyMajorityNeitherElectsNorFollowsTheSurvivor() {
+    startEmpty();
+    empty(B);
+    leader(C, 4, 10);
+    rule.applied(10);
+    assertThat(rule.loss()).isEqualTo(RestartRule.Loss.MOST_EMPTY);
+    assertThat(rule.mayVote(5, LOG)).isFalse();
+    assertThat(rule.mayFollow(4)).isFalse();
+    assertThat(rule.caughtUp()).isFalse();
+    rule.acceptLoss();
+    assertThat(rule.mayVote(5, LOG)).isTrue();
+  }
+
+  @Test
+  void aHalfRefilledReplicaDoesNotBreakAnEmptyMajority() {
+    disk.refilling = true;
+    rule = restart(4);
+    empty(B);
+    restarted(C, 4);
+    assertThat(rule.mayVote(5, LOG)).isFalse();
+  }
+
+  @Test
+  void aLogThatReturnsToAnEmptyGroupGetsNoVoteUntilMostAreBack() {
+    startEmpty();
+    empty(B);
+    empty(C);
+    assertThat(rule.mayBeginLog()).isFalse();
+    assertThat(rule.mayVote(5, LOG)).as("before its report").isFalse();
+    restarted(C, 4);
+    assertThat(rule.mayVote(5, LOG)).isFalse();
+    restarted(B, 4);
+    assertThat(rule.mayVote(5, LOG)).isTrue();
+  }
+
+  @Test
+  void twoOfFiveMayBeEmptyAndThreeMayNot() {
+    group = List.of(A, B, C, D, E);
+    startEmpty();
+    empty(B);
+    List.of(C, D, E).forEach(peer -> restarted(peer, 4));
+    assertThat(rule.mayVote(5, LOG)).isTrue();
+    empty(C);
+    assertThat(rule.mayVote(5, LOG)).isFalse();
+  }
+
+  @Test
+  void aCandidateMustReachWhatOtherServersSawCommitted() {
+    restarted(B, 4);
+    restarted(C, 4);
+    rule.witnessed(Witness.Past.STARTED, null);
+    assertThat(rule.mayVote(5, LOG)).as("while they are asked").isFalse();
+    LogPosition committed = new LogPosition(LOG.term(), LOG.index() + 1);
+    rule.witnessed(Witness.Past.STARTED, committed);
+    assertThat(rule.mayVote(5, LOG)).isFalse();
+    assertThat(rule.loss()).isEqualTo(RestartRule.Loss.ROLLED_BACK);
+    assertThat(rule.mayVote(5, committed)).isTrue();
+    assertThat(rule.loss()).isNull();
+  }
+
+  @Test
+  void aLogOfAnotherHistoryIsNeverOverwritten() {
+    long later = Terms.beginHistory(0, 4);
+    restarted(B, later);
+    leader(C, later, 10);
+    assertThat(rule.loss()).isEqualTo(RestartRule.Loss.OTHER_HISTORY);
+    assertThat(rule.mayFollow(later)).isFalse();
+    assertThat(rule.mayVote(later + 1, new LogPosition(later, 10))).isFalse();
   }
 
   private void follower(Address peer, long term) {
@@ -38,7 +172,7 @@ class RestartRuleTest {
     leader(B, 4, 10);
     rule.applied(10);
     assertThat(rule.mayFollow(4)).isFalse();
-    assertThat(rule.mayVote(5)).isFalse();
+    assertThat(rule.mayVote(5, LOG)).isFalse();
     assertThat(rule.caughtUp()).isFalse();
     assertThat(rule.awaited()).contains("c:1").doesNotContain("b:1");
   }
@@ -70,8 +204,8 @@ class RestartRuleTest {
     assertThat(rule.caughtUp()).isFalse();
     rule.applied(10);
     assertThat(rule.caughtUp()).isTrue();
-    assertThat(rule.mayVote(6)).isFalse();
-    assertThat(rule.mayVote(7)).isTrue();
+    assertThat(rule.mayVote(6, LOG)).isFalse();
+    assertThat(rule.mayVote(7, LOG)).isTrue();
     assertThat(rule.toPoll(0)).isEmpty();
   }
 
@@ -107,8 +241,8 @@ class RestartRuleTest {
   void whenAllRestartTheyMayVoteAboveEveryTermThatAnyoneHad() {
     catchingUp(B, 4);
     catchingUp(C, 6);
-    assertThat(rule.mayVote(6)).isFalse();
-    assertThat(rule.mayVote(7)).isTrue();
+    assertThat(rule.mayVote(6, LOG)).isFalse();
+    assertThat(rule.mayVote(7, LOG)).isTrue();
     assertThat(rule.caughtUp()).isFalse();
   }
 

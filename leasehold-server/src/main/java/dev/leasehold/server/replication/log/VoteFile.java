@@ -18,6 +18,7 @@ public final class VoteFile implements RaftMetaStorage {
   private final Path path;
   private final Consumer<Throwable> onFailure;
   private volatile long term;
+  private volatile boolean withheld;
   private volatile PeerId vote = PeerId.emptyPeer();
 
   /** Reads the file, or creates it; {@code onFailure} is told when a later write fails. */
@@ -33,8 +34,16 @@ public final class VoteFile implements RaftMetaStorage {
     }
   }
 
+  /** While votes are withheld none is stored, so JRaft casts none, even for itself. */
+  public void withhold(boolean votes) {
+    withheld = votes;
+  }
+
   @Override
   public boolean setTermAndVotedFor(long newTerm, PeerId newVote) {
+    if (withheld && !newVote.isEmpty()) {
+      return false;
+    }
     try (FileChannel file = DiskFiles.open(path)) {
       Sector.write(file, KIND, out -> Wire.putString(out.writeLong(newTerm), newVote.toString()));
       term = newTerm;

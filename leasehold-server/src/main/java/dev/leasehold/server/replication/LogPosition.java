@@ -1,0 +1,15 @@
+package dev.leasehold.server.replication;
+
+/** An entry's place in a log, in the order by which Raft compares candidates. */
+public record LogPosition(long term, long index) {
+  public static final LogPosition NONE = new LogPosition(0, 0);
+
+  public boolean isAheadOf(LogPosition other) {
+    return term != other.term ? term > other.term : index > other.index;
+  }
+
+  @Override
+  public String toString() {
+    return "entry " + index + " in term " + Terms.elections(term);
+  }
+}
