@@ -43,6 +43,16 @@ public interface Store extends AutoCloseable {
   Call findReceipt(Key key, RequestId id, Consumer<Lookup> reply);
 
   /**
+   * Reads a page of keys without claiming them. For each key it sees every commit that anyone could
+   * see before this call, but it need not see all keys at one moment.
+   *
+   * @throws UnsupportedOperationException if this store cannot list its keys
+   */
+  default Call scan(Scan scan, Consumer<Scan.Page> reply) {
+    throw new UnsupportedOperationException("This store cannot list its keys");
+  }
+
+  /**
    * Whether a write may leave out its value's {@link Margins}. Replies always hold whole values.
    */
   default boolean takesPatches() {

@@ -4,6 +4,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
 import java.util.List;
 import java.util.Objects;
@@ -50,7 +51,11 @@ public record StoreClient(Store store, Executor engine) {
                 new AssertionError("A reply came inside its call, or off the engine's thread"));
           }
         };
-    Objects.requireNonNull(call.apply(checked));
+    try {
+      Objects.requireNonNull(call.apply(checked));
+    } catch (UnsupportedOperationException e) {
+      reply.completeExceptionally(e);
+    }
     returned.set(true);
   }
 
@@ -68,6 +73,10 @@ public record StoreClient(Store store, Executor engine) {
 
   public Store.Lookup findReceipt(Key key, RequestId id) {
     return call(reply -> store.findReceipt(key, id, reply));
+  }
+
+  public Scan.Page scan(Scan scan) {
+    return call(reply -> store.scan(scan, reply));
   }
 
   private <T> T call(Function<Consumer<T>, Call> call) {

@@ -49,7 +49,7 @@ public final class ShardMessages {
                 new ReceiptFound(
                     new Store.Lookup(
                         in.readBoolean() ? Encodings.getReceipt(in) : null, Wire.getNumber(in)));
-            default -> null;
+            default -> ScanMessages.READER.read(tag, in);
           };
 
   private ShardMessages() {}

@@ -11,11 +11,16 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +29,7 @@ import java.util.function.Consumer;
  */
 public final class ShardedStore implements Store {
   private final List<Rpc.Group> shards;
+  private final Set<Rpc.Group> ledByOldRelease = new HashSet<>();
 
   /** Calls through {@code rpc}, whose messages and turns the caller goes on passing to it. */
   public ShardedStore(Rpc rpc, List<List<Address>> shards) {
@@ -32,24 +38,30 @@ public final class ShardedStore implements Store {
 
   @Override
   public Call claim(Key key, long epoch, Consumer<Claim> reply) {
-    return shardOf(key).call(new ClaimKey(key, epoch), m -> reply.accept(((Claimed) m).claim()));
+    return call(key, new ClaimKey(key, epoch), m -> reply.accept(((Claimed) m).claim()));
   }
 
   @Override
   public Call commit(Commit commit, Consumer<Boolean> reply) {
-    return shardOf(commit.writes().get(0).key())
-        .call(new CommitWrites(commit), m -> reply.accept(((Verdict) m).accepted()));
+    return call(
+        commit.writes().get(0).key(),
+        new CommitWrites(commit),
+        m -> reply.accept(((Verdict) m).accepted()));
   }
 
   @Override
   public Call read(Key key, Consumer<Reading> reply) {
-    return shardOf(key).call(new ReadKey(key), m -> reply.accept(((KeyRead) m).reading()));
+    return call(key, new ReadKey(key), m -> reply.accept(((KeyRead) m).reading()));
   }
 
   @Override
   public Call findReceipt(Key key, RequestId id, Consumer<Lookup> reply) {
-    return shardOf(key)
-        .call(new FindReceipt(key, id), m -> reply.accept(((ReceiptFound) m).lookup()));
+    return call(key, new FindReceipt(key, id), m -> reply.accept(((ReceiptFound) m).lookup()));
+  }
+
+  @Override
+  public Call scan(Scan scan, Consumer<Scan.Page> reply) {
+    return new MergedScan(shards, scan, reply);
   }
 
   @Override
@@ -57,10 +69,13 @@ public final class ShardedStore implements Store {
     return true;
   }
 
-  /** A shard rejects an erasure for as long as one of its replicas is of release 0.3.0. */
+  /** A shard whose leader is upgraded still rejects an erasure until its other replicas are. */
   @Override
   public boolean canErase() {
-    return true;
+    if (!ledByOldRelease.isEmpty()) {
+      ledByOldRelease.removeIf(shard -> shard.level().has(Level.V0_4));
+    }
+    return ledByOldRelease.isEmpty();
   }
 
   /** Does nothing: the transport writes each turn's messages together. */
@@ -70,6 +85,18 @@ public final class ShardedStore implements Store {
   /** Does nothing: the connections are the actor's. */
   @Override
   public void close() {}
+
+  private Call call(Key key, Message request, Consumer<Message> reply) {
+    Rpc.Group shard = shardOf(key);
+    return shard.call(
+        request,
+        answer -> {
+          if (!shard.level().has(Level.V0_4)) {
+            ledByOldRelease.add(shard);
+          }
+          reply.accept(answer);
+        });
+  }
 
   private Rpc.Group shardOf(Key key) {
     return shards.get(key.slot(shards.size()));

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -153,23 +154,27 @@ final class Database implements AutoCloseable {
         ReadOptions options =
             new ReadOptions().setFillCache(false).setIterateUpperBound(end).setSnapshot(pinned);
         RocksIterator records = rocks.newIterator(options)) {
-      records.seek(range.from);
-      List<Entry> page = Entry.page(() -> take(records));
-      // An iterator that fails looks like one that has ended.
-      records.status();
-      return page;
-    } catch (RocksDBException e) {
-      throw failure(e);
+      Storage.Cursor cursor = new RocksCursor(records);
+      cursor.seek(range.from);
+      return Entry.page(() -> take(cursor));
     }
   }
 
-  private static @Nullable Entry take(RocksIterator records) {
-    if (!records.isValid()) {
+  private static @Nullable Entry take(Storage.Cursor cursor) {
+    byte[] key = cursor.key();
+    if (key == null) {
       return null;
     }
-    Entry entry = new Entry(records.key(), records.value());
-    records.next();
+    Entry entry = new Entry(key, cursor.value());
+    cursor.next();
     return entry;
+  }
+
+  <T> T read(Function<Storage.Cursor, T> reader) {
+    try (ReadOptions options = new ReadOptions().setFillCache(false);
+        RocksIterator records = rocks.newIterator(options)) {
+      return reader.apply(new RocksCursor(records));
+    }
   }
 
   Snapshot pin() {
@@ -205,6 +210,43 @@ final class Database implements AutoCloseable {
   private UncheckedIOException failure(RocksDBException e) {
     return new UncheckedIOException(
         new IOException("The store's database in " + folder + " failed: " + e.getMessage(), e));
+  }
+
+  private final class RocksCursor implements Storage.Cursor {
+    private final RocksIterator records;
+
+    RocksCursor(RocksIterator records) {
+      this.records = records;
+    }
+
+    @Override
+    public void seek(byte[] key) {
+      records.seek(key);
+    }
+
+    @Override
+    public byte @Nullable [] key() {
+      if (records.isValid()) {
+        return records.key();
+      }
+      try {
+        // An iterator that fails looks like one that has ended.
+        records.status();
+        return null;
+      } catch (RocksDBException e) {
+        throw failure(e);
+      }
+    }
+
+    @Override
+    public byte[] value() {
+      return records.value();
+    }
+
+    @Override
+    public void next() {
+      records.next();
+    }
   }
 
   /** The keys from one up to, and not including, another. */

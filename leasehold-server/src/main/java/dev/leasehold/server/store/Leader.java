@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
@@ -22,11 +23,8 @@ import dev.leasehold.server.store.SpanMessages.Resolve;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -36,10 +34,6 @@ import org.slf4j.LoggerFactory;
 final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final long CHORES_NANOS = 200 * Timing.MILLISECOND_NANOS;
-  private static final int MOST_QUERIES = 20_000;
-
-  /** A mass takeover is taken a share at a time, so that the other keys' commits pass it. */
-  private static final int QUERIES_PER_TURN = 256;
 
   private static final int LARGE_BYTES = 64 << 10;
 
@@ -58,12 +52,11 @@ final class Leader {
   /** A large commit is slow enough to be sent again, and its copies would make it slower still. */
   private final Set<Caller> largeInLog = new HashSet<>();
 
-  private final Queue<Runnable> confirmed = new ArrayDeque<>();
+  private final Queries queries;
+  private final Scans scans;
 
   private final Claims waitingClaims = new Claims();
 
-  private List<Runnable> unconfirmed = new ArrayList<>();
-  private int queries;
   private long appliedIndex;
   private long choresNanos;
   private boolean leading = true;
@@ -88,6 +81,8 @@ final class Leader {
     this.proposals = new Proposals(log);
     this.lockWaits = new LockWaits(state, proposals, groups, env.clock());
     this.attempts = new Attempts(state, proposals, lockWaits, groups, shard, env);
+    this.queries = new Queries(log);
+    this.scans = new Scans(state, lockWaits, env);
     this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();
@@ -117,6 +112,8 @@ final class Leader {
           () ->
               new ReceiptFound(
                   state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis())));
+    } else if (request instanceof ScanKeys scan) {
+      queries.add(caller, () -> scans.add(caller, scan.scan()));
     } else if (proposals.isFull() || state.storage.congested()) {
       turnAway(caller);
     } else if (request instanceof Load load) {
@@ -229,11 +226,8 @@ final class Leader {
   }
 
   private void query(Caller caller, Key key, Supplier<Message> answer) {
-    if (queries >= MOST_QUERIES) {
-      caller.busy();
-    } else if (!isMisrouted(caller, key)) {
-      queries++;
-      unconfirmed.add(() -> answerUnlocked(caller, key, answer));
+    if (!isMisrouted(caller, key)) {
+      queries.add(caller, () -> answerUnlocked(caller, key, answer));
     }
   }
 
@@ -284,17 +278,11 @@ final class Leader {
       upkeep.run(now);
     }
     waitingClaims.release(now, this::claim, this::turnAway);
-    for (int left = QUERIES_PER_TURN; left > 0 && !confirmed.isEmpty(); left--) {
-      queries--;
-      confirmed.remove().run();
-    }
+    boolean moreQueries = queries.endTurn();
+    scans.endTurn();
     proposals.endTurn();
-    if (!unconfirmed.isEmpty()) {
-      List<Runnable> batch = unconfirmed;
-      unconfirmed = new ArrayList<>();
-      log.confirm(() -> confirmed.addAll(batch));
-    }
-    return Math.min(confirmed.isEmpty() ? choresNanos : now, rpc.endTurn());
+
+    return Math.min(moreQueries ? now : choresNanos, rpc.endTurn());
   }
 
   void resign() {

@@ -11,8 +11,10 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,40 @@ public final class MemoryStorage implements Storage {
   @Override
   public CompletableFuture<List<Entry>> scan(byte[] from, byte[] to) {
     return page(records.subMap(from, to));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> read(Function<Cursor, T> reader) {
+    return CompletableFuture.completedFuture(
+        reader.apply(
+            new Cursor() {
+              private byte @Nullable [] at;
+
+              @Override
+              public void seek(byte[] key) {
+                at = records.ceilingKey(key);
+              }
+
+              @Override
+              public byte @Nullable [] key() {
+                return at;
+              }
+
+              @Override
+              public byte[] value() {
+                return Objects.requireNonNull(records.get(at));
+              }
+
+              @Override
+              public void next() {
+                at = records.higherKey(at);
+              }
+            }));
+  }
+
+  @Override
+  public boolean canRead() {
+    return true;
   }
 
   @Override

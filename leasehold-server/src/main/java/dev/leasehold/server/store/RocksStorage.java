@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
@@ -81,7 +82,7 @@ public final class RocksStorage implements Storage {
   public void put(byte[] key, byte[] value) {
     buffer.put(key, value);
     if (buffer.bytes() >= bufferBytes) {
-      freeze();
+      freeze(true);
     }
   }
 
@@ -100,7 +101,8 @@ public final class RocksStorage implements Storage {
     return frozen.size() >= MOST_FROZEN && buffer.bytes() >= bufferBytes / 2;
   }
 
-  private void freeze() {
+  /** Hands the buffer to the worker. Unless it is to flush, RocksDB keeps the records in memory. */
+  private void freeze(boolean flush) {
     if (frozen.size() >= MOST_FROZEN || lastDrain.isDone()) {
       lastDrain.join();
     }
@@ -114,15 +116,17 @@ public final class RocksStorage implements Storage {
             () -> {
               database.write(full.entries().iterator(), range);
               frozen.remove(full);
-              database.flush();
-              deleter.watch(databaseFolder());
+              if (flush) {
+                database.flush();
+                deleter.watch(databaseFolder());
+              }
             },
             worker);
   }
 
   /** Runs work on the database when it holds all that has been written, and nothing later. */
-  private <T> CompletableFuture<T> whenDrained(Supplier<T> work) {
-    freeze();
+  private <T> CompletableFuture<T> whenDrained(boolean flush, Supplier<T> work) {
+    freeze(flush);
     CompletableFuture<T> result = lastDrain.thenApplyAsync(unused -> work.get(), worker);
     lastDrain = result;
     return result;
@@ -135,8 +139,18 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public <T> CompletableFuture<T> read(Function<Cursor, T> reader) {
+    return whenDrained(false, () -> database.read(reader));
+  }
+
+  @Override
+  public boolean canRead() {
+    return frozen.size() < MOST_FROZEN;
+  }
+
+  @Override
   public View view() {
-    CompletableFuture<Snapshot> pinned = whenDrained(() -> database.pin());
+    CompletableFuture<Snapshot> pinned = whenDrained(true, () -> database.pin());
     return new View() {
       private CompletableFuture<?> lastUse = pinned;
 
@@ -160,7 +174,7 @@ public final class RocksStorage implements Storage {
   @Override
   public Role.Snapshot snapshot() {
     Path checkpoint = folder.resolve("checkpoint-" + checkpoints++);
-    CompletableFuture<Path> taken = whenDrained(() -> database.checkpoint(checkpoint));
+    CompletableFuture<Path> taken = whenDrained(true, () -> database.checkpoint(checkpoint));
     return directory -> {
       try {
         Folders.move(taken.join(), directory);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,12 @@ public interface Storage extends AutoCloseable {
   /** Reads the first page of a range, which may miss recent changes. It excludes {@code to}. */
   CompletableFuture<List<Entry>> scan(byte[] from, byte[] to);
 
+  /** Runs {@code reader} in the background, on all the records as they are now. */
+  <T> CompletableFuture<T> read(Function<Cursor, T> reader);
+
+  /** Whether {@link #read} would return without waiting for the disk. */
+  boolean canRead();
+
   /** Returns all the records as they are now. */
   View view();
 
@@ -58,6 +65,19 @@ public interface Storage extends AutoCloseable {
 
     @Override
     void close();
+  }
+
+  /** A position among the records, in the order of their keys. */
+  interface Cursor {
+    /** Goes to the first record whose key is not less than this one. */
+    void seek(byte[] key);
+
+    /** Returns the record's key, or null at the end. */
+    byte @Nullable [] key();
+
+    byte[] value();
+
+    void next();
   }
 
   /** One record. */

@@ -11,10 +11,12 @@ import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
+import dev.leasehold.store.Scan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -286,5 +288,17 @@ class CrossShardTest {
     Key fresh = cluster.claimed(1, "fresh");
     assertThat(cluster.commit(1, cluster.claimed(0, "a"), fresh).join()).isTrue();
     assertThat(cluster.versions(fresh, b)).containsExactly(1L, 0L);
+  }
+
+  @Test
+  void aScanWaitsForAWriteThatWasAcknowledgedButIsOnlyPreparedHere() {
+    cluster.stop(body -> body instanceof Finish || body instanceof Resolve);
+    assertThat(cluster.commit(1, a, b, c).reply).isTrue();
+    List<Scan.Page> pages = new ArrayList<>();
+    cluster.store.scan(new Scan(a.table(), "", null, 10, true), pages::add);
+    cluster.pass(500);
+    assertThat(pages).isEmpty();
+    cluster.resume();
+    assertThat(pages.get(0).items()).hasSize(3);
   }
 }

@@ -1,0 +1,47 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.server.replication.ReplicatedLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** The requests that change nothing. Each waits until this replica has made sure that it leads. */
+final class Queries {
+  private static final int MOST_WAITING = 20_000;
+
+  /** A mass takeover is taken a share at a time, so that the other keys' commits pass it. */
+  private static final int MOST_IN_A_TURN = 256;
+
+  private final ReplicatedLog<?> log;
+  private final Queue<Runnable> confirmed = new ArrayDeque<>();
+  private List<Runnable> unconfirmed = new ArrayList<>();
+  private int waiting;
+
+  Queries(ReplicatedLog<?> log) {
+    this.log = log;
+  }
+
+  void add(Caller caller, Runnable answer) {
+    if (waiting >= MOST_WAITING) {
+      caller.busy();
+    } else {
+      waiting++;
+      unconfirmed.add(answer);
+    }
+  }
+
+  /** Answers this turn's share, and returns whether more could be answered at once. */
+  boolean endTurn() {
+    for (int left = MOST_IN_A_TURN; left > 0 && !confirmed.isEmpty(); left--) {
+      waiting--;
+      confirmed.remove().run();
+    }
+    if (!unconfirmed.isEmpty()) {
+      List<Runnable> batch = unconfirmed;
+      unconfirmed = new ArrayList<>();
+      log.confirm(() -> confirmed.addAll(batch));
+    }
+    return !confirmed.isEmpty();
+  }
+}

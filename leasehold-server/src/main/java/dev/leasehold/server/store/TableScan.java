@@ -1,0 +1,124 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.store.Records.RowRecord;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Scan;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Reads one page of a table from the records, off the role's thread. A table is one range, sorted
+ * by the names' lengths first. So a prefix is one range for each length, and the rest is skipped.
+ */
+final class TableScan {
+  /** Bounds the time that a page takes where most keys have no value, or none is sent. */
+  private static final int MOST_STEPS = 30_000;
+
+  private static final long MOST_BYTES_READ = 8L * Scan.PAGE_BYTES;
+  private static final byte[] NOTHING = {};
+
+  /** Sorts after every byte of UTF-8, and after every kind of record. */
+  private static final byte LAST = (byte) 0xFF;
+
+  private final Scan scan;
+  private final Storage.Cursor cursor;
+  private final byte[] table;
+  private final byte[] prefix;
+  private final List<Scan.Item> items = new ArrayList<>();
+  private long bytesRead;
+  private long bytesKept;
+
+  TableScan(Scan scan, Storage.Cursor cursor) {
+    this.scan = scan;
+    this.cursor = cursor;
+    this.table = Wire.toBytes(out -> Wire.putString(out.writeBytes(Records.KEYS), scan.table()));
+    this.prefix = scan.prefix().getBytes(StandardCharsets.UTF_8);
+  }
+
+  Scan.Page page() {
+    String after = scan.after();
+    cursor.seek(after == null ? table : past(Records.claimKey(new Key(scan.table(), after))));
+    for (int steps = 0; ; steps++) {
+      byte[] key = cursor.key();
+      if (key == null || !startsWith(key, 0, table)) {
+        return new Scan.Page(items, null);
+      }
+      ByteBuf in = Unpooled.wrappedBuffer(key).skipBytes(table.length);
+      int length = Wire.getCount(in);
+      int start = in.readerIndex();
+      if (length < prefix.length || !startsWith(key, start, prefix)) {
+        skip(key, start, length);
+        continue;
+      }
+      String name = new String(key, start, length, StandardCharsets.UTF_8);
+      take(name, key);
+      if (items.size() >= scan.limit()
+          || bytesKept >= Scan.PAGE_BYTES
+          || bytesRead >= MOST_BYTES_READ
+          || steps >= MOST_STEPS) {
+        return new Scan.Page(items, name);
+      }
+    }
+  }
+
+  /**
+   * Goes to the prefix among the names of this length or, if that is behind, to the next length.
+   */
+  private void skip(byte[] key, int start, int length) {
+    boolean ahead =
+        length >= prefix.length
+            && Arrays.compareUnsigned(key, start, start + length, prefix, 0, prefix.length) < 0;
+    byte[] rest = ahead ? prefix : new byte[] {LAST};
+    byte[] target = Arrays.copyOf(key, start + rest.length);
+    System.arraycopy(rest, 0, target, start, rest.length);
+    cursor.seek(target);
+  }
+
+  /** Passes all of one key's records, and keeps its row if it has a value. */
+  private void take(String name, byte[] first) {
+    byte[] whole = null;
+    byte[] patch = null;
+    for (byte[] key = first; key != null && isSibling(key, first); key = cursor.key()) {
+      if (Records.isRow(key)) {
+        whole = cursor.value();
+      } else if (Records.isPatch(key)) {
+        patch = cursor.value();
+      }
+      cursor.next();
+    }
+    if (whole == null) {
+      return;
+    }
+    bytesRead += whole.length;
+    Row row = RowRecord.newest(whole, patch).row();
+    byte[] value = row.value();
+    if (value != null) {
+      byte[] sent = scan.values() ? value : NOTHING;
+      items.add(
+          new Scan.Item(
+              name, new Row(row.version(), row.newestRequestMillis(), row.ledger(), sent)));
+      bytesKept += first.length + row.ledger().length + sent.length;
+    }
+  }
+
+  private static boolean isSibling(byte[] key, byte[] first) {
+    return Arrays.equals(key, 0, key.length - 1, first, 0, first.length - 1);
+  }
+
+  private static byte[] past(byte[] claimKey) {
+    byte[] key = claimKey.clone();
+    key[key.length - 1] = LAST;
+    return key;
+  }
+
+  private static boolean startsWith(byte[] key, int at, byte[] part) {
+    return key.length >= at + part.length
+        && Arrays.equals(key, at, at + part.length, part, 0, part.length);
+  }
+}
