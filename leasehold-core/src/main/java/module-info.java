@@ -4,7 +4,8 @@
  */
 @SuppressWarnings("module") // The PostgreSQL store is built after this module.
 module dev.leasehold {
-  requires com.fasterxml.jackson.databind;
+  requires transitive com.fasterxml.jackson.databind;
+  requires com.fasterxml.jackson.datatype.jdk8;
   requires com.fasterxml.jackson.datatype.jsr310;
   requires io.netty.buffer;
   requires io.netty.codec;

@@ -1,6 +1,11 @@
 package dev.leasehold;
 
-/** Turns values into bytes and back. A codec is used from many threads, and never sees null. */
+/**
+ * Turns values into bytes and back. A codec is used from many threads, and never sees null.
+ *
+ * <p>Whatever is encoded for a write is decoded again first. The write fails unless the result
+ * equals the original, or has the same contents in all fields that are not {@code transient}.
+ */
 public interface Codec<V> {
   /** Returns the value's bytes, in an array that nothing else will change. */
   byte[] encode(V value);

@@ -1,7 +1,10 @@
 package dev.leasehold;
 
-import dev.leasehold.internal.codec.JsonCodec;
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.internal.codec.PlainCodecs;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import java.util.Objects;
 
 /** The codecs that come with the library. Two of the same kind and class are equal. */
 public final class Codecs {
@@ -33,19 +36,41 @@ public final class Codecs {
   }
 
   /**
-   * A record or bean as JSON, through Jackson, whose annotations apply.
+   * A record, bean, sealed hierarchy or Kotlin data class as JSON, through Jackson 2, whose
+   * annotations apply. A write fails unless every field reads back as it was, apart from those that
+   * are {@code transient} or that an annotation ignores.
    *
    * <p>A record's {@code List}, {@code Set} and {@code Map} components are decoded as unmodifiable.
-   * A record that holds only those, primitives, strings, enums, {@code java.time} values and other
-   * such records is shared by all readers. Anything else is decoded for each read.
+   * A value that has only final fields, holding those, primitives, strings, enums, {@code
+   * java.time} values and other such objects, is shared by all readers. Anything else is decoded
+   * for each read.
    *
-   * <p>A write keeps the stored fields that this class does not have, so an old build does not
-   * erase what a newer one wrote. If it changes a list element that holds such a field, it fails
-   * with {@link CodecException}, since it cannot tell which new element the field belongs to.
+   * <p>Stored fields that this class does not have stay with the object that held them, wherever a
+   * write moves it, so an old build does not erase what a newer one wrote. A write that leaves them
+   * no sure place fails. See {@link Identity} and {@link Retired}.
    *
-   * @throws IllegalArgumentException if decoding the class would need polymorphic typing
+   * @throws IllegalArgumentException if the JSON would have to name a class to load, if it would
+   *     not say which subclass it holds, or if another JSON library's annotation would be ignored
    */
   public static <V> Codec<V> json(Class<V> type) {
-    return JsonCodec.of(type);
+    return JsonCodec.of(null, type);
+  }
+
+  /** Like {@link #json(Class)}, for a generic type. It is slow to make, so keep it. */
+  public static <V> Codec<V> json(TypeReference<V> type) {
+    return JsonCodec.of(null, type.getType());
+  }
+
+  /**
+   * Like {@link #json(Class)}, with the same checks and the same care of unknown fields, through
+   * the application's own mapper. The mapper is not changed, and must not be from now on.
+   */
+  public static <V> Codec<V> json(ObjectMapper mapper, Class<V> type) {
+    return JsonCodec.of(Objects.requireNonNull(mapper, "mapper"), type);
+  }
+
+  /** Like {@link #json(ObjectMapper, Class)}, for a generic type. */
+  public static <V> Codec<V> json(ObjectMapper mapper, TypeReference<V> type) {
+    return JsonCodec.of(Objects.requireNonNull(mapper, "mapper"), type.getType());
   }
 }

@@ -1,6 +1,5 @@
 package dev.leasehold.internal.value;
 
-import dev.leasehold.Cells;
 import dev.leasehold.Procedure;
 
 /** The user's code for one write, with its argument bound. */
@@ -11,11 +10,6 @@ public interface Logic {
 
   /** Returns the logic of one call of a procedure. */
   static <A, R> Logic of(Procedure<A, R> procedure, Value argument) {
-    return cells -> Value.encode(procedure.result(), run(procedure, cells, argument));
-  }
-
-  @SuppressWarnings("NullAway") // An argument is null only if the caller passed null.
-  private static <A, R> R run(Procedure<A, R> procedure, Cells cells, Value argument) {
-    return procedure.run(cells, argument.decode(procedure.argument()));
+    return cells -> cells.call(procedure, argument);
   }
 }

@@ -3,40 +3,124 @@ package dev.leasehold.internal.value;
 import dev.leasehold.Cell;
 import dev.leasehold.Cells;
 import dev.leasehold.Codec;
-import java.util.ArrayList;
+import dev.leasehold.Procedure;
+import dev.leasehold.internal.codec.json.Inheritance;
+import dev.leasehold.internal.codec.json.JsonCodec;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The scratch copy of some keys that user code works on, so that a throw changes nothing. */
 public final class Sheet implements Cells {
-  private final List<Scratch<?>> cells;
+  private final Scratch<?>[] cells;
 
   Sheet(List<? extends Codec<?>> codecs, List<Value> values) {
-    cells = new ArrayList<>(values.size());
-    for (int i = 0; i < values.size(); i++) {
-      cells.add(new Scratch<>(codecs.get(i), values.get(i)));
+    cells = new Scratch<?>[values.size()];
+    for (int i = 0; i < cells.length; i++) {
+      cells[i] = new Scratch<>(codecs.get(i), values.get(i));
     }
   }
 
   @Override
   public int size() {
-    return cells.size();
+    return cells.length;
   }
 
   @Override
   @SuppressWarnings("unchecked") // The caller names the table's type.
   public <V> Cell<V> at(int index) {
-    return (Cell<V>) cells.get(index);
+    return (Cell<V>) cells[Objects.checkIndex(index, cells.length)];
   }
 
   /** Returns a key's newest value, encoded. */
   public Value value(int index) {
-    return cells.get(index).encoded();
+    if (cells[index].replaced) {
+      if (meetsUnknownFields()) {
+        encodeKeeping(new Inheritance());
+      } else {
+        cells[index].encode();
+      }
+    }
+    return cells[index].stored;
+  }
+
+  /** Replaces a key's value with one that a build with the same model has encoded. */
+  public void put(int index, Value value) {
+    cells[index].put(value);
+  }
+
+  /** Runs a procedure on these keys, and returns its encoded result. */
+  @SuppressWarnings("NullAway") // An argument is null only if the caller passed null.
+  public <A, R> Value call(Procedure<A, R> procedure, Value argument) {
+    R result = procedure.run(this, argument.decode(procedure.argument()));
+    boolean unknownArgument = argument.hasUnknownFields(procedure.argument());
+    if (!unknownArgument && !meetsUnknownFields()) {
+      return Value.encode(procedure.result(), result);
+    }
+    Inheritance write = new Inheritance();
+    if (argument.bytes() != null && procedure.argument() instanceof JsonCodec<A> json) {
+      write.argument(json, argument.bytes(), !argument.encodedHere);
+    }
+    Inheritance.Output shown =
+        result != null && procedure.result() instanceof JsonCodec<R> json
+            ? write.result(json, result)
+            : null;
+    encodeKeeping(write);
+    return shown == null
+        ? Value.encode(procedure.result(), result)
+        : Value.checked(procedure.result(), result, shown.bytes());
+  }
+
+  private boolean meetsUnknownFields() {
+    for (Scratch<?> cell : cells) {
+      if (cell.isInput() && cell.stored.hasUnknownFields(cell.codec)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Encodes all the new values together, since an object may have moved from one to another. */
+  private void encodeKeeping(Inheritance write) {
+    Inheritance.Output[] outputs = new Inheritance.Output[cells.length];
+    for (int i = 0; i < cells.length; i++) {
+      Scratch<?> cell = cells[i];
+      if (cell.codec instanceof JsonCodec<?> json) {
+        byte[] bytes = cell.stored.bytes();
+        if (bytes != null && cell.isInput()) {
+          write.stored(i, json, bytes, cell.replaced);
+        }
+        if (cell.replacement != null) {
+          outputs[i] = write.replacement(i, json, cell.replacement, originOf(cell));
+        }
+      }
+    }
+    write.resolve();
+    for (int i = 0; i < cells.length; i++) {
+      if (outputs[i] != null) {
+        cells[i].take(outputs[i].bytes());
+      } else if (cells[i].replaced) {
+        cells[i].encode();
+      }
+    }
+  }
+
+  private Inheritance.Origin originOf(Scratch<?> cell) {
+    for (Scratch<?> other : cells) {
+      if (other != cell && other.read == cell.replacement) {
+        return Inheritance.Origin.MOVED;
+      }
+    }
+    return cell.read == null ? Inheritance.Origin.BLIND : Inheritance.Origin.COMPUTED;
   }
 
   private static final class Scratch<V> implements Cell<V> {
     private final Codec<V> codec;
     private Value stored;
+
+    /** What the code last got from the stored value, if anything. */
+    private @Nullable V read;
+
     private @Nullable V replacement;
     private boolean replaced;
 
@@ -47,7 +131,11 @@ public final class Sheet implements Cells {
 
     @Override
     public @Nullable V get() {
-      return replaced ? replacement : stored.decode(codec);
+      if (replaced) {
+        return replacement;
+      }
+      read = stored.decode(codec);
+      return read;
     }
 
     @Override
@@ -56,12 +144,39 @@ public final class Sheet implements Cells {
       replaced = true;
     }
 
-    Value encoded() {
-      if (replaced) {
-        stored = stored.replacedBy(codec, replacement);
-        replaced = false;
+    /** Whether the stored value matters to the write. One that is deleted unread does not. */
+    boolean isInput() {
+      return read != null || replacement != null;
+    }
+
+    void put(Value value) {
+      boolean keeps =
+          codec instanceof JsonCodec
+              ? value.bytes() != null && stored.hasUnknownFields(codec)
+              : codec.keepsUnknownFields();
+      if (keeps) {
+        set(value.decode(codec));
+      } else {
+        become(value);
       }
-      return stored;
+    }
+
+    void encode() {
+      become(
+          replacement == null || codec instanceof JsonCodec
+              ? Value.encode(codec, replacement)
+              : stored.replacedBy(codec, replacement));
+    }
+
+    void take(byte[] encoded) {
+      become(Value.checked(codec, Objects.requireNonNull(replacement), encoded));
+    }
+
+    private void become(Value value) {
+      stored = value;
+      read = null;
+      replacement = null;
+      replaced = false;
     }
   }
 }

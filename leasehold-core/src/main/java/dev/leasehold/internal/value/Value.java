@@ -3,47 +3,115 @@ package dev.leasehold.internal.value;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Limits;
+import dev.leasehold.internal.codec.Comparison;
+import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.JsonForms;
 import dev.leasehold.internal.wire.Wire;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One state of a key: its bytes, which never change, and their decoding if it can be shared. */
 public final class Value {
-  public static final Value ABSENT = new Value(null);
+  public static final Value ABSENT = new Value(null, false);
+
+  private static final byte UNREAD = 0;
+  private static final byte ALL_KNOWN = 1;
+  private static final byte HAS_UNKNOWN = 2;
 
   private final byte @Nullable [] bytes;
+
+  /** Whether this process made the bytes, so that they mean nothing that it does not know. */
+  final boolean encodedHere;
+
   private volatile @Nullable Object decoded;
 
-  private Value(byte @Nullable [] bytes) {
+  /** Threads may race to set it, since all of them find the same. */
+  private byte knowledge = UNREAD;
+
+  /** What {@link HeapGauge} has said of it, or 0. */
+  int heapBytes;
+
+  private Value(byte @Nullable [] bytes, boolean encodedHere) {
     this.bytes = bytes;
+    this.encodedHere = encodedHere;
   }
 
   public static Value of(byte @Nullable [] bytes) {
-    return bytes == null ? ABSENT : new Value(bytes);
+    return bytes == null ? ABSENT : new Value(bytes, false);
   }
 
-  /** Encodes a value, an argument or a result, and checks its size. */
+  /**
+   * Encodes a value, an argument or a result.
+   *
+   * @throws CodecException if it would not read back as it is
+   * @throws IllegalArgumentException if it is too large
+   */
   public static <V> Value encode(Codec<V> codec, @Nullable V value) {
-    return ABSENT.replacedBy(codec, value);
+    return value == null ? ABSENT : checked(codec, value, codec.encode(value));
   }
 
-  /** Encodes the value that takes this one's place. */
-  public <V> Value replacedBy(Codec<V> codec, @Nullable V value) {
-    if (value == null) {
-      return ABSENT;
+  /** Encodes the value that takes this one's place, with a codec other than the JSON one. */
+  <V> Value replacedBy(Codec<V> codec, V value) {
+    if (bytes == null || !codec.keepsUnknownFields()) {
+      return encode(codec, value);
     }
-    byte[] encoded =
-        bytes != null && codec.keepsUnknownFields()
-            ? codec.encodeOver(value, bytes)
-            : codec.encode(value);
-    if (encoded.length > Limits.MAX_VALUE_BYTES) {
+    Value merged = sized(codec.encodeOver(value, bytes));
+    if (difference(codec, value, merged.decode(codec)) != null) {
+      // What the codec has carried over may show in the decoded value, so check it without that.
+      encode(codec, value);
+    }
+    return merged;
+  }
+
+  /** Takes the bytes that a value was encoded to, if they decode to the same value. */
+  static <V> Value checked(Codec<V> codec, V value, byte[] bytes) {
+    Value encoded = sized(bytes);
+    V read;
+    try {
+      read = encoded.decode(codec);
+    } catch (CodecException e) {
+      throw new CodecException("The value could not be read back. " + e.getMessage(), e);
+    }
+    String difference = difference(codec, value, read);
+    if (difference != null) {
+      throw new CodecException(
+          "The value would not read back as it was written: "
+              + value.getClass().getName()
+              + difference,
+          null);
+    }
+    return encoded;
+  }
+
+  private static @Nullable String difference(Codec<?> codec, Object value, @Nullable Object read) {
+    return Comparison.difference(
+        value,
+        read,
+        codec instanceof JsonCodec<?> json ? json.rules() : Comparison.TRUSTING_EQUALS);
+  }
+
+  private static Value sized(byte[] bytes) {
+    if (bytes.length > Limits.MAX_VALUE_BYTES) {
       throw new IllegalArgumentException(
           "An encoded value may hold at most "
               + Limits.MAX_VALUE_BYTES
               + " bytes, not "
-              + encoded.length);
+              + bytes.length);
     }
-    return new Value(encoded);
+    return new Value(bytes, true);
+  }
+
+  /**
+   * Returns a number that two processes' codecs share only if each keeps exactly the fields that
+   * the other keeps, or 0 if that cannot be told. One can then run the other's puts.
+   */
+  public static long model(Codec<?> codec) {
+    return codec instanceof JsonCodec<?> json ? json.model() : 0;
   }
 
   public byte @Nullable [] bytes() {
@@ -75,7 +143,13 @@ public final class Value {
     }
     V value;
     try {
-      value = codec.decode(bytes);
+      if (codec instanceof JsonCodec<V> json) {
+        JsonCodec.Reading<V> reading = json.read(bytes);
+        knowledge = reading.hasUnknown() ? HAS_UNKNOWN : ALL_KNOWN;
+        value = reading.value();
+      } else {
+        value = codec.decode(bytes);
+      }
     } catch (CodecException e) {
       throw e;
     } catch (RuntimeException e) {
@@ -85,6 +159,57 @@ public final class Value {
       decoded = value;
     }
     return value;
+  }
+
+  /** Whether it is JSON with fields that this build does not know. */
+  boolean hasUnknownFields(Codec<?> codec) {
+    if (bytes == null || !(codec instanceof JsonCodec)) {
+      return false;
+    }
+    if (knowledge == UNREAD) {
+      decodeBytes(codec);
+    }
+    return knowledge == HAS_UNKNOWN;
+  }
+
+  /**
+   * Returns bytes that stand for this value in every JVM, in whatever order its maps and sets were
+   * written. They are its own bytes unless it holds one with several entries.
+   */
+  public Value canonical(Codec<?> codec) {
+    if (bytes == null) {
+      return this;
+    }
+    if (codec instanceof JsonCodec<?> json) {
+      byte[] sorted = JsonForms.canonical(json, bytes);
+      return Arrays.equals(sorted, bytes) ? this : of(sorted);
+    }
+    Object value = decode(codec);
+    OptionalLong digest = value == null ? OptionalLong.empty() : Digest.ifUnordered(value);
+    return digest.isEmpty()
+        ? this
+        : of(ByteBuffer.allocate(Long.BYTES).putLong(digest.getAsLong()).array());
+  }
+
+  /**
+   * Whether this stored value is the one that a compare-and-set expects. Equal values can differ in
+   * their bytes, and a type may have no {@code equals}.
+   */
+  public <V> boolean matches(Codec<V> codec, Value expected) {
+    if (bytes == null || expected.bytes == null || Arrays.equals(bytes, expected.bytes)) {
+      return Arrays.equals(bytes, expected.bytes);
+    }
+    V value = decode(codec);
+    boolean equal = Objects.deepEquals(value, expected.decode(codec));
+    if (codec instanceof JsonCodec<V> json) {
+      return (equal || JsonForms.sameKnownFields(json, bytes, expected.bytes))
+          && (!expected.hasUnknownFields(json)
+              || JsonForms.keepsUnknownFieldsOf(json, bytes, expected.bytes));
+    }
+    return equal
+        || (value != null
+            && Arrays.equals(
+                of(codec.encode(value)).canonical(codec).bytes, expected.canonical(codec).bytes));
   }
 
   public static void put(ByteBuf out, Value value) {

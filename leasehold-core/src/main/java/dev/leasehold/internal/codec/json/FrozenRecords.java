@@ -1,4 +1,4 @@
-package dev.leasehold.internal.codec;
+package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
@@ -11,20 +11,30 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a record's constructor unmodifiable collections. A bean's stay modifiable. */
+/**
+ * Gives a record's constructor unmodifiable collections. A bean's stay modifiable, and so do a
+ * Kotlin class's, whose read-only types cannot be told from its mutable ones.
+ */
 final class FrozenRecords extends SimpleModule {
   private static final long serialVersionUID = 1;
 
   @Override
   public void setupModule(SetupContext context) {
     context.addValueInstantiators(
-        (config, bean, standard) ->
-            bean.getBeanClass().isRecord() && standard instanceof StdValueInstantiator plain
-                ? new Freezing(plain)
-                : standard);
+        (config, bean, standard) -> {
+          Class<?> type = bean.getBeanClass();
+          if (!(standard instanceof StdValueInstantiator plain)) {
+            return standard;
+          }
+          if (KotlinClasses.isKotlin(type)) {
+            return new KotlinClasses.Instantiator(plain, type);
+          }
+          return type.isRecord() ? new Freezing(plain) : standard;
+        });
   }
 
   /** Whether a record's component of this declared class is decoded as unmodifiable. */
@@ -33,11 +43,14 @@ final class FrozenRecords extends SimpleModule {
   }
 
   private static @Nullable Object freeze(JavaType type, @Nullable Object value) {
+    if (value instanceof Optional<?> optional && type.isReferenceType()) {
+      return optional.map(content -> freeze(type.getContentType(), content));
+    }
     if (value == null || !freezes(type.getRawClass())) {
       return value;
     }
     JavaType content = type.getContentType();
-    boolean nested = freezes(content.getRawClass());
+    boolean nested = freezes(content.getRawClass()) || content.isReferenceType();
     if (value instanceof Map<?, ?> map) {
       if (!nested) {
         return Collections.unmodifiableMap(map);

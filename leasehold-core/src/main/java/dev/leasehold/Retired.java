@@ -1,0 +1,21 @@
+package dev.leasehold;
+
+import java.lang.annotation.Documented;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Inherited;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Names JSON fields that a class once had. A write drops them, whereas it keeps any other field
+ * that the class lacks. Add it once no running build uses them.
+ */
+@Documented
+@Inherited
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.TYPE)
+public @interface Retired {
+  /** The fields' names, as they are stored. */
+  String[] value();
+}

@@ -1,0 +1,113 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import com.fasterxml.jackson.databind.util.LRUMap;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import dev.leasehold.Limits;
+import dev.leasehold.internal.wire.Text;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Jackson, set up so that what it writes reads back as the same value. */
+final class Json {
+  /** For the trees that hold unknown fields. It never meets an application's class. */
+  static final JsonFactory TREES = factory();
+
+  private Json() {}
+
+  /** Each codec has a mapper of its own, since a mapper's caches keep classes from unloading. */
+  static ObjectMapper newMapper() {
+    return JsonMapper.builder(factory())
+        .annotationIntrospector(new ModelIntrospector())
+        .typeFactory(
+            TypeFactory.defaultInstance()
+                .withCache(
+                    (com.fasterxml.jackson.databind.util.LookupCache<Object, JavaType>)
+                        new LRUMap<Object, JavaType>(16, 200)))
+        .addModule(new Jdk8Module())
+        .addModule(new JavaTimeModule())
+        .addModule(
+            new SimpleModule("leasehold")
+                .setDeserializerModifier(new DerivedGetters())
+                .addAbstractTypeMapping(Set.class, LinkedHashSet.class)
+                .addSerializer(String.class, new WellFormedText(false))
+                .addKeySerializer(String.class, new WellFormedText(true)))
+        .addModule(new FrozenRecords())
+        .disable(
+            DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+            DeserializationFeature.ACCEPT_FLOAT_AS_INT,
+            DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+        .enable(
+            DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+            DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+        .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+        .disable(
+            SerializationFeature.FAIL_ON_EMPTY_BEANS,
+            SerializationFeature.WRITE_DATES_AS_TIMESTAMPS,
+            SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
+        .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+        .build();
+  }
+
+  /** Returns an application's mapper, if it writes JSON. */
+  static ObjectMapper checked(ObjectMapper mapper) {
+    String format = mapper.getFactory().getFormatName();
+    if (!JsonFactory.FORMAT_NAME_JSON.equals(format)) {
+      throw new IllegalArgumentException("The mapper must write JSON, not " + format);
+    }
+    return mapper;
+  }
+
+  /** Jackson writes names and numbers of any length, so it must read them too. */
+  private static JsonFactory factory() {
+    return JsonFactory.builder()
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxNameLength(Limits.MAX_VALUE_BYTES)
+                .maxNumberLength(Limits.MAX_VALUE_BYTES)
+                .build())
+        .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+        // Players choose map keys. If many collide, the table of names is dropped, and no read
+        // fails.
+        .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+        .build();
+  }
+
+  private static final class WellFormedText extends JsonSerializer<String> {
+    private final boolean mapKey;
+
+    WellFormedText(boolean mapKey) {
+      this.mapKey = mapKey;
+    }
+
+    @Override
+    public void serialize(String text, JsonGenerator out, SerializerProvider provider)
+        throws IOException {
+      Text.checkWellFormed("a string", text);
+      if (mapKey) {
+        out.writeFieldName(text);
+      } else {
+        out.writeString(text);
+      }
+    }
+
+    @Override
+    public boolean isEmpty(SerializerProvider provider, String text) {
+      return text.isEmpty();
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.Comparison;
+import dev.leasehold.internal.codec.Immutability;
+import dev.leasehold.internal.codec.PerClass;
+import dev.leasehold.internal.codec.Structure;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One type as JSON. */
+public final class JsonCodec<V> implements Codec<V> {
+  private static final PerClass<JsonCodec<?>> BY_CLASS =
+      new PerClass<>(type -> new JsonCodec<>(null, type));
+
+  /** What the heap holds for each object that has unknown fields, at a guess. */
+  private static final int ATTACHMENT_BYTES = 400;
+
+  /**
+   * A decoded value.
+   *
+   * @param hasUnknown whether its bytes hold something that this build does not know
+   * @param attachedBytes the heap that keeps that for it
+   */
+  public record Reading<V>(V value, boolean hasUnknown, long attachedBytes) {}
+
+  final TypeSurvey survey;
+
+  private final @Nullable ObjectMapper given;
+  private final ObjectMapper mapper;
+  private final JavaType type;
+  private final ObjectReader reader;
+  private final ObjectWriter writer;
+
+  /** Fails at an unknown field, or is null if it might miss one. */
+  private final @Nullable ObjectReader strictReader;
+
+  private final Map<Class<?>, Members> members = new ConcurrentHashMap<>();
+  private final Map<Class<?>, Freshness> freshness = new ConcurrentHashMap<>();
+  private final Comparison.Rules rules = new JsonRules(this);
+
+  /** Whether each decoding makes new objects of a class, and new text in them. */
+  private record Freshness(boolean object, boolean text) {}
+
+  private JsonCodec(@Nullable ObjectMapper given, Type declared) {
+    this.given = given;
+    mapper = given == null ? Json.newMapper() : Json.checked(given);
+    type = mapper.constructType(declared);
+    survey = new TypeSurvey(mapper, given == null, type);
+    writer = mapper.writerFor(type);
+    reader = mapper.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    strictReader =
+        survey.custom || survey.skipsNames
+            ? null
+            : reader.with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  }
+
+  /** Returns a type's codec, with the library's own mapper unless one is given. */
+  @SuppressWarnings("unchecked") // Each codec is filed under its own class.
+  public static <V> Codec<V> of(@Nullable ObjectMapper mapper, Type type) {
+    return mapper == null && type instanceof Class<?> plain
+        ? (Codec<V>) BY_CLASS.get(plain)
+        : new JsonCodec<>(mapper, type);
+  }
+
+  @Override
+  public byte[] encode(V value) {
+    try {
+      if (Attachments.isEmpty()) {
+        return writer.writeValueAsBytes(value);
+      }
+      Trace trace = trace(value);
+      if (trace.sourcesByEnd().values().stream().allMatch(source -> Attachments.of(source) == null)
+          && Attachments.of(value) == null) {
+        return trace.json();
+      }
+      return trace.tree().withUnknownFields(node -> Attachments.of(node.source)).toBytes();
+    } catch (IOException | IllegalArgumentException e) {
+      throw failure("cannot be written as JSON", e);
+    }
+  }
+
+  @Override
+  public V decode(byte[] bytes) {
+    return read(bytes).value();
+  }
+
+  /** Decodes a value, and ties its unknown fields to the objects that hold them. */
+  public Reading<V> read(byte[] bytes) {
+    try {
+      if (strictReader != null) {
+        try {
+          return new Reading<>(parse(strictReader, bytes), false, 0);
+        } catch (UnrecognizedPropertyException expectedDuringADeploy) {
+          // The lenient reader follows.
+        }
+      }
+      V value = parse(reader, bytes);
+      Trace seen = trace(value);
+      if (Arrays.equals(seen.json(), bytes)) {
+        return new Reading<>(value, false, 0);
+      }
+      UnknownFields unknown = new UnknownFields(this, bytes, seen.tree());
+      attach(unknown, bytes);
+      return new Reading<>(
+          value, !unknown.isEmpty(), (long) ATTACHMENT_BYTES * unknown.holders.size());
+    } catch (IOException | IllegalArgumentException e) {
+      throw failure("cannot be read from these bytes", e);
+    }
+  }
+
+  private V parse(ObjectReader with, byte[] bytes) throws IOException {
+    V value = with.readValue(bytes);
+    if (value == null) {
+      throw new CodecException(name() + " cannot be read from JSON's null", null);
+    }
+    return value;
+  }
+
+  private void attach(UnknownFields unknown, byte[] bytes) {
+    for (int i = 0; i < unknown.holders.size(); i++) {
+      Object holder = unknown.holders.get(i).source;
+      if (holder == null || holder instanceof Map) {
+        continue;
+      }
+      Freshness fresh = freshness.get(holder.getClass());
+      if (fresh == null) {
+        fresh = compareDecodings(holder, inspect(bytes).holders.get(i).source);
+        freshness.put(holder.getClass(), fresh);
+      }
+      Object text = members(holder.getClass()).firstText(holder);
+      if (fresh.object) {
+        Attachments.put(holder, unknown.attachments.get(i));
+      }
+      if (fresh.text && text != null) {
+        Attachments.put(text, unknown.attachments.get(i));
+      }
+    }
+  }
+
+  /** A singleton, or text from a catalogue, is in many values, and so can stand for none. */
+  @SuppressWarnings("ReferenceEquality")
+  private Freshness compareDecodings(Object holder, @Nullable Object twin) {
+    if (twin == null || twin == holder || twin.getClass() != holder.getClass()) {
+      return new Freshness(false, false);
+    }
+    Members of = members(holder.getClass());
+    Object text = of.firstText(holder);
+    return new Freshness(true, text == null || text != of.firstText(twin));
+  }
+
+  /** Whether a decoded object of this kind keeps its unknown fields wherever it is put. */
+  boolean follows(Node holder) {
+    Freshness fresh = freshness.get(holder.type());
+    return fresh != null && fresh.object;
+  }
+
+  /** Finds the unknown fields in some bytes, and attaches them to nothing. */
+  UnknownFields inspect(byte[] bytes) {
+    try {
+      return new UnknownFields(this, bytes, trace(parse(reader, bytes)).tree());
+    } catch (IOException | IllegalArgumentException e) {
+      throw failure("cannot be read from these bytes", e);
+    }
+  }
+
+  Trace trace(Object value) throws IOException {
+    return Trace.of(writer, value);
+  }
+
+  Members members(Class<?> of) {
+    Members known = members.get(of);
+    return known != null ? known : members.computeIfAbsent(of, unused -> new Members(mapper, of));
+  }
+
+  /** Returns the rules by which a value must read back. */
+  public Comparison.Rules rules() {
+    return rules;
+  }
+
+  /** Returns a number that two builds share only if they know the same fields, or 0 if unsure. */
+  public long model() {
+    return survey.custom ? 0 : survey.digest | 1;
+  }
+
+  @Override
+  public byte[] encodeOver(V value, byte[] previous) {
+    Inheritance write = new Inheritance();
+    write.stored(0, this, previous, true);
+    Inheritance.Output output = write.replacement(0, this, value, Inheritance.Origin.BLIND);
+    write.resolve();
+    return output.bytes();
+  }
+
+  @Override
+  public boolean keepsUnknownFields() {
+    return true;
+  }
+
+  @Override
+  public boolean isImmutable(V decoded) {
+    return Immutability.holdsFor(decoded);
+  }
+
+  CodecException failure(String what, Exception cause) {
+    return new CodecException(name() + " " + what + ": " + cause.getMessage(), cause);
+  }
+
+  private String name() {
+    return type.toCanonical();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Mappers have no other equality.
+  public boolean equals(@Nullable Object other) {
+    return other instanceof JsonCodec<?> codec && given == codec.given && type.equals(codec.type);
+  }
+
+  @Override
+  public int hashCode() {
+    return type.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return "JSON of " + name();
+  }
+
+  /** Every field must read back, except those that annotations leave out. */
+  private record JsonRules(JsonCodec<?> codec) implements Comparison.Rules {
+    @Override
+    public Field[] keptFields(Class<?> type, Structure structure) {
+      return codec.members(type).kept;
+    }
+
+    /** A tree is JSON itself, whichever classes hold its numbers. */
+    @Override
+    public boolean accepts(Object written, Object read, Structure structure) {
+      return written instanceof JsonNode tree && tree.toString().equals(read.toString());
+    }
+  }
+}

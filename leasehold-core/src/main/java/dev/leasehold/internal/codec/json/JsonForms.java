@@ -1,0 +1,90 @@
+package dev.leasehold.internal.codec.json;
+
+import dev.leasehold.internal.codec.Digest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Says whether two pieces of JSON hold the same value, whatever order their writers chose. */
+public final class JsonForms {
+  private JsonForms() {}
+
+  /** Returns the same bytes for equal values. They are the given ones, if order cannot vary. */
+  public static byte[] canonical(JsonCodec<?> codec, byte[] bytes) {
+    UnknownFields unknown = codec.inspect(bytes);
+    IdentityHashMap<Node, Attachments.Attachment> attached = new IdentityHashMap<>();
+    for (int i = 0; i < unknown.holders.size(); i++) {
+      attached.put(unknown.holders.get(i), unknown.attachments.get(i));
+    }
+    Node tree = unknown.seen.withUnknownFields(attached::get);
+    return sort(codec, tree) ? toBytes(codec, tree) : bytes;
+  }
+
+  /** Whether the two are the same in all that this build knows. */
+  public static boolean sameKnownFields(JsonCodec<?> codec, byte[] first, byte[] second) {
+    Node one = codec.inspect(first).seen;
+    Node other = codec.inspect(second).seen;
+    sort(codec, one);
+    sort(codec, other);
+    return Arrays.equals(toBytes(codec, one), toBytes(codec, other));
+  }
+
+  /**
+   * Whether the unknown fields that were read with an expected value are still stored. If not, a
+   * newer build has changed them, and a value built from the expected one would undo that.
+   */
+  public static boolean keepsUnknownFieldsOf(JsonCodec<?> codec, byte[] stored, byte[] expected) {
+    Map<Long, Integer> left = new HashMap<>();
+    count(codec.inspect(stored), 1, left);
+    count(codec.inspect(expected), -1, left);
+    return left.values().stream().allMatch(count -> count >= 0);
+  }
+
+  private static void count(UnknownFields unknown, int each, Map<Long, Integer> counts) {
+    for (int i = 0; i < unknown.holders.size(); i++) {
+      long fields = Node.digestOf(unknown.attachments.get(i).fields());
+      counts.merge(Digest.mix(unknown.holders.get(i).digest(), fields), each, Integer::sum);
+    }
+  }
+
+  /** Sorts whatever has no order of its own, and returns whether there was any such thing. */
+  private static boolean sort(JsonCodec<?> codec, Node node) {
+    boolean sorted = false;
+    for (Node child : node.children) {
+      sorted |= sort(codec, child);
+    }
+    if (node.children.size() < 2) {
+      return sorted;
+    }
+    if (node.kind == Node.Kind.ARRAY) {
+      if (node.source instanceof Set) {
+        node.children.sort(Comparator.comparingLong(Node::digest));
+      }
+      return sorted || node.source instanceof Set;
+    }
+    Members members = codec.members(node.type());
+    List<Node> loose = new ArrayList<>(node.children);
+    loose.removeIf(field -> members.hasFixedPlace(field.name));
+    if (loose.size() < 2) {
+      return sorted;
+    }
+    node.children.removeIf(field -> !members.hasFixedPlace(field.name));
+    loose.sort(Comparator.comparing(field -> field.name));
+    node.children.addAll(loose);
+    return true;
+  }
+
+  private static byte[] toBytes(JsonCodec<?> codec, Node tree) {
+    try {
+      return tree.toBytes();
+    } catch (IOException e) {
+      throw codec.failure("cannot be written as JSON", e);
+    }
+  }
+}

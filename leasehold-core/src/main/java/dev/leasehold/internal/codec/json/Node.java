@@ -1,0 +1,199 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.leasehold.internal.codec.Digest;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A JSON tree that remembers which Java object wrote each of its objects and arrays. Numbers stay
+ * as their text: a double would round them, and a decimal has no minus zero.
+ */
+final class Node {
+  enum Kind {
+    OBJECT,
+    ARRAY,
+    TEXT,
+    NUMBER,
+    TRUTH,
+    NULL
+  }
+
+  private static final int MAX_SCANNED_FIELDS = 8;
+
+  final Kind kind;
+
+  /** Its name in the object that holds it, or "" in an array and at the root. */
+  final String name;
+
+  final String text;
+  final List<Node> children;
+  @Nullable Object source;
+
+  private @Nullable Map<String, Node> byName;
+  private long digest;
+
+  private Node(Kind kind, String name, String text, List<Node> children) {
+    this.kind = kind;
+    this.name = name;
+    this.text = text;
+    this.children = children;
+  }
+
+  static Node parse(byte[] json) throws IOException {
+    return parse(json, Map.of());
+  }
+
+  /** Parses JSON, given the sources of its objects and arrays by the offsets at which they end. */
+  static Node parse(byte[] json, Map<Long, Object> sources) throws IOException {
+    try (JsonParser in = Json.TREES.createParser(json)) {
+      in.nextToken();
+      return parse(in, "", sources);
+    }
+  }
+
+  private static Node parse(JsonParser in, String name, Map<Long, Object> sources)
+      throws IOException {
+    JsonToken token = in.currentToken();
+    if (!token.isStructStart()) {
+      return new Node(kindOf(token), name, in.getText(), List.of());
+    }
+    boolean object = token == JsonToken.START_OBJECT;
+    Node node = new Node(object ? Kind.OBJECT : Kind.ARRAY, name, "", new ArrayList<>());
+    while (!in.nextToken().isStructEnd()) {
+      String childName = "";
+      if (object) {
+        childName = in.currentName();
+        in.nextToken();
+      }
+      node.children.add(parse(in, childName, sources));
+    }
+    if (!sources.isEmpty()) {
+      node.source = sources.get(in.currentLocation().getByteOffset());
+      // A wrapper that names a subtype has the same source as the object inside it.
+      if (node.children.size() == 1 && node.children.get(0).source == node.source) {
+        node.source = null;
+      }
+    }
+    return node;
+  }
+
+  private static Kind kindOf(JsonToken token) {
+    if (token.isNumeric()) {
+      return Kind.NUMBER;
+    }
+    if (token.isBoolean()) {
+      return Kind.TRUTH;
+    }
+    return token == JsonToken.VALUE_NULL ? Kind.NULL : Kind.TEXT;
+  }
+
+  boolean isScalar() {
+    return kind != Kind.OBJECT && kind != Kind.ARRAY;
+  }
+
+  /** Returns the class that wrote it, or {@code Object} if its serializer did not say. */
+  Class<?> type() {
+    return source == null ? Object.class : source.getClass();
+  }
+
+  @Nullable Node field(String wanted) {
+    if (children.size() <= MAX_SCANNED_FIELDS) {
+      for (Node child : children) {
+        if (child.name.equals(wanted)) {
+          return child;
+        }
+      }
+      return null;
+    }
+    if (byName == null) {
+      byName = new HashMap<>();
+      for (Node child : children) {
+        byName.put(child.name, child);
+      }
+    }
+    return byName.get(wanted);
+  }
+
+  /** Returns a digest of what it held when first asked, but not of the order of fields or sets. */
+  long digest() {
+    if (digest == 0) {
+      long sum = Digest.mix(kind.ordinal(), Digest.ofText(text));
+      if (kind == Kind.ARRAY && !(source instanceof Set)) {
+        for (Node child : children) {
+          sum = Digest.mix(sum, child.digest());
+        }
+      } else {
+        sum += digestOf(children);
+      }
+      digest = sum;
+    }
+    return digest;
+  }
+
+  /** Returns a digest of some fields and their names, in any order. */
+  static long digestOf(List<Node> fields) {
+    long sum = 0;
+    for (Node field : fields) {
+      sum += Digest.mix(Digest.ofText(field.name), field.digest());
+    }
+    return sum;
+  }
+
+  /** Adds to each object in the tree the unknown fields that belong to it, and returns the tree. */
+  Node withUnknownFields(Function<Node, Attachments.@Nullable Attachment> unknownOf) {
+    for (Node child : children) {
+      child.withUnknownFields(unknownOf);
+    }
+    Attachments.Attachment unknown = kind == Kind.OBJECT ? unknownOf.apply(this) : null;
+    if (unknown != null) {
+      for (String unset : unknown.unset()) {
+        if (field(unset) != null) {
+          throw UnknownFields.perhapsRenamed(type(), unknown.fields().get(0).name, unset);
+        }
+      }
+      children.addAll(unknown.fields().stream().filter(f -> field(f.name) == null).toList());
+      byName = null;
+    }
+    return this;
+  }
+
+  byte[] toBytes() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JsonGenerator out = Json.TREES.createGenerator(bytes)) {
+      write(out);
+    }
+    return bytes.toByteArray();
+  }
+
+  private void write(JsonGenerator out) throws IOException {
+    switch (kind) {
+      case OBJECT -> {
+        out.writeStartObject();
+        for (Node child : children) {
+          out.writeFieldName(child.name);
+          child.write(out);
+        }
+        out.writeEndObject();
+      }
+      case ARRAY -> {
+        out.writeStartArray();
+        for (Node child : children) {
+          child.write(out);
+        }
+        out.writeEndArray();
+      }
+      case TEXT -> out.writeString(text);
+      default -> out.writeRawValue(text);
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.AnnotationIntrospector;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import dev.leasehold.Identity;
+import dev.leasehold.Retired;
+import dev.leasehold.internal.codec.Digest;
+import dev.leasehold.internal.codec.Structure;
+import java.lang.annotation.Annotation;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What can be decided about a type once, by visiting every class that its JSON can hold. */
+final class TypeSurvey {
+  private static final List<Class<? extends Annotation>> CUSTOM_FORMS =
+      List.of(
+          JsonSerialize.class,
+          JsonDeserialize.class,
+          JsonUnwrapped.class,
+          JsonTypeInfo.class,
+          com.fasterxml.jackson.annotation.JsonFormat.class);
+
+  /** Whether code that the survey cannot see into takes part in reading or writing. */
+  boolean custom;
+
+  /** Whether Jackson skips some stored name without reporting it as unknown. */
+  boolean skipsNames;
+
+  /** A digest of every name and type. Builds that differ in any of them differ in this. */
+  long digest;
+
+  private final ObjectMapper mapper;
+  private final boolean ownMapper;
+  private final Map<JavaType, Integer> visited = new HashMap<>();
+
+  /**
+   * Surveys a type.
+   *
+   * @throws IllegalArgumentException if no value of the type can be stored safely
+   */
+  TypeSurvey(ObjectMapper mapper, boolean ownMapper, JavaType type) {
+    this.mapper = mapper;
+    this.ownMapper = ownMapper;
+    custom = !ownMapper;
+    visit(type, false);
+  }
+
+  private void visit(JavaType type, boolean explained) {
+    Class<?> raw = type.getRawClass();
+    if (raw == Class.class) {
+      throw new IllegalArgumentException("a stored value must not name a class to load");
+    }
+    if (type.isContainerType() || type.isReferenceType()) {
+      note(raw.getName());
+      if (type.isMapLikeType()) {
+        visit(type.getKeyType(), true);
+      }
+      visit(type.getContentType(), explained);
+    } else if (raw.isEnum()) {
+      ForeignAnnotations.refuse(raw, ownMapper);
+      note(
+          Arrays.stream(raw.getEnumConstants()).map(c -> ((Enum<?>) c).name()).toList().toString());
+    } else if (Structure.isOfJdk(raw) || raw.getName().startsWith("com.fasterxml.")) {
+      note(raw.getName());
+    } else {
+      Integer earlier = visited.putIfAbsent(type, visited.size());
+      note(String.valueOf(earlier));
+      if (earlier == null) {
+        visitClass(type, explained);
+      }
+    }
+  }
+
+  private void visitClass(JavaType type, boolean explained) {
+    Class<?> raw = type.getRawClass();
+    ForeignAnnotations.refuse(raw, ownMapper);
+    SerializationConfig config = mapper.getSerializationConfig();
+    BeanDescription bean = config.introspect(type);
+    AnnotatedClass annotated = bean.getClassInfo();
+    AnnotationIntrospector introspector = config.getAnnotationIntrospector();
+    boolean typed = introspector.findPolymorphicTypeInfo(config, annotated) != null;
+    if (ownMapper && type.isAbstract() && !typed && !explained && !isCustom(annotated)) {
+      throw new IllegalArgumentException(
+          raw.getName()
+              + " is abstract, and stored JSON would not say which class it holds. Seal it, or"
+              + " name its classes with @JsonTypeInfo(use = NAME) and @JsonSubTypes");
+    }
+    custom |= isCustom(annotated) || bean.findJsonValueAccessor() != null || delegates(bean);
+    skipsNames |= listsIgnored(annotated);
+    for (Annotation own :
+        new Annotation[] {raw.getAnnotation(Identity.class), raw.getAnnotation(Retired.class)}) {
+      note(String.valueOf(own));
+    }
+    Map<String, BeanPropertyDefinition> properties = new TreeMap<>();
+    bean.findProperties().forEach(property -> properties.put(property.getName(), property));
+    skipsNames |= !bean.getIgnoredPropertyNames().isEmpty();
+    properties.values().forEach(property -> visitProperty(config, property));
+    note("}");
+    checkIdentity(raw, properties.keySet());
+    visitSubtypes(type, introspector.findSubtypes(annotated));
+  }
+
+  private void visitProperty(SerializationConfig config, BeanPropertyDefinition property) {
+    AnnotatedMember member = property.getPrimaryMember();
+    if (member == null) {
+      return;
+    }
+    AnnotationIntrospector introspector = config.getAnnotationIntrospector();
+    note(property.getName() + introspector.findPropertyAliases(member));
+    // This also refuses a class name as a type's id now, and not at the first write.
+    boolean typed = introspector.findPolymorphicTypeInfo(config, member) != null;
+    custom |= isCustom(member);
+    skipsNames |= listsIgnored(member);
+    visit(property.getPrimaryType(), typed || isCustom(member));
+    visitSubtypes(property.getPrimaryType(), introspector.findSubtypes(member));
+  }
+
+  private void visitSubtypes(JavaType base, @Nullable List<NamedType> subtypes) {
+    for (NamedType subtype : subtypes == null ? List.<NamedType>of() : subtypes) {
+      note(subtype.hasName() ? subtype.getName() : subtype.getType().getSimpleName());
+      visit(
+          base.getRawClass().isAssignableFrom(subtype.getType())
+              ? mapper.getTypeFactory().constructSpecializedType(base, subtype.getType())
+              : mapper.constructType(subtype.getType()),
+          true);
+    }
+  }
+
+  private static void checkIdentity(Class<?> type, Set<String> names) {
+    Identity identity = type.getAnnotation(Identity.class);
+    if (identity != null && !names.containsAll(List.of(identity.value()))) {
+      throw new IllegalArgumentException(
+          "The @Identity of " + type.getName() + " must name fields among " + names);
+    }
+  }
+
+  private static boolean isCustom(Annotated annotated) {
+    return CUSTOM_FORMS.stream().anyMatch(annotated::hasAnnotation);
+  }
+
+  /** Whether a creator may take the whole JSON object as its one argument. */
+  private static boolean delegates(BeanDescription bean) {
+    return Stream.concat(bean.getConstructors().stream(), bean.getFactoryMethods().stream())
+        .anyMatch(c -> c.getParameterCount() == 1 && c.hasAnnotation(JsonCreator.class));
+  }
+
+  private static boolean listsIgnored(Annotated annotated) {
+    JsonIgnoreProperties listed = annotated.getAnnotation(JsonIgnoreProperties.class);
+    return (listed != null && listed.value().length > 0)
+        || annotated.hasAnnotation(com.fasterxml.jackson.annotation.JsonIncludeProperties.class);
+  }
+
+  private void note(String fact) {
+    digest = Digest.mix(digest, Digest.ofText(fact));
+  }
+}
