@@ -8,8 +8,14 @@ public record Key(String table, String name) implements Comparable<Key> {
    * Returns which of {@code count} shards or partitions has this key. Stored data depends on it.
    */
   public int slot(int count) {
-    long mixed = hashCode() * 0x9E3779B97F4A7C15L;
-    return (int) (((mixed >>> 32) * count) >>> 32);
+    return (int) ((position() * count) >>> 32);
+  }
+
+  /**
+   * Returns the key's place among 2<sup>32</sup>, by which it is given to a shard and a partition.
+   */
+  public long position() {
+    return (hashCode() * 0x9E3779B97F4A7C15L) >>> 32;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.leasehold.testkit;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardedStore;
@@ -54,7 +55,9 @@ class BundledStoreTest {
       Node member = Node.bind(settings("member"));
       members.add(member);
       Rpc rpc = new Rpc(member.env());
-      Store store = new ShardedStore(rpc, addresses());
+      Store store =
+          new ShardedStore(
+              rpc, new Layout("test", List.of(), List.of(), addresses(), Duration.ZERO));
       member.start(rpc.asActor());
       return new StoreClient(store, member.env());
     }

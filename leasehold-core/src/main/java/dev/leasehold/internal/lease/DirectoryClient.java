@@ -11,6 +11,8 @@ import dev.leasehold.internal.lease.DirectoryMessages.Release;
 import dev.leasehold.internal.lease.DirectoryMessages.StopWaiting;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
@@ -21,7 +23,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +36,10 @@ public final class DirectoryClient implements Directory {
 
   private final Member self;
   private final Listener listener;
-  private final List<Rpc.Group> partitions;
+  private final Routes partitions;
 
   /** The same groups again, so that no acquire queues behind a mass release. */
-  private final List<Rpc.Group> noticePartitions;
+  private final Routes noticePartitions;
 
   private final Set<OpenCall> open = new LinkedHashSet<>();
   private int notices;
@@ -47,8 +48,8 @@ public final class DirectoryClient implements Directory {
   public DirectoryClient(Rpc rpc, Layout layout, Member self, Listener listener) {
     this.self = self;
     this.listener = listener;
-    this.partitions = layout.directories().stream().map(rpc::group).toList();
-    this.noticePartitions = layout.directories().stream().map(rpc::group).toList();
+    this.partitions = new Routes(rpc, layout, Tier.PARTITIONS);
+    this.noticePartitions = new Routes(rpc, layout, Tier.PARTITIONS);
   }
 
   @Override
@@ -57,9 +58,9 @@ public final class DirectoryClient implements Directory {
         answer -> reply.accept(Objects.requireNonNull(((Placed) answer).placement()));
     Acquire acquire = new Acquire(key, self, terms);
     if (terms.silentMember() == 0) {
-      return start(partition(partitions, key)::call, acquire, placed);
+      return start(partitions, key, Rpc.Group::call, acquire, placed);
     }
-    OpenCall parked = start(partition(partitions, key)::callParked, acquire, placed);
+    OpenCall parked = start(partitions, key, Rpc.Group::callParked, acquire, placed);
     return () -> {
       if (open.contains(parked)) {
         parked.cancel();
@@ -88,7 +89,7 @@ public final class DirectoryClient implements Directory {
     // An earlier member may have had this address.
     if (recall.member() == self.id() && !closed) {
       // A slow member must not spend the time that it has for its release on finding the leader.
-      partition(noticePartitions, recall.key()).heardFromLeader(from);
+      noticePartitions.heardFromLeader(recall.key(), from);
       listener.recalled(recall.key(), recall.epoch());
     }
     return true;
@@ -103,23 +104,19 @@ public final class DirectoryClient implements Directory {
     calls.forEach(OpenCall::cancel);
   }
 
-  private void tell(List<Rpc.Group> groups, Key key, Message notice) {
+  private void tell(Routes groups, Key key, Message notice) {
     if (notices < MAX_NOTICES) {
       notices++;
-      start(partition(groups, key)::call, notice, done -> notices--);
+      start(groups, key, Rpc.Group::call, notice, done -> notices--);
     }
   }
 
-  private static Rpc.Group partition(List<Rpc.Group> groups, Key key) {
-    return groups.get(key.slot(groups.size()));
-  }
-
   private OpenCall start(
-      BiFunction<Message, Consumer<Message>, Call> send, Message body, Consumer<Message> reply) {
+      Routes groups, Key key, Routes.Way way, Message body, Consumer<Message> reply) {
     OpenCall call = new OpenCall(reply);
     if (!closed) {
       open.add(call);
-      call.sent = send.apply(body, call);
+      call.sent = groups.call(key, way, body, call);
     }
     return call;
   }

@@ -3,6 +3,10 @@ package dev.leasehold.internal.lease;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import io.netty.buffer.ByteBuf;
@@ -22,6 +26,7 @@ public final class LeaseMessages {
   private static final int ASK_ROSTER = 55;
   private static final int ROSTER = 56;
   private static final int REVOKE = 57;
+  private static final int JOINED_WITH_MAPS = 58;
 
   private LeaseMessages() {}
 
@@ -29,6 +34,7 @@ public final class LeaseMessages {
     return switch (tag) {
       case JOIN -> new Join(Wire.getString(in), in.readLong(), Address.get(in));
       case JOINED -> new Joined(Wire.getNumber(in), Layout.get(in));
+      case JOINED_WITH_MAPS -> getJoinedWithMaps(in);
       case RENEW -> new Renew(Identity.get(in));
       case LEAVE -> new Leave(Identity.get(in));
       case STANDING -> new Standing(in.readBoolean());
@@ -40,6 +46,19 @@ public final class LeaseMessages {
       case REVOKE -> new Revoke(Wire.getNumber(in));
       default -> null;
     };
+  }
+
+  private static Joined getJoinedWithMaps(ByteBuf in) {
+    Joined joined =
+        new Joined(
+            Wire.getNumber(in),
+            Layout.get(in)
+                .with(Tier.PARTITIONS, RangeMap.get(in))
+                .with(Tier.SHARDS, RangeMap.get(in)));
+    if (joined.layout.isFounding()) {
+      throw new MalformedException("a layout with maps that needs none");
+    }
+    return joined;
   }
 
   /**
@@ -65,13 +84,22 @@ public final class LeaseMessages {
   public record Joined(long member, Layout layout) implements Message {
     @Override
     public int tag() {
-      return JOINED;
+      return layout.isFounding() ? JOINED : JOINED_WITH_MAPS;
     }
 
     @Override
     public void write(ByteBuf out) {
       Wire.putNumber(out, member);
       Layout.put(out, layout);
+      if (!layout.isFounding()) {
+        RangeMap.put(out, layout.partitionMap());
+        RangeMap.put(out, layout.shardMap());
+      }
+    }
+
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_4) || layout.isFounding() ? this : null;
     }
   }
 

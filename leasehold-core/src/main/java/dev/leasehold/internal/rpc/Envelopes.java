@@ -10,8 +10,9 @@ public final class Envelopes {
 
   private Envelopes() {}
 
-  /** Returns a reader of the envelopes, and of {@code bodies} inside an envelope or bare. */
-  public static Message.Reader reader(Message.Reader bodies) {
+  /** Returns a reader of the envelopes, and of {@code families} inside an envelope or bare. */
+  public static Message.Reader reader(Message.Reader families) {
+    Message.Reader bodies = families.or(MapMessages::read);
     // An envelope inside an envelope would let a small frame overflow the stack.
     Message.Reader inner = (tag, in) -> tag <= LAST_TAG ? null : bodies.read(tag, in);
     return (tag, in) ->

@@ -51,6 +51,8 @@ final class ReplicaGroup implements Rpc.Group {
 
   private @Nullable Address leader;
   private Address anyReplica;
+  private Runnable whenSilent = () -> {};
+  private @Nullable Message finalAnswer;
 
   /** When the leader last replied, or was first waited for. */
   private long progressNanos;
@@ -114,6 +116,30 @@ final class ReplicaGroup implements Rpc.Group {
     return leader == null ? Level.OLDEST : rpc.env.level(leader);
   }
 
+  @Override
+  public void whenSilent(Runnable task) {
+    whenSilent = task;
+  }
+
+  @Override
+  public void retire(Message answer) {
+    finalAnswer = answer;
+    rpc.groups.remove(this);
+    for (CallList calls : List.of(active, queued, parked, anywhere)) {
+      calls.forEach(call -> endLater(call, answer));
+    }
+  }
+
+  private void endLater(WaitingCall call, Message answer) {
+    rpc.afterPause(
+        () -> {
+          if (call.list != null) {
+            end(call);
+            call.reply.accept(answer);
+          }
+        });
+  }
+
   void findLeader() {
     if (leader != null) {
       rpc.env.send(leader, probe);
@@ -129,7 +155,9 @@ final class ReplicaGroup implements Rpc.Group {
     WaitingCall call = new WaitingCall(this, kind, new Request(rpc.nextId(), body), reply);
     rpc.waiting.put(call.request.call(), call);
     list.add(call);
-    if (list != queued) {
+    if (finalAnswer != null) {
+      endLater(call, finalAnswer);
+    } else if (list != queued) {
       send(call, now);
     }
     if (leader == null) {
@@ -154,6 +182,9 @@ final class ReplicaGroup implements Rpc.Group {
   }
 
   private void send(WaitingCall call, long now) {
+    if (finalAnswer != null) {
+      return;
+    }
     Address to = call.kind == Kind.ANY ? anyReplica : leader;
     call.sentTo = to;
     if (to == null) {
@@ -327,6 +358,7 @@ final class ReplicaGroup implements Rpc.Group {
           if (now >= call.resendNanos) {
             leaveAnyReplica(call);
             send(call, now);
+            whenSilent.run();
           }
           rpc.checkBy(call.resendNanos);
         });
@@ -338,6 +370,9 @@ final class ReplicaGroup implements Rpc.Group {
       boolean leaderOnly = active.size == 0 && heardNanos >= probedNanos;
       for (Address replica : leader != null && leaderOnly ? List.of(leader) : replicas) {
         rpc.env.send(replica, probe);
+      }
+      if (leader == null || !leaderOnly) {
+        whenSilent.run();
       }
       probedNanos = now;
     }

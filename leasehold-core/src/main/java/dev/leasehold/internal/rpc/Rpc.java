@@ -3,12 +3,14 @@ package dev.leasehold.internal.rpc;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /**
@@ -19,10 +21,17 @@ public final class Rpc {
   /** Odd, so ids never repeat; large, so that they form no long runs in the open-addressed map. */
   private static final long ID_STEP = 0x9E3779B97F4A7C15L;
 
+  private static final long PAUSE_NANOS = 10 * Timing.MILLISECOND_NANOS;
+
   final Env env;
   final int leastWindow;
   final LongObjectHashMap<WaitingCall> waiting = new LongObjectHashMap<>();
-  private final List<ReplicaGroup> groups = new ArrayList<>();
+
+  /** A reply may add or retire a group while they are being visited. */
+  final List<ReplicaGroup> groups = new CopyOnWriteArrayList<>();
+
+  private List<Runnable> paused = new ArrayList<>();
+  private long resumeNanos;
   private long lastId;
   private long checkNanos = Long.MAX_VALUE;
 
@@ -82,17 +91,30 @@ public final class Rpc {
    * @return the time by which it must be called again; {@link Long#MAX_VALUE} if no call waits
    */
   public long endTurn() {
-    if (waiting.isEmpty()) {
+    if (waiting.isEmpty() && paused.isEmpty()) {
       return Long.MAX_VALUE;
     }
     long now = env.clock().nanos();
+    if (!paused.isEmpty() && now >= resumeNanos) {
+      List<Runnable> due = paused;
+      paused = new ArrayList<>();
+      due.forEach(Runnable::run);
+    }
     if (now >= checkNanos) {
       checkNanos = Long.MAX_VALUE;
       for (ReplicaGroup group : groups) {
         group.check(now);
       }
     }
-    return checkNanos;
+    return paused.isEmpty() ? checkNanos : Math.min(checkNanos, resumeNanos);
+  }
+
+  /** Runs a task in a turn up to 10 ms from now. */
+  void afterPause(Runnable task) {
+    if (paused.isEmpty()) {
+      resumeNanos = env.clock().nanos() + PAUSE_NANOS;
+    }
+    paused.add(task);
   }
 
   /** Returns an actor that does nothing but make these calls. */
@@ -140,6 +162,12 @@ public final class Rpc {
 
     /** Hears that a replica has just acted as the leader, which saves looking for it. */
     void heardFromLeader(Address replica);
+
+    /** Runs a task each time that calls wait and no leader answers. */
+    void whenSilent(Runnable task);
+
+    /** Sends nothing more. Each waiting or later call ends with this answer instead. */
+    void retire(Message answer);
 
     /** Calls whichever replica answers. */
     Call callAny(Message body, Consumer<Message> reply);

@@ -1,13 +1,12 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.shard.ScanMessages.KeysScanned;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Scan;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -18,34 +17,27 @@ import java.util.function.Consumer;
  * One page of a scan over all shards. Each is asked for its keys after the same name, and the page
  * ends where the first of them stopped looking. So the position is one name, whatever the shards.
  */
-final class MergedScan implements Call {
+final class MergedScan {
   /** A shard's keys are a little denser or sparser than the others' in any stretch. */
   private static final int SPARE_KEYS = 8;
 
-  private final int limit;
-  private final Consumer<Scan.Page> reply;
-  private final List<Call> calls = new ArrayList<>();
-  private final List<Scan.Page> parts = new ArrayList<>();
+  private MergedScan() {}
 
-  MergedScan(List<Rpc.Group> shards, Scan scan, Consumer<Scan.Page> reply) {
-    this.limit = scan.limit();
-    this.reply = reply;
-    int share = Math.min(limit, limit / shards.size() + SPARE_KEYS);
-    ScanKeys request =
-        new ScanKeys(new Scan(scan.table(), scan.prefix(), scan.after(), share, scan.values()));
-    for (Rpc.Group shard : shards) {
-      calls.add(shard.call(request, answer -> answered(((KeysScanned) answer).page())));
-    }
+  static Call start(Routes shards, Scan scan, Consumer<Scan.Page> reply) {
+    return shards.callAll(
+        map -> {
+          int share = Math.min(scan.limit(), scan.limit() / map.owners().size() + SPARE_KEYS);
+          return new ScanKeys(
+              new Scan(scan.table(), scan.prefix(), scan.after(), share, scan.values()), map);
+        },
+        answers ->
+            reply.accept(
+                merge(
+                    answers.stream().map(answer -> ((KeysScanned) answer).page()).toList(),
+                    scan.limit())));
   }
 
-  private void answered(Scan.Page part) {
-    parts.add(part);
-    if (parts.size() == calls.size()) {
-      reply.accept(merge());
-    }
-  }
-
-  private Scan.Page merge() {
+  private static Scan.Page merge(List<Scan.Page> parts, int limit) {
     Comparator<String> order = MergedScan::compareAsStored;
     String end =
         parts.stream().map(Scan.Page::next).filter(Objects::nonNull).min(order).orElse(null);
@@ -72,10 +64,5 @@ final class MergedScan implements Call {
   private static int lengthAsWritten(String name) {
     int length = ByteBufUtil.utf8Bytes(name);
     return length < 0x80 ? length << 8 : ((length & 0x7F) | 0x80) << 8 | length >>> 7;
-  }
-
-  @Override
-  public void cancel() {
-    calls.forEach(Call::cancel);
   }
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.shard;
 
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -24,7 +25,8 @@ public final class ScanMessages {
                         Wire.getString(in),
                         getName(in),
                         Math.toIntExact(Wire.getNumber(in)),
-                        in.readBoolean()));
+                        in.readBoolean()),
+                    RangeMap.get(in));
             case KEYS_SCANNED ->
                 new KeysScanned(
                     new Scan.Page(
@@ -48,8 +50,8 @@ public final class ScanMessages {
     }
   }
 
-  /** Asks for a page of the keys that the shard holds. A leader of 0.3.0 is not asked. */
-  public record ScanKeys(Scan scan) implements Message {
+  /** Asks for a page of the keys that this map gives the shard. A leader of 0.3.0 is not asked. */
+  public record ScanKeys(Scan scan, RangeMap map) implements Message {
     @Override
     public int tag() {
       return SCAN_KEYS;
@@ -67,6 +69,7 @@ public final class ScanMessages {
       putName(out, scan.after());
       Wire.putNumber(out, scan.limit());
       out.writeBoolean(scan.values());
+      RangeMap.put(out, map);
     }
   }
 

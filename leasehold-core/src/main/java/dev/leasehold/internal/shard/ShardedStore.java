@@ -2,6 +2,9 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
@@ -18,6 +21,7 @@ import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,12 +32,17 @@ import java.util.function.Consumer;
  * brings in the other shards; that key is never locked, so the most contended one should be first.
  */
 public final class ShardedStore implements Store {
-  private final List<Rpc.Group> shards;
+  private final Routes shards;
   private final Set<Rpc.Group> ledByOldRelease = new HashSet<>();
 
   /** Calls through {@code rpc}, whose messages and turns the caller goes on passing to it. */
+  public ShardedStore(Rpc rpc, Layout layout) {
+    this.shards = new Routes(rpc, layout, Tier.SHARDS);
+  }
+
+  /** Calls shards that have no coordinator. */
   public ShardedStore(Rpc rpc, List<List<Address>> shards) {
-    this.shards = shards.stream().map(rpc::group).toList();
+    this(rpc, new Layout("", List.of(), List.of(), shards, Duration.ZERO));
   }
 
   @Override
@@ -61,7 +70,7 @@ public final class ShardedStore implements Store {
 
   @Override
   public Call scan(Scan scan, Consumer<Scan.Page> reply) {
-    return new MergedScan(shards, scan, reply);
+    return MergedScan.start(shards, scan, reply);
   }
 
   @Override
@@ -75,7 +84,7 @@ public final class ShardedStore implements Store {
     if (!ledByOldRelease.isEmpty()) {
       ledByOldRelease.removeIf(shard -> shard.level().has(Level.V0_4));
     }
-    return ledByOldRelease.isEmpty();
+    return ledByOldRelease.isEmpty() || shards.map().version() > 0;
   }
 
   /** Does nothing: the transport writes each turn's messages together. */
@@ -87,18 +96,16 @@ public final class ShardedStore implements Store {
   public void close() {}
 
   private Call call(Key key, Message request, Consumer<Message> reply) {
-    Rpc.Group shard = shardOf(key);
-    return shard.call(
+    Rpc.Group shard = shards.groupOf(key);
+    return shards.call(
+        key,
         request,
         answer -> {
-          if (!shard.level().has(Level.V0_4)) {
+          // A cluster whose shape has changed has no server of 0.3.0.
+          if (shard != null && shards.map().version() == 0 && !shard.level().has(Level.V0_4)) {
             ledByOldRelease.add(shard);
           }
           reply.accept(answer);
         });
-  }
-
-  private Rpc.Group shardOf(Key key) {
-    return shards.get(key.slot(shards.size()));
   }
 }

@@ -11,6 +11,8 @@ import dev.leasehold.internal.lease.LeaseMessages.Revoke;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.rpc.MapMessages.AskMap;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Request;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +56,9 @@ public final class LeaseRole implements Role<Runnable> {
 
   @Override
   public void receive(Address from, Message message) {
-    if (message instanceof Request request) {
+    if (message instanceof Request request && request.body() instanceof AskMap ask) {
+      new Caller(from, request.call()).reply(env, new MapIs(ask.tier(), layout.map(ask.tier())));
+    } else if (message instanceof Request request) {
       if (leader == null) {
         env.send(from, new NotLeader(request.call(), log.leader()));
       } else {

@@ -7,6 +7,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Reply;
@@ -81,7 +82,8 @@ final class TestShards implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       shards.add(new Shard(i));
     }
-    store = new ShardedStore(rpc, addresses);
+    store =
+        new ShardedStore(rpc, new Layout("test", List.of(), List.of(), addresses, Duration.ZERO));
     groups = addresses.stream().map(rpc::group).toList();
     settle();
   }

@@ -1,0 +1,243 @@
+package dev.leasehold.internal.rpc;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.MapMessages.AskMap;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each call to the shard or partition that has its key, and follows the key when it moves.
+ *
+ * <p>The map here is only a hint, since a group serves no key that is not its own: it answers with
+ * its own map instead. A group that has been removed cannot answer, so on silence the coordinator
+ * is asked.
+ */
+public final class Routes {
+  private static final long ASK_GAP_NANOS = Timing.SECOND_NANOS;
+
+  private final Rpc rpc;
+  private final Tier tier;
+  private final List<Address> coordinators;
+  private RangeMap map;
+  private Rpc.@Nullable Group[] groups = {};
+  private Rpc.@Nullable Group coordinator;
+  private @Nullable Call asking;
+  private long nextAskNanos;
+
+  /** One of the ways to call a {@link Rpc.Group}. */
+  @FunctionalInterface
+  public interface Way {
+    Call send(Rpc.Group group, Message body, Consumer<Message> reply);
+  }
+
+  public Routes(Rpc rpc, Layout layout, Tier tier) {
+    this.rpc = rpc;
+    this.tier = tier;
+    this.coordinators = layout.coordinators();
+    this.map = layout.map(tier);
+    adopt(map);
+  }
+
+  public RangeMap map() {
+    return map;
+  }
+
+  /** Calls the leader of the key's group. */
+  public Call call(Key key, Message body, Consumer<Message> reply) {
+    return call(key, Rpc.Group::call, body, reply);
+  }
+
+  public Call call(Key key, Way way, Message body, Consumer<Message> reply) {
+    RoutedCall call = new RoutedCall(key, way, body, reply);
+    call.send();
+    return call;
+  }
+
+  /**
+   * Asks every group that has keys, and gives their answers together. If one of them has another
+   * map, all are asked again, so the answers are about each key exactly once.
+   */
+  public Call callAll(Function<RangeMap, Message> body, Consumer<List<Message>> reply) {
+    Broadcast call = new Broadcast(body, reply);
+    call.send();
+    return call;
+  }
+
+  /** Returns the group that is believed to have a key, if its address is known. */
+  public Rpc.@Nullable Group groupOf(Key key) {
+    return groups[map.groupOf(key)];
+  }
+
+  /** Hears that a replica has just acted as the leader for a key. */
+  public void heardFromLeader(Key key, Address replica) {
+    Rpc.Group group = groupOf(key);
+    if (group != null) {
+      group.heardFromLeader(replica);
+    }
+  }
+
+  /**
+   * Takes an older map too: a coordinator that is rebuilt begins its partitions' versions again.
+   */
+  private void adopt(RangeMap other) {
+    Rpc.@Nullable Group[] next = new Rpc.Group[other.groups().size()];
+    for (int i = 0; i < Math.max(groups.length, next.length); i++) {
+      Rpc.Group old = i < groups.length ? groups[i] : null;
+      List<Address> replicas = other.share(i) == 0 ? List.of() : other.replicas(i);
+      if (old != null && !Collections.disjoint(replicas, map.replicas(i))) {
+        next[i] = old;
+        continue;
+      }
+      if (old != null) {
+        old.retire(new MapIs(tier, other));
+      }
+      if (!replicas.isEmpty()) {
+        Rpc.Group group = rpc.group(replicas);
+        group.whenSilent(this::askCoordinator);
+        next[i] = group;
+      }
+    }
+    map = other;
+    groups = next;
+  }
+
+  private void askCoordinator() {
+    long now = rpc.env.clock().nanos();
+    if (now < nextAskNanos || coordinators.isEmpty()) {
+      return;
+    }
+    nextAskNanos = now + ASK_GAP_NANOS;
+    if (coordinator == null) {
+      coordinator = rpc.group(coordinators);
+    }
+    if (asking != null) {
+      asking.cancel();
+    }
+    asking = coordinator.callAny(new AskMap(tier), answer -> learn(((MapIs) answer).map()));
+  }
+
+  private void learn(RangeMap other) {
+    if (other.version() != map.version() || !other.equals(map)) {
+      adopt(other);
+    }
+  }
+
+  private final class RoutedCall implements Call, Consumer<Message> {
+    private final Key key;
+    private final Way way;
+    private final Message body;
+    private final Consumer<Message> reply;
+    private @Nullable Call sent;
+    private long sentVersion;
+    private boolean cancelled;
+
+    RoutedCall(Key key, Way way, Message body, Consumer<Message> reply) {
+      this.key = key;
+      this.way = way;
+      this.body = body;
+      this.reply = reply;
+    }
+
+    void send() {
+      if (cancelled) {
+        return;
+      }
+      Rpc.Group group = groupOf(key);
+      if (group == null) {
+        askCoordinator();
+        rpc.afterPause(this::send);
+      } else {
+        sentVersion = map.version();
+        sent = way.send(group, body, this);
+      }
+    }
+
+    @Override
+    public void accept(Message answer) {
+      if (!(answer instanceof MapIs redirect)) {
+        reply.accept(answer);
+      } else if (redirect.map().version() > sentVersion) {
+        if (redirect.map().version() > map.version()) {
+          adopt(redirect.map());
+        }
+        send();
+      } else {
+        // The replica is behind, or the map here is from an earlier coordinator. Do not spin.
+        learn(redirect.map());
+        rpc.afterPause(this::send);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+      if (sent != null) {
+        sent.cancel();
+      }
+    }
+  }
+
+  private final class Broadcast implements Call {
+    private final Function<RangeMap, Message> body;
+    private final Consumer<List<Message>> reply;
+    private final List<Call> sent = new ArrayList<>();
+    private boolean cancelled;
+
+    Broadcast(Function<RangeMap, Message> body, Consumer<List<Message>> reply) {
+      this.body = body;
+      this.reply = reply;
+    }
+
+    void send() {
+      if (cancelled) {
+        return;
+      }
+      List<Integer> owners = map.owners();
+      Message request = body.apply(map);
+      List<Message> answers = new ArrayList<>();
+      for (int owner : owners) {
+        Rpc.Group group = groups[owner];
+        if (group == null) {
+          askCoordinator();
+          startAgain();
+          return;
+        }
+        sent.add(
+            group.call(
+                request,
+                answer -> {
+                  if (answer instanceof MapIs redirect) {
+                    learn(redirect.map());
+                    startAgain();
+                  } else if (answers.add(answer) && answers.size() == owners.size()) {
+                    reply.accept(answers);
+                  }
+                }));
+      }
+    }
+
+    private void startAgain() {
+      sent.forEach(Call::cancel);
+      sent.clear();
+      rpc.afterPause(this::send);
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+      sent.forEach(Call::cancel);
+    }
+  }
+}
