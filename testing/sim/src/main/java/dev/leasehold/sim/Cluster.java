@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import dev.leasehold.sim.log.Group;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.peer.PeerMessage;
@@ -54,6 +55,8 @@ final class Cluster implements AutoCloseable {
     }
     boolean ready = world.runUntil(() -> services.stream().allMatch(Service::up), 5 * World.SECOND);
     world.require(ready, "recovery", () -> "the members did not join");
+    // A stalled round can take 2 s, which is a fault, and the limit above is for a start with none.
+    servers.groups.forEach(Group::letRoundsStall);
   }
 
   /** Starts a new process on the address of one that has ended, unless that has been done. */

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Three rules keep the search short. A step that writes nothing is placed as soon as it fits. A
  * state is never overwritten while a step that saw it is unplaced, since only absence can return.
- * And an uncertain step is placed only where it lets a certain one fit. One with several keys may
- * have to come earlier than that, so an objection is checked by a second search that tries those
- * everywhere.
+ * And an uncertain step is placed only where it lets a certain one fit. That can miss an
+ * order, as when a transfer finds two keys absent that two unanswered calls deleted. So an
+ * objection is checked by wider searches, and stands unless one of them finds an order.
  */
 public final class Serializer {
   private static final int MAX_POSITIONS = 300_000;
@@ -32,11 +32,11 @@ public final class Serializer {
   private final Map<Long, BitSet> witnesses = new HashMap<>();
   private final Set<Position> visited = new HashSet<>();
   private final Map<Integer, Integer> indexes = new HashMap<>();
-  private final boolean thorough;
+  private final Width width;
   private Position farthest;
 
-  private Serializer(List<Step> steps, int keys, boolean thorough) {
-    this.thorough = thorough;
+  private Serializer(List<Step> steps, int keys, Width width) {
+    this.width = width;
     certain =
         steps.stream().filter(Step::certain).sorted(Comparator.comparingLong(Step::start)).toList();
     uncertain = steps.stream().filter(step -> !step.certain()).toList();
@@ -61,9 +61,23 @@ public final class Serializer {
 
   /** Searches, with all keys absent at the start. */
   public static Verdict judge(List<Step> steps, int keys) {
-    Verdict quick = new Serializer(steps, keys, false).search();
-    Verdict second = quick.objection == null ? quick : new Serializer(steps, keys, true).search();
-    return second.finished ? second : quick;
+    Verdict verdict = new Serializer(steps, keys, Width.HELPFUL).search();
+    for (Width width : List.of(Width.SEVERAL_KEYS, Width.ALL)) {
+      if (verdict.objection != null) {
+        Verdict wider = new Serializer(steps, keys, width).search();
+        verdict = wider.finished ? wider : verdict;
+      }
+    }
+    return verdict;
+  }
+
+  /** Which uncertain steps a search tries at each position. */
+  private enum Width {
+    /** Those that let a part of a certain step fit. */
+    HELPFUL,
+    /** Also those with several keys. */
+    SEVERAL_KEYS,
+    ALL
   }
 
   private Verdict search() {
@@ -124,10 +138,10 @@ public final class Serializer {
           && hidesNothing(step, position.states, position.placed)
           && tried.add(step.accesses())) {
         int[] next = step.after(position.states);
-        if ((thorough && step.accesses().size() > 1)
+        if (width == Width.ALL || (width == Width.SEVERAL_KEYS && step.accesses().size() > 1)
             || ready.stream()
-                .map(certain::get)
-                .anyMatch(s -> !s.fits(position.states) && s.fits(next))) {
+                .flatMap(index -> certain.get(index).accesses().stream())
+                .anyMatch(access -> !access.fits(position.states) && access.fits(next))) {
           open.push(new Position(position.placed, with(position.used, i), next));
         }
       }

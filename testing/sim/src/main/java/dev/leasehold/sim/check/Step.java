@@ -28,12 +28,15 @@ public record Step(
    * @param saw the state that it found
    * @param sawNot a state that it did not find
    */
-  public record Access(int key, int saw, int sawNot, int wrote) {}
+  public record Access(int key, int saw, int sawNot, int wrote) {
+    boolean fits(int[] states) {
+      return (saw == NONE || saw == states[key]) && sawNot != states[key];
+    }
+  }
 
   boolean fits(int[] states) {
     for (Access access : accesses) {
-      int state = states[access.key];
-      if ((access.saw != NONE && access.saw != state) || access.sawNot == state) {
+      if (!access.fits(states)) {
         return false;
       }
     }

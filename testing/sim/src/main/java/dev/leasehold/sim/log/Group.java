@@ -41,6 +41,7 @@ public final class Group<T> {
   private long term;
   private long electionAtNanos;
   private boolean roundComing;
+  private boolean roundsMayStall;
   private int highestApplied;
   private boolean applyingFirst;
 
@@ -81,6 +82,11 @@ public final class Group<T> {
   public void start() {
     replicas.forEach(Replica::start);
     heartbeat();
+  }
+
+  /** From now on one round in a hundred is slow, by up to a hundred times, as on a busy disk. */
+  public void letRoundsStall() {
+    roundsMayStall = true;
   }
 
   public List<Replica<T>> replicas() {
@@ -152,7 +158,7 @@ public final class Group<T> {
   private void startRound() {
     if (!roundComing) {
       roundComing = true;
-      long nanos = world.chance(0.01) ? world.between(roundNanos, 100 * roundNanos) : roundNanos;
+      long nanos = world.chance(0.01) && roundsMayStall ? world.between(roundNanos, 100 * roundNanos) : roundNanos;
       world.after(world.random().nextLong(nanos / 10, nanos), this::endRound);
     }
   }

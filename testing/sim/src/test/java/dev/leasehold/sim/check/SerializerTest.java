@@ -39,6 +39,21 @@ class SerializerTest {
   }
 
   @Test
+  void twoUnansweredDeletesTogetherExplainATransferThatFindsBothKeysAbsent() {
+    Step both = step(1, 1, 2, new Step.Access(0, NONE, NONE, 1), new Step.Access(1, NONE, NONE, 1));
+    Step first = unanswered(2, new Step.Access(0, NONE, NONE, ABSENT));
+    Step second = unanswered(3, new Step.Access(1, NONE, NONE, ABSENT));
+    Step transfer =
+        step(4, 5, 6, new Step.Access(0, ABSENT, NONE, NONE), new Step.Access(1, ABSENT, NONE, NONE));
+    assertThat(objection(both, first, second, transfer)).isEmpty();
+    assertThat(objection(both, first, transfer)).isPresent();
+  }
+
+  private static Step unanswered(int request, Step.Access access) {
+    return new Step(request, 3, NEVER, false, List.of(access), List.of());
+  }
+
+  @Test
   void anUnansweredDeleteExplainsOneAbsenceButNotTwo() {
     Step delete =
         new Step(9, 3, NEVER, false, List.of(new Step.Access(0, NONE, NONE, ABSENT)), List.of());
