@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
 record Arguments(String call, List<Key> keys, Codec<?> codec, List<Value> values) {
   /** Returns a fingerprint that equal arguments share in every JVM. */
   long fingerprint() {
-    List<Value> canonical = values;
+    List<Value> canonical = values.stream().map(value -> value.canonical(codec)).toList();
     long encodedCrc = checksum(values);
     return Fingerprints.of(encodedCrc, canonical.equals(values) ? encodedCrc : checksum(canonical));
   }

@@ -1,6 +1,5 @@
 package dev.leasehold.sim;
 
-import dev.leasehold.sim.log.Group;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.peer.PeerMessage;
@@ -12,6 +11,7 @@ import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
 import dev.leasehold.sim.game.Trails;
+import dev.leasehold.sim.log.Group;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.World;

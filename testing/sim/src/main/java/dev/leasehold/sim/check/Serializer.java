@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Three rules keep the search short. A step that writes nothing is placed as soon as it fits. A
  * state is never overwritten while a step that saw it is unplaced, since only absence can return.
- * And an uncertain step is placed only where it lets a certain one fit. That can miss an
- * order, as when a transfer finds two keys absent that two unanswered calls deleted. So an
- * objection is checked by wider searches, and stands unless one of them finds an order.
+ * And an uncertain step is placed only where it lets a certain one fit. That can miss an order, as
+ * when a transfer finds two keys absent that two unanswered calls deleted. So an objection is
+ * checked by wider searches, and stands unless one of them finds an order.
  */
 public final class Serializer {
   private static final int MAX_POSITIONS = 300_000;
@@ -138,7 +138,8 @@ public final class Serializer {
           && hidesNothing(step, position.states, position.placed)
           && tried.add(step.accesses())) {
         int[] next = step.after(position.states);
-        if (width == Width.ALL || (width == Width.SEVERAL_KEYS && step.accesses().size() > 1)
+        if (width == Width.ALL
+            || (width == Width.SEVERAL_KEYS && step.accesses().size() > 1)
             || ready.stream()
                 .flatMap(index -> certain.get(index).accesses().stream())
                 .anyMatch(access -> !access.fits(position.states) && access.fits(next))) {

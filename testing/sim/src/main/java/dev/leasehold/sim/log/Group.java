@@ -158,7 +158,10 @@ public final class Group<T> {
   private void startRound() {
     if (!roundComing) {
       roundComing = true;
-      long nanos = world.chance(0.01) && roundsMayStall ? world.between(roundNanos, 100 * roundNanos) : roundNanos;
+      long nanos =
+          world.chance(0.01) && roundsMayStall
+              ? world.between(roundNanos, 100 * roundNanos)
+              : roundNanos;
       world.after(world.random().nextLong(nanos / 10, nanos), this::endRound);
     }
   }

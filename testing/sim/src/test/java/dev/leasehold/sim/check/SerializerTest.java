@@ -44,7 +44,12 @@ class SerializerTest {
     Step first = unanswered(2, new Step.Access(0, NONE, NONE, ABSENT));
     Step second = unanswered(3, new Step.Access(1, NONE, NONE, ABSENT));
     Step transfer =
-        step(4, 5, 6, new Step.Access(0, ABSENT, NONE, NONE), new Step.Access(1, ABSENT, NONE, NONE));
+        step(
+            4,
+            5,
+            6,
+            new Step.Access(0, ABSENT, NONE, NONE),
+            new Step.Access(1, ABSENT, NONE, NONE));
     assertThat(objection(both, first, second, transfer)).isEmpty();
     assertThat(objection(both, first, transfer)).isPresent();
   }
