@@ -8,10 +8,7 @@ module dev.leasehold {
   requires com.fasterxml.jackson.datatype.jdk8;
   requires com.fasterxml.jackson.datatype.jsr310;
   requires io.netty.buffer;
-  requires io.netty.codec;
   requires io.netty.common;
-  requires io.netty.handler;
-  requires io.netty.transport;
   requires transitive org.jspecify;
   requires org.slf4j;
 

@@ -1,9 +1,5 @@
 package dev.leasehold.server;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
-
 import com.sun.management.ThreadMXBean;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
@@ -13,12 +9,13 @@ import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.wire.Message;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -27,10 +24,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+
 
 /** Mutual TLS between nodes, with what the certs command makes. */
 @Timeout(120)
@@ -133,10 +136,15 @@ class TlsTest {
 
   @Test
   void aCallerWithNoCertificateIsTurnedAway() throws Exception {
-    SSLContext anonymous =
-        ((JdkSslContext)
-                SslContextBuilder.forClient().trustManager(ours.resolve("ca.crt").toFile()).build())
-            .context();
+    KeyStore authorities = KeyStore.getInstance("PKCS12");
+    authorities.load(null, null);
+    try (InputStream in = Files.newInputStream(ours.resolve("ca.crt"))) {
+      authorities.setCertificateEntry("ours", CertificateFactory.getInstance("X.509").generateCertificate(in));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(authorities);
+    SSLContext anonymous = SSLContext.getInstance("TLS");
+    anonymous.init(null, trust.getTrustManagers(), null);
     assertThat(call(Security.of(anonymous), pem(ours, ours))).startsWith("failed");
   }
 

@@ -1,50 +1,50 @@
 package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.socket.Buffers;
+import dev.leasehold.internal.socket.Connection;
+import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.EOFException;
 import java.io.IOException;
-import java.util.List;
+import java.nio.channels.SocketChannel;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One connection: its hello, its frames, and the watch on whether it is idle or dead. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
-final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
+final class Link implements Connection.Listener, FrameReader.Listener {
   // Times are counted in sweeps, so that a pause of this process is not blamed on the other end.
   private static final int HELLO_SWEEPS = 5;
-  private static final int PING_SWEEPS = 2;
-  private static final int PONG_SWEEPS = 3;
   private static final int IDLE_SWEEPS = 60;
-  private static final int UNANSWERED_NONE = -1;
 
   /** Whom this end dialled, or null if it accepted the connection. */
   final @Nullable Address dialled;
 
+  final Connection connection;
+
   private final Switchboard board;
-  private final Channel channel;
+  private final Buffers buffers;
   private final FrameReader frames;
+  private final Silence silence = new Silence();
 
   private @Nullable Hello hello;
   private @Nullable ByteBuf large;
-  private long unsentBytes;
   private boolean closed;
   private boolean retiring;
-  private boolean retired;
   private boolean otherRetired;
   private int idleSweeps;
-  private int unansweredSweeps = UNANSWERED_NONE;
-  private int pingedSweeps = UNANSWERED_NONE;
 
-  Link(Switchboard board, Channel channel, Message.Reader reader, @Nullable Address dialled) {
+  Link(
+      Switchboard board,
+      Poller poller,
+      SocketChannel channel,
+      Message.Reader reader,
+      @Nullable Address dialled) {
     this.board = board;
-    this.channel = channel;
+    this.buffers = poller.buffers;
+    this.connection = new Connection(poller, channel, this);
     this.frames = new FrameReader(reader, this);
     this.dialled = dialled;
   }
@@ -64,23 +64,22 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) {
+  public void opened() {
     if (dialled != null) {
       greet("");
     }
   }
 
   private void greet(String refusal) {
-    ByteBuf out = channel.alloc().directBuffer();
+    ByteBuf out = buffers.take();
     board.hello(refusal).write(out);
-    write(out);
-    channel.flush();
+    connection.add(out);
+    connection.flush();
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    unansweredSweeps = UNANSWERED_NONE;
-    pingedSweeps = UNANSWERED_NONE;
+  public void received(ByteBuf in) {
+    silence.heard();
     try {
       if (hello == null && !closed) {
         readHello(in);
@@ -94,10 +93,7 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
         // The answer lets a dialler of another version, or one with TLS, name the cause.
         greet("the greeting was not understood");
       }
-      fail(e);
-    }
-    if (closed) {
-      in.skipBytes(in.readableBytes());
+      failed(e);
     }
   }
 
@@ -115,7 +111,7 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
       idleSweeps = 0;
       board.opened(this);
     } else {
-      fail(new RefusedConnection(refusal));
+      failed(new RefusedConnection(refusal));
     }
   }
 
@@ -130,7 +126,7 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
     switch (kind) {
       case PING -> {
         // An end that pings and never reads must not make the answers pile up.
-        if (channel.isWritable()) {
+        if (connection.hasRoom()) {
           sendSignal(Frame.PONG);
         }
       }
@@ -138,41 +134,41 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
         otherRetired = true;
         retire();
       }
-      case LEAVE -> fail(new IOException("the other end shut down"));
+      case LEAVE -> failed(new IOException("the other end shut down"));
       default -> {}
     }
   }
 
-  /** Writes all the small messages, and one piece of a large one if the socket has room. */
-  void flush(Outbox outbox) {
+  /**
+   * Writes all the small messages, and one piece of a large one if the socket has room. Returns
+   * false if the other end has been silent for so long that another connection is worth a try.
+   */
+  boolean flush(Outbox outbox, long nowNanos) {
     ByteBuf small = outbox.takeFrames();
     if (small != null) {
-      write(small);
+      connection.add(small);
     }
     if (large == null) {
       large = outbox.takeLarge();
     }
-    if (large != null && channel.isWritable()) {
-      writePiece(large);
+    if (large != null && connection.hasRoom()) {
+      addPiece(large);
     }
     idleSweeps = 0;
-    if (unansweredSweeps == UNANSWERED_NONE) {
-      unansweredSweeps = 0;
-    } else if (unansweredSweeps >= PING_SWEEPS && pingedSweeps == UNANSWERED_NONE) {
-      // Only a link that is still in use is tested, so a lone reply costs no further traffic.
-      pingedSweeps = 0;
-      sendSignal(Frame.PING);
+    Silence.Step step = silence.wrote(nowNanos);
+    if (step == Silence.Step.PING) {
+      connection.add(header(Frame.PING, 0));
     }
-    channel.flush();
+    connection.flush();
+    return step != Silence.Step.TRY_ANOTHER;
   }
 
-  private void writePiece(ByteBuf message) {
+  private void addPiece(ByteBuf message) {
     int length = Math.min(message.readableBytes(), Outbox.PIECE_BYTES);
     boolean last = length == message.readableBytes();
-    write(header(last ? Frame.LAST_PIECE : Frame.PIECE, length));
-    write(message.readRetainedSlice(length));
+    connection.add(
+        header(last ? Frame.LAST_PIECE : Frame.PIECE, length).writeBytes(message, length));
     if (last) {
-      message.release();
       large = null;
     }
   }
@@ -180,43 +176,32 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
   /** Writes the rest of a large message at once, since another link is taking over. */
   void finishMessage() {
     while (large != null) {
-      writePiece(large);
+      addPiece(large);
     }
-    channel.flush();
+    connection.flush();
   }
 
   boolean midMessage() {
     return large != null;
   }
 
-  boolean hasRoom() {
-    return channel.isWritable();
-  }
-
   long unsentBytes() {
-    return unsentBytes + (large == null ? 0 : large.readableBytes());
+    return connection.unsentBytes() + (large == null ? 0 : large.readableBytes());
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (channel.isWritable()) {
-      board.gotRoom(this);
-    }
-  }
-
-  private void write(ByteBuf bytes) {
-    int length = bytes.readableBytes();
-    unsentBytes += length;
-    channel.write(bytes).addListener(done -> unsentBytes -= length);
+  public void drained() {
+    board.gotRoom(this);
+    closeIfRetired();
   }
 
   private ByteBuf header(Frame kind, int length) {
-    return channel.alloc().directBuffer(Frame.HEADER_BYTES).writeInt(kind.header(length));
+    return buffers.take().writeInt(kind.header(length));
   }
 
   void sendSignal(Frame kind) {
-    write(header(kind, 0));
-    channel.flush();
+    connection.add(header(kind, 0));
+    connection.flush();
   }
 
   /** Closes without loss: each end says that it writes no more, and reads until the other does. */
@@ -228,25 +213,25 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
       finishMessage();
       sendSignal(Frame.RETIRE);
     }
-    if (otherRetired && !retired) {
-      retired = true;
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    closeIfRetired();
+  }
+
+  private void closeIfRetired() {
+    if (retiring && otherRetired && connection.hasRoom()) {
+      close(null);
     }
   }
 
   void sweep() {
     idleSweeps++;
-    if (unansweredSweeps != UNANSWERED_NONE) {
-      unansweredSweeps++;
-    }
     if (hello == null && idleSweeps > HELLO_SWEEPS) {
-      fail(new IOException("no greeting came in time"));
-    } else if (pingedSweeps != UNANSWERED_NONE && ++pingedSweeps > PONG_SWEEPS) {
+      failed(new IOException("no greeting came in time"));
+    } else if (silence.sweep()) {
       // Left to TCP, a link that was cut would stay silent for minutes after the network healed.
-      fail(new IOException("the other end has gone silent"));
+      failed(new IOException("the other end has gone silent"));
     } else if (idleSweeps > IDLE_SWEEPS) {
       if (retiring) {
-        fail(new IOException("the other end did not finish closing"));
+        failed(new IOException("the other end did not finish closing"));
       } else {
         retire();
       }
@@ -254,32 +239,25 @@ final class Link extends ByteToMessageDecoder implements FrameReader.Listener {
   }
 
   @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(cause);
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) throws Exception {
-    super.channelInactive(context);
+  public void failed(Throwable cause) {
     String hint = hello == null ? " before a greeting; do both ends use TLS, or neither?" : "";
-    fail(new IOException("the connection was closed" + hint));
+    close(
+        cause instanceof EOFException
+            ? new IOException("the connection was closed" + hint)
+            : cause);
   }
 
-  void fail(Throwable cause) {
-    if (closed) {
-      return;
-    }
-    closed = true;
-    if (large != null) {
-      large.release();
+  private void close(@Nullable Throwable cause) {
+    if (!closed) {
+      closed = true;
       large = null;
+      connection.close();
+      board.closed(this, cause);
     }
-    channel.close();
-    board.closed(this, retired && unsentBytes == 0 ? null : cause);
   }
 
   @Override
   public String toString() {
-    return dialled != null ? "to " + dialled : "from " + channel.remoteAddress();
+    return dialled != null ? "to " + dialled : "from " + connection;
   }
 }

@@ -4,16 +4,13 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -23,13 +20,11 @@ import java.util.random.RandomGenerator;
  * The shell that gives one {@link Actor} a thread, sockets and clocks. The thread is a daemon.
  * Every method may be called from any thread.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Shutdown is awaited through the loop's own future.
 public final class Node implements AutoCloseable {
-  private static final long FLUSH_MILLIS = 1000;
+  private static final long FLUSH_NANOS = Timing.SECOND_NANOS;
   private static final long STOP_MILLIS = 5000;
 
-  private final Loop loop;
-  private final Turns turns;
+  private final ActorLoop loop;
   private final Sockets sockets;
   private final Switchboard board;
   private final Address self;
@@ -38,15 +33,14 @@ public final class Node implements AutoCloseable {
   private final AtomicBoolean closing = new AtomicBoolean();
   private boolean leaving;
 
-  private Node(NodeSettings settings, Loop loop) {
+  private Node(NodeSettings settings, ActorLoop loop) {
     this.loop = loop;
-    this.turns = loop.turns();
-    this.sockets = new Sockets(settings, loop);
+    this.sockets = new Sockets(settings, loop.poller);
     this.self =
         settings.listen == null
             ? new Address(UUID.randomUUID().toString(), 0)
             : sockets.listen(settings.listen);
-    this.board = new Switchboard(settings, self, turns, sockets);
+    this.board = new Switchboard(settings, self, loop, sockets);
   }
 
   /**
@@ -56,11 +50,11 @@ public final class Node implements AutoCloseable {
    * @throws java.io.UncheckedIOException if the port cannot be had
    */
   public static Node bind(NodeSettings settings) {
-    Loop loop = new Loop(settings, new DefaultThreadFactory(settings.name, true));
+    ActorLoop loop = new ActorLoop(settings);
     try {
       return new Node(settings, loop);
     } catch (RuntimeException e) {
-      loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      loop.poller.close();
       throw e;
     }
   }
@@ -71,38 +65,34 @@ public final class Node implements AutoCloseable {
   }
 
   public void start(Actor actor) {
-    if (closing.get() || started.getAndSet(true)) {
+    if (started.getAndSet(true)) {
       throw new IllegalStateException("A node is started once, before it is closed");
     }
-    loop.execute(
-        () -> {
-          sockets.open(board);
-          turns.start(actor, this::flush);
-        });
+    loop.start(actor, this::flush);
   }
 
-  private long flush() {
-    long nextNanos = board.flush();
+  private long flush(long nowNanos) {
+    long nextNanos = board.flush(nowNanos);
     if (leaving && board.hasLeft()) {
-      stop();
+      loop.end();
     }
     return nextNanos;
   }
 
   public boolean inLoop() {
-    return loop.inEventLoop();
+    return loop.inTurn();
   }
 
   /** Sets the cluster that this node has joined. From now on it talks to no other. */
   public void setClusterId(String clusterId) {
     board.clusterId = clusterId;
-    turns.execute(board::dropStrangers);
+    loop.execute(board::dropStrangers);
   }
 
   /** From now on talks only to processes that have this level, and tells the others why. */
   public void requireLevel(Level level) {
     board.leastLevel = level;
-    turns.execute(board::dropStrangers);
+    loop.execute(board::dropStrangers);
   }
 
   /** Returns the release that a peer runs, if this node is connected to it. */
@@ -132,14 +122,14 @@ public final class Node implements AutoCloseable {
       return;
     }
     if (!closing.getAndSet(true)) {
-      turns.execute(
+      loop.execute(
           () -> {
-            turns.endTurn();
-            turns.stop();
+            loop.endTurn();
+            loop.stopActor();
             sockets.stopListening();
             leaving = true;
             board.leave();
-            loop.schedule(this::stop, FLUSH_MILLIS, TimeUnit.MILLISECONDS);
+            loop.poller.after(FLUSH_NANOS, loop::end);
           });
     }
     awaitEnd();
@@ -147,37 +137,22 @@ public final class Node implements AutoCloseable {
 
   /** Stops as a crash would: what has not been written yet is lost. */
   public void abort() {
-    if (!closing.getAndSet(true)) {
-      loop.execute(this::stop);
+    loop.end();
+    if (!started.getAndSet(true)) {
+      loop.poller.close();
+      loop.ended.complete(null);
     }
     awaitEnd();
   }
 
-  private void stop() {
-    turns.stop();
-    board.discardAll();
-    loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-  }
-
   private void awaitEnd() {
     if (!inLoop()) {
-      loop.terminationFuture().awaitUninterruptibly(STOP_MILLIS);
+      loop.ended.copy().completeOnTimeout(null, STOP_MILLIS, TimeUnit.MILLISECONDS).join();
     }
   }
 
   int openLinks() {
     return CompletableFuture.supplyAsync(board::openLinks, env).join();
-  }
-
-  private static final class Loop extends SingleThreadIoEventLoop {
-    Loop(NodeSettings settings, ThreadFactory threads) {
-      super(
-          null, threads, owner -> new Turns(NioIoHandler.newFactory().newHandler(owner), settings));
-    }
-
-    Turns turns() {
-      return (Turns) ioHandler();
-    }
   }
 
   private final class NodeEnv implements Env {
@@ -202,7 +177,7 @@ public final class Node implements AutoCloseable {
     @Override
     public void send(Address to, Message message) {
       if (to.equals(self)) {
-        turns.execute(() -> turns.deliver(self, message));
+        loop.execute(() -> loop.deliver(self, message));
       } else {
         board.send(to, message);
       }
@@ -216,12 +191,12 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void hurry() {
-      turns.rests.skipNext();
+      loop.batching.skipNext();
     }
 
     @Override
     public void execute(Runnable task) {
-      turns.execute(task);
+      loop.execute(task);
     }
   }
 }

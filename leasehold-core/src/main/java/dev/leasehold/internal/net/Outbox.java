@@ -1,10 +1,10 @@
 package dev.leasehold.internal.net;
 
+import dev.leasehold.internal.socket.Buffers;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,13 +15,10 @@ final class Outbox {
   /** A message over this size goes in pieces, between which smaller ones pass. */
   static final int PIECE_BYTES = 64 << 10;
 
-  private static final int FIRST_BYTES = 1024;
-
-  private final ByteBufAllocator allocator;
+  private final Buffers buffers;
   private final ArrayDeque<ByteBuf> large = new ArrayDeque<>(0);
   private @Nullable ByteBuf frames;
   private long largeBytes;
-  private int usualBytes = FIRST_BYTES;
 
   /** The newest level that a waiting message was encoded for. */
   private Level encodedFor = Level.OLDEST;
@@ -32,8 +29,8 @@ final class Outbox {
   /** Whether a waiting message is not among the provisional ones. */
   private boolean holdsOthers;
 
-  Outbox(ByteBufAllocator allocator) {
-    this.allocator = allocator;
+  Outbox(Buffers buffers) {
+    this.buffers = buffers;
   }
 
   /**
@@ -78,7 +75,7 @@ final class Outbox {
 
   private int encode(Message message) {
     if (frames == null) {
-      frames = allocator.directBuffer(usualBytes);
+      frames = buffers.take();
     }
     ByteBuf out = frames;
     int start = out.writerIndex();
@@ -92,7 +89,7 @@ final class Outbox {
       }
       if (length > PIECE_BYTES && message.mayBeOvertaken()) {
         // The small frames before it are copied, and the large message stays where it is.
-        frames = start == 0 ? null : out.copy(0, start);
+        frames = start == 0 ? null : buffers.take().writeBytes(out, 0, start);
         end = out.writerIndex();
         large.add(out.readerIndex(start + Frame.HEADER_BYTES));
         largeBytes += length;
@@ -109,9 +106,6 @@ final class Outbox {
   @Nullable ByteBuf takeFrames() {
     ByteBuf taken = frames;
     frames = null;
-    if (taken != null) {
-      usualBytes = Math.max(FIRST_BYTES, Math.min(PIECE_BYTES, 2 * taken.readableBytes()));
-    }
     return taken;
   }
 
@@ -129,11 +123,7 @@ final class Outbox {
   }
 
   void clear() {
-    if (frames != null) {
-      frames.release();
-      frames = null;
-    }
-    large.forEach(ByteBuf::release);
+    frames = null;
     large.clear();
     provisional.clear();
     largeBytes = 0;

@@ -21,6 +21,10 @@ final class Peer {
   boolean lossToReport;
   int recentFailures;
   long failedNanos;
+  int failures;
+
+  /** When a silent link may next have another dialled beside it. */
+  long replaceNanos;
 
   Peer(Address address, Outbox outbox) {
     this.address = address;

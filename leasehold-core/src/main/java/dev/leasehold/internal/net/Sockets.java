@@ -1,83 +1,48 @@
 package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.actor.Address;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.NotSslRecordException;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.util.AttributeKey;
-import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.socket.Dial;
+import dev.leasehold.internal.socket.Poller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Opens a node's sockets: listening, looking names up, dialling, and TLS. */
-@SuppressWarnings("FutureReturnValueIgnored") // Each outcome is passed on by a listener.
+/** Opens a node's sockets, where its security allows: listening and dialling. */
 final class Sockets {
-  /**
-   * Chunks of 512 KiB, since a machine may run 1,000 processes that each keep one or two. Only TLS
-   * uses the heap's arenas: it takes 16 KiB for each record, however small.
-   */
-  static final PooledByteBufAllocator ALLOCATOR =
-      new PooledByteBufAllocator(true, 4, 4, 8192, 6, 16, 0, false);
-
-  private static final Executor RESOLVER = pool("leasehold-resolver");
-
-  /** A TLS handshake takes milliseconds of CPU, and many come at once after a leader changes. */
-  private static final Executor HANDSHAKES = pool("leasehold-handshake");
-
-  private static final AttributeKey<Link> LINK = AttributeKey.valueOf(Link.class, "link");
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int BACKLOG = 4096;
+  private static final int MOST_ACCEPTS_AT_ONCE = 16;
+  private static final long ACCEPT_PAUSE_NANOS = 1000 * Timing.MILLISECOND_NANOS;
   private static final String NEEDS_SECURITY =
       " is not a loopback address, so it needs TLS, or plaintext asked for by name";
 
   private final NodeSettings settings;
-  private final EventLoop loop;
-  private @Nullable Switchboard board;
-  private @Nullable Channel listener;
+  private final Poller poller;
+  private @Nullable SelectionKey listener;
+  private Consumer<SocketChannel> accepted = Poller::close;
   private long certificateNanos;
 
-  Sockets(NodeSettings settings, EventLoop loop) {
+  Sockets(NodeSettings settings, Poller poller) {
     this.settings = settings;
-    this.loop = loop;
+    this.poller = poller;
   }
 
-  /** Its queue holds one task at most for each connection, and its threads end when idle. */
-  private static Executor pool(String name) {
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            3,
-            3,
-            1,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name, true));
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
-  }
-
-  /** Binds, and returns the address that others dial. Nobody is accepted before {@link #open}. */
+  /** Binds, and returns the address that others dial. */
   Address listen(Address listen) {
     InetSocketAddress local = new InetSocketAddress(listen.host(), listen.port());
     if (local.isUnresolved()) {
@@ -91,31 +56,43 @@ final class Sockets {
       throw new IllegalArgumentException(
           "Others cannot dial " + listen + ", so set the address to advertise as well");
     }
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(loop)
-            .channelFactory(NioServerSocketChannel::new)
-            .option(ChannelOption.SO_BACKLOG, BACKLOG)
-            .option(ChannelOption.AUTO_READ, false)
-            .childHandler(initializer(null))
-            .bind(local)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new UncheckedIOException(
-          "Cannot listen on " + listen + ": " + describe(bound.cause()),
-          new IOException(bound.cause()));
+    int port;
+    try {
+      ServerSocketChannel channel = ServerSocketChannel.open();
+      listener = poller.register(channel, SelectionKey.OP_ACCEPT, operations -> accept(channel));
+      port = channel.bind(local, BACKLOG).socket().getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot listen on " + listen + ": " + describe(e), e);
     }
-    listener = bound.channel();
-    int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
     return advertised == null
         ? new Address(listen.host(), port)
         : new Address(advertised.host(), advertised.port() == 0 ? port : advertised.port());
   }
 
-  void open(Switchboard switchboard) {
-    board = switchboard;
-    if (listener != null) {
-      listener.config().setAutoRead(true);
+  void onAccept(Consumer<SocketChannel> taker) {
+    accepted = taker;
+  }
+
+  private void accept(ServerSocketChannel server) {
+    try {
+      for (int i = 0; i < MOST_ACCEPTS_AT_ONCE; i++) {
+        SocketChannel channel = server.accept();
+        if (channel == null) {
+          return;
+        }
+        accepted.accept(channel);
+      }
+    } catch (IOException e) {
+      // With no file descriptor left, the port stays ready and the thread would spin.
+      LOG.warn("Node {} cannot accept connections: {}", settings.name, describe(e));
+      watchPort(0);
+      poller.after(ACCEPT_PAUSE_NANOS, () -> watchPort(SelectionKey.OP_ACCEPT));
+    }
+  }
+
+  private void watchPort(int operations) {
+    if (listener != null && listener.isValid()) {
+      listener.interestOps(operations);
     }
   }
 
@@ -129,81 +106,46 @@ final class Sockets {
 
   void stopListening() {
     if (listener != null) {
-      listener.close();
+      Poller.close(listener.channel());
     }
   }
 
-  /** Dials after a pause. Once there is a {@link Link}, a failure goes to it instead. */
-  void dial(Address to, long pauseNanos, Consumer<Throwable> failed) {
-    loop.schedule(() -> resolve(to, failed), Math.max(0, pauseNanos), TimeUnit.NANOSECONDS);
+  /**
+   * Dials after a pause.
+   *
+   * @param failures how many dials have failed, each of which moves on to another of a name's
+   *     addresses, since one may accept connections and be of no use
+   */
+  void dial(Address to, long pauseNanos, int failures, Dial.Outcome outcome) {
+    poller.after(
+        Math.max(0, pauseNanos),
+        () -> {
+          if (to.port() == 0) {
+            outcome.failed(new IOException("it does not listen, and its connection is gone"));
+          } else {
+            Dial.lookUp(poller, to.host(), found -> connect(to, found, failures, outcome));
+          }
+        });
   }
 
-  private void resolve(Address to, Consumer<Throwable> failed) {
-    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(to.host());
-    if (to.port() == 0) {
-      failed.accept(new IOException("it does not listen, and its connection is gone"));
-    } else if (literal != null) {
-      connect(to, new InetSocketAddress(literal, to.port()), failed);
-    } else {
-      CompletableFuture.supplyAsync(() -> new InetSocketAddress(to.host(), to.port()), RESOLVER)
-          .thenAcceptAsync(remote -> connect(to, remote, failed), loop);
-    }
-  }
-
-  private void connect(Address to, InetSocketAddress remote, Consumer<Throwable> failed) {
-    if (remote.isUnresolved()) {
-      failed.accept(new UnknownHostException("the host is unknown"));
-    } else if (!settings.security.allows(remote.getAddress())) {
-      failed.accept(new RefusedConnection(to + NEEDS_SECURITY));
-    } else {
-      ChannelFuture connecting =
-          new Bootstrap()
-              .group(loop)
-              .channelFactory(NioSocketChannel::new)
-              .disableResolver()
-              .handler(initializer(to))
-              .connect(remote);
-      // A channel that failed to connect may have lost its handlers before the listener runs.
-      connecting.addListener(
-          done -> {
-            if (!done.isSuccess()) {
-              Link link = connecting.channel().attr(LINK).get();
-              Consumer<Throwable> report = link == null ? failed : link::fail;
-              report.accept(done.cause());
-            }
-          });
-    }
-  }
-
-  private ChannelInitializer<Channel> initializer(@Nullable Address dialled) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        Switchboard owner = Objects.requireNonNull(board);
-        channel.config().setAllocator(ALLOCATOR);
-        Link link = new Link(owner, channel, settings.reader, dialled);
-        settings
-            .security
-            .sslContext()
-            .ifPresent(context -> channel.pipeline().addLast(tls(context, dialled != null)));
-        channel.pipeline().addLast(link);
-        channel.attr(LINK).set(link);
-        owner.add(link);
+  private void connect(Address to, List<InetAddress> found, int failures, Dial.Outcome outcome) {
+    List<InetSocketAddress> allowed = new ArrayList<>();
+    for (InetAddress address : found) {
+      if (settings.security.allows(address)) {
+        allowed.add(new InetSocketAddress(address, to.port()));
       }
-    };
-  }
-
-  private static SslHandler tls(SSLContext context, boolean dialling) {
-    SSLEngine engine = context.createSSLEngine();
-    engine.setUseClientMode(dialling);
-    engine.setNeedClientAuth(true);
-    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-    return new SslHandler(engine, HANDSHAKES);
+    }
+    if (found.isEmpty()) {
+      outcome.failed(new UnknownHostException("the host is unknown"));
+    } else if (allowed.isEmpty()) {
+      outcome.failed(new RefusedConnection(to + NEEDS_SECURITY));
+    } else {
+      Collections.rotate(allowed, -failures);
+      Dial.start(poller, allowed, outcome);
+    }
   }
 
   static String describe(Throwable cause) {
-    return cause instanceof NotSslRecordException
-        ? "this process uses TLS, and the other end does not"
-        : Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+    return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
   }
 }

@@ -3,9 +3,11 @@ package dev.leasehold.internal.net;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.socket.Dial;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,27 +25,29 @@ final class Switchboard {
   /** Once this much waits for one peer, further messages to it are dropped. */
   static final int MAX_UNSENT_BYTES = 32 << 20;
 
-  /** A JVM allows as much direct memory as heap, unless it is told otherwise. */
-  private static final long SHORT_OF_BUFFERS_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  /** Once this much waits for all peers together, each may have little. At twice this, nothing. */
+  private static final long SHORT_OF_BUFFERS_BYTES =
+      Math.max(MAX_UNSENT_BYTES / 2, Runtime.getRuntime().maxMemory() / 8);
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long FIRST_REDIAL_NANOS = 25 * Timing.MILLISECOND_NANOS;
   private static final int MOST_DOUBLINGS = 3;
   private static final long FORGET_FAILURE_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+  private static final long REPLACE_GAP_NANOS = 3000 * Timing.MILLISECOND_NANOS;
+  private static final int RECOUNT_BYTES = 1 << 20;
   private static final long WARNING_GAP_NANOS = 10_000 * Timing.MILLISECOND_NANOS;
 
   private final NodeSettings settings;
   private final Address self;
-  private final Turns turns;
+  private final ActorLoop loop;
   private final Sockets sockets;
   private final Map<Address, Peer> peers = new HashMap<>();
   private final Set<Link> links = new LinkedHashSet<>();
   private final ArrayDeque<Peer> toFlush = new ArrayDeque<>();
 
-  /** The memory that this process's buffers had when last asked, and what was sent since. */
+  /** What was unsent when last counted, and all that has been sent since. */
   private long bufferBytes;
 
-  private long addedBytes;
   private long sweepNanos;
   private long nextWarningNanos;
   private boolean leaving;
@@ -52,12 +56,13 @@ final class Switchboard {
   volatile Level leastLevel = Level.OLDEST;
   volatile @Nullable String lastProblem;
 
-  Switchboard(NodeSettings settings, Address self, Turns turns, Sockets sockets) {
+  Switchboard(NodeSettings settings, Address self, ActorLoop loop, Sockets sockets) {
     this.settings = settings;
     this.self = self;
-    this.turns = turns;
+    this.loop = loop;
     this.sockets = sockets;
     this.clusterId = settings.clusterId;
+    sockets.onAccept(channel -> adopt(channel, null));
   }
 
   void send(Address to, Message message) {
@@ -68,7 +73,7 @@ final class Switchboard {
     if (isFull(peer)) {
       reportLoss(peer);
     } else {
-      addedBytes += peer.outbox.add(message, peer.link == null ? null : peer.link.level());
+      bufferBytes += peer.outbox.add(message, peer.link == null ? null : peer.link.level());
       flushSoon(peer);
     }
   }
@@ -77,11 +82,6 @@ final class Switchboard {
    * A bound for each peer is not enough: a server has a thousand, and one turn may answer them all.
    */
   private boolean isFull(Peer peer) {
-    // Asking the allocator takes its locks, which costs more than sending a small message.
-    if (addedBytes > Outbox.PIECE_BYTES || bufferBytes > SHORT_OF_BUFFERS_BYTES) {
-      addedBytes = 0;
-      bufferBytes = Sockets.ALLOCATOR.metric().usedDirectMemory();
-    }
     return bufferBytes > 2 * SHORT_OF_BUFFERS_BYTES
         || peer.unsentBytes()
             >= (bufferBytes > SHORT_OF_BUFFERS_BYTES ? Outbox.PIECE_BYTES : MAX_UNSENT_BYTES);
@@ -90,7 +90,7 @@ final class Switchboard {
   private Peer peer(Address address) {
     Peer peer = peers.get(address);
     if (peer == null) {
-      peer = new Peer(address, new Outbox(Sockets.ALLOCATOR));
+      peer = new Peer(address, new Outbox(loop.poller.buffers));
       peers.put(address, peer);
     }
     return peer;
@@ -104,18 +104,23 @@ final class Switchboard {
   }
 
   /** Writes what the turn sent, and returns the time by which it must be called again. */
-  long flush() {
+  long flush(long now) {
     for (int left = toFlush.size(); left > 0; left--) {
       Peer peer = toFlush.remove();
       peer.toFlush = false;
       Link link = peer.link;
       if (link != null) {
-        flush(peer, link);
+        flush(peer, link, now);
       } else if (!peer.dialling && peer.outbox.bytes() > 0) {
         dial(peer);
       }
     }
-    long now = Clock.SYSTEM.nanos();
+    if (bufferBytes > RECOUNT_BYTES) {
+      bufferBytes = 0;
+      for (Peer peer : peers.values()) {
+        bufferBytes += peer.unsentBytes();
+      }
+    }
     if (now >= sweepNanos) {
       sweepNanos = now + settings.sweepNanos;
       List.copyOf(links).forEach(Link::sweep);
@@ -125,19 +130,27 @@ final class Switchboard {
     return !toFlush.isEmpty() ? now : isIdle() ? Long.MAX_VALUE : sweepNanos;
   }
 
-  private void flush(Peer peer, Link link) {
+  private void flush(Peer peer, Link link, long now) {
     if (!peer.outbox.fitTo(link.level())) {
       reportLoss(peer);
     }
-    if (link.midMessage() || peer.outbox.bytes() > 0) {
-      link.flush(peer.outbox);
+    if ((link.midMessage() || peer.outbox.bytes() > 0) && !link.flush(peer.outbox, now)) {
+      replaceSilent(peer, now);
     }
     if (link.midMessage() || peer.outbox.bytes() > 0) {
-      if (link.hasRoom()) {
+      if (link.connection.hasRoom()) {
         flushSoon(peer);
       }
     } else if (leaving) {
       link.sendSignal(Frame.LEAVE);
+    }
+  }
+
+  /** The silent link stays open, so nothing is lost if the other end is only slow. */
+  private void replaceSilent(Peer peer, long now) {
+    if (!peer.dialling && peer.address.port() != 0 && now >= peer.replaceNanos) {
+      peer.replaceNanos = now + REPLACE_GAP_NANOS;
+      dial(peer);
     }
   }
 
@@ -161,17 +174,26 @@ final class Switchboard {
     sockets.dial(
         peer.address,
         peer.failedNanos + pauseNanos - Clock.SYSTEM.nanos(),
-        cause -> {
-          note("to " + peer.address, cause);
-          peer.dialling = false;
-          failed(peer);
+        peer.failures,
+        new Dial.Outcome() {
+          @Override
+          public void connected(SocketChannel channel) {
+            adopt(channel, peer.address);
+          }
+
+          @Override
+          public void failed(Throwable cause) {
+            note("to " + peer.address, cause);
+            peer.dialling = false;
+            Switchboard.this.failed(peer);
+          }
         });
   }
 
-  /** Starts watching a connection that was just dialled or accepted. */
-  void add(Link link) {
+  private void adopt(SocketChannel channel, @Nullable Address dialled) {
+    Link link = new Link(this, loop.poller, channel, settings.reader, dialled);
     links.add(link);
-    turns.wantTurn();
+    link.connection.start(settings.security.sslContext(), dialled != null);
   }
 
   /** Returns the greeting on the connection that messages to a peer take, if there is one. */
@@ -212,7 +234,7 @@ final class Switchboard {
     for (Link link : List.copyOf(links)) {
       Hello hello = link.hello();
       if (hello != null && !refusal(hello, true).isEmpty()) {
-        link.fail(new RefusedConnection(refusal(hello, true)));
+        link.failed(new RefusedConnection(refusal(hello, true)));
       }
     }
   }
@@ -237,12 +259,14 @@ final class Switchboard {
     boolean crossed = dialled != (earlier.dialled != null);
     if (crossed && self.toString().compareTo(peer.address.toString()) > 0) {
       (dialled ? link : earlier).retire();
+    } else if (dialled && !crossed) {
+      earlier.retire();
     }
   }
 
   void deliver(Address from, Message message) {
     if (LinkFilter.passes(from, false)) {
-      turns.deliver(from, message);
+      loop.deliver(from, message);
     }
   }
 
@@ -250,7 +274,6 @@ final class Switchboard {
     Peer peer = peers.get(link.peer());
     if (peer != null) {
       flushSoon(peer);
-      turns.wantTurn();
     }
   }
 
@@ -267,7 +290,6 @@ final class Switchboard {
   void closed(Link link, @Nullable Throwable cause) {
     links.remove(link);
     stopUsing(link);
-    turns.wantTurn();
     if (cause == null) {
       return;
     }
@@ -291,26 +313,25 @@ final class Switchboard {
       boolean recent = now - peer.failedNanos <= FORGET_FAILURE_NANOS;
       peer.recentFailures = recent ? Math.min(peer.recentFailures, MOST_DOUBLINGS) + 1 : 1;
       peer.failedNanos = now;
+      peer.failures++;
       peer.outbox.clear();
       reportLoss(peer);
-      turns.wantTurn();
     }
   }
 
   private void reportLoss(Peer peer) {
     if (!peer.lossToReport) {
       peer.lossToReport = true;
-      turns.execute(
+      loop.execute(
           () -> {
             peer.lossToReport = false;
-            turns.disconnected(peer.address);
+            loop.disconnected(peer.address);
           });
     }
   }
 
   /** A peer that is down is routine. Anything else is warned of, but not so often as to flood. */
-  private void note(String connection, Throwable failure) {
-    Throwable cause = failure.getCause() instanceof SSLException tls ? tls : failure;
+  private void note(String connection, Throwable cause) {
     String problem = "Connection " + connection + " failed: " + Sockets.describe(cause);
     lastProblem = problem;
     long now = Clock.SYSTEM.nanos();
@@ -331,10 +352,6 @@ final class Switchboard {
 
   boolean hasLeft() {
     return peers.values().stream().allMatch(peer -> peer.link == null && peer.outbox.bytes() == 0);
-  }
-
-  void discardAll() {
-    peers.values().forEach(peer -> peer.outbox.clear());
   }
 
   int openLinks() {

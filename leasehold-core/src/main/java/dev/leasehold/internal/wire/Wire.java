@@ -2,7 +2,8 @@ package dev.leasehold.internal.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,7 +18,14 @@ import org.jspecify.annotations.Nullable;
  * the bytes that are left before it allocates; bad input ends in a {@link RuntimeException}.
  */
 public final class Wire {
+  private static final int LARGE_BYTES = 64 << 10;
+
   private Wire() {}
+
+  /** Returns a buffer that grows. It is a plain array, so it need not be released. */
+  public static ByteBuf buffer(int firstBytes) {
+    return new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, firstBytes, Integer.MAX_VALUE);
+  }
 
   /** Writes a number in 7-bit groups, lowest first. A negative one takes ten bytes. */
   public static void putNumber(ByteBuf out, long value) {
@@ -53,6 +61,10 @@ public final class Wire {
 
   public static void putBytes(ByteBuf out, byte[] bytes) {
     putNumber(out, bytes.length);
+    if (bytes.length > LARGE_BYTES && bytes.length > out.writableBytes()) {
+      // Left to itself, a buffer would take 8 MiB for a value of 4 and its few other fields.
+      out.capacity(out.writerIndex() + bytes.length + Math.max(LARGE_BYTES, out.writerIndex() / 2));
+    }
     out.writeBytes(bytes);
   }
 
@@ -108,7 +120,7 @@ public final class Wire {
 
   /** Returns what {@code writer} writes. */
   public static byte[] toBytes(Consumer<ByteBuf> writer) {
-    ByteBuf out = Unpooled.buffer(64);
+    ByteBuf out = buffer(64);
     writer.accept(out);
     return ByteBufUtil.getBytes(out);
   }

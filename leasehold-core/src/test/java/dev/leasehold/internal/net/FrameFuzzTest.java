@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.socket.Buffers;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -31,7 +31,7 @@ class FrameFuzzTest implements FrameReader.Listener {
   public void signal(Frame kind) {}
 
   private static byte[] stream(List<Note> notes) {
-    Outbox outbox = new Outbox(UnpooledByteBufAllocator.DEFAULT);
+    Outbox outbox = new Outbox(new Buffers());
     notes.forEach(note -> outbox.add(note, null));
     ByteBuf frames = outbox.takeFrames();
     byte[] bytes =

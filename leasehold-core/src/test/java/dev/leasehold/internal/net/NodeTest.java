@@ -275,6 +275,29 @@ class NodeTest {
     }
   }
 
+  @Test
+  void aSilentConnectionHasAnotherDialledBesideItBeforeItIsGivenUp() throws Exception {
+    NodeSettings neverGivingUp = server();
+    neverGivingUp.sweepNanos = 3600 * Timing.SECOND_NANOS;
+    Station a = start(neverGivingUp);
+    Address address;
+    Socket dropped;
+    try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", port.getLocalPort());
+      a.send(address, new Note(0));
+      dropped = port.accept();
+    }
+    try (dropped) {
+      Station b = start(server().listen(address));
+      dropped.getOutputStream().write(Wire.toBytes(new Hello("one", address, "")::write));
+      do {
+        a.send(address, new Note(1));
+      } while (b.arrivals.poll(20, TimeUnit.MILLISECONDS) == null);
+
+      assertThat(a.losses).isEmpty();
+    }
+  }
+
   @ParameterizedTest(name = "when this node is called {0}")
   @ValueSource(strings = {"0.invalid", "z.invalid"})
   void aPeerThatLostItsConnectionUnnoticedIsAnsweredOnItsNewOne(String name) throws Exception {

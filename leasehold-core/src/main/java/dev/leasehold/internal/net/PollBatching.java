@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>That pays only if several senders come in each interval. So a node that talks to few, or whose
  * callers wait for each answer before they ask again, is not slowed.
  */
-final class Rests {
+final class PollBatching {
   /** A forwarded read meets two of these, and a first look at a key up to four. */
   static final long GAP_NANOS = 400_000;
 

@@ -5,20 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.internal.actor.Address;
 import org.junit.jupiter.api.Test;
 
-class RestsTest {
+class PollBatchingTest {
   private static final long TURN_NANOS = 10_000;
 
-  private final Rests rests = new Rests();
+  private final PollBatching rests = new PollBatching();
   private long nowNanos;
 
   @Test
   void manySendersMakeANodeRestOutTheGap() {
-    assertThat(restAfterTurns(120_000, 1, 16)).isEqualTo(Rests.GAP_NANOS - TURN_NANOS);
+    assertThat(restAfterTurns(120_000, 1, 16)).isEqualTo(PollBatching.GAP_NANOS - TURN_NANOS);
   }
 
   @Test
   void moreSendersShortenTheGap() {
-    assertThat(restAfterTurns(50_000, 1, 16)).isEqualTo(Rests.SHORTEST_GAP_NANOS - TURN_NANOS);
+    assertThat(restAfterTurns(50_000, 1, 16))
+        .isEqualTo(PollBatching.SHORTEST_GAP_NANOS - TURN_NANOS);
   }
 
   @Test
@@ -28,8 +29,8 @@ class RestsTest {
 
   @Test
   void restingEndsWhenItGathersTooLittle() {
-    assertThat(restAfterTurns(Rests.GAP_NANOS, 8, 16)).isPositive();
-    assertThat(restAfterTurns(Rests.GAP_NANOS, 2, 16)).isZero();
+    assertThat(restAfterTurns(PollBatching.GAP_NANOS, 8, 16)).isPositive();
+    assertThat(restAfterTurns(PollBatching.GAP_NANOS, 2, 16)).isZero();
   }
 
   @Test

@@ -1,0 +1,229 @@
+package dev.leasehold.internal.net;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.socket.Poller;
+import dev.leasehold.internal.wire.Message;
+import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's thread. Each pass is one turn of the actor: the socket reads, then the tasks, then
+ * {@link Actor#endTurn}, then the writes. The actor's next deadline becomes the selector's timeout,
+ * so a timer costs no scheduled task.
+ */
+final class ActorLoop implements Executor {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final long AFTER_FAILURE_NANOS = 100 * Timing.MILLISECOND_NANOS;
+
+  /** Linux lets a timer run this late, to share its interrupt. */
+  private static final long OVERSLEEP_NANOS = 50_000;
+
+  @SuppressWarnings("UnnecessaryLambda") // A marker, known by its identity.
+  private static final Runnable END_OF_TURN = () -> {};
+
+  final Poller poller = new Poller(this::wake);
+  final PollBatching batching = new PollBatching();
+  final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+  private final NodeSettings settings;
+
+  /** Those who add tasks bound them, since only they can refuse work. */
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean mayBeAsleep = new AtomicBoolean();
+  private final AtomicReference<@Nullable Thread> resting = new AtomicReference<>();
+  private volatile @Nullable Thread thread;
+  private volatile boolean stopped;
+  private volatile boolean ending;
+  private @Nullable Actor actor;
+  private LongUnaryOperator flush = now -> Long.MAX_VALUE;
+  private boolean actorRan;
+  private long actorNanos;
+  private long wakeNanos;
+
+  ActorLoop(NodeSettings settings) {
+    this.settings = settings;
+  }
+
+  /**
+   * Starts the turns. {@code writes} ends each: it takes the time, and returns when it is next due.
+   */
+  void start(Actor started, LongUnaryOperator writes) {
+    actor = started;
+    flush = writes;
+    Thread first = new Thread(this::run, settings.name);
+    first.setDaemon(true);
+    thread = first;
+    first.start();
+  }
+
+  /** Never calls the actor again, and drops all tasks. The writes go on. */
+  void stopActor() {
+    stopped = true;
+    actor = null;
+    actorNanos = Long.MAX_VALUE;
+    tasks.clear();
+  }
+
+  /** Closes the sockets and ends the thread, after the present turn. Any thread may call. */
+  void end() {
+    ending = true;
+    stopped = true;
+    wake();
+  }
+
+  boolean inTurn() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!stopped) {
+      tasks.add(task);
+      wake();
+    }
+  }
+
+  private void wake() {
+    if (resting.get() != null) {
+      LockSupport.unpark(resting.getAndSet(null));
+    } else if (mayBeAsleep.get() && mayBeAsleep.compareAndSet(true, false)) {
+      poller.interrupt();
+    }
+  }
+
+  void deliver(Address from, Message message) {
+    if (actor == null) {
+      return;
+    }
+    batching.heard(from);
+    actorRan = true;
+    try {
+      actor.receive(from, message);
+    } catch (Throwable failure) {
+      failed(failure);
+    }
+  }
+
+  void disconnected(Address peer) {
+    if (actor != null) {
+      actor.disconnected(peer);
+    }
+  }
+
+  private void run() {
+    while (!ending) {
+      try {
+        turn(await());
+      } catch (Throwable failure) {
+        failed(failure);
+        LockSupport.parkNanos(Timing.MILLISECOND_NANOS);
+      }
+    }
+    stopActor();
+    poller.close();
+    ended.complete(null);
+  }
+
+  /** Sleeps until there is something to do, and returns the time. */
+  private long await() throws IOException {
+    // User code may have left an interrupt, with which no wait would last.
+    Thread.interrupted();
+    long now = rest(Clock.SYSTEM.nanos());
+    mayBeAsleep.set(true);
+    poller.await(sleepNanos(now));
+    mayBeAsleep.set(false);
+    return Clock.SYSTEM.nanos();
+  }
+
+  private long sleepNanos(long now) {
+    return ending || (!tasks.isEmpty() && !stopped) || poller.hasChores() ? 0 : wakeNanos - now;
+  }
+
+  /** Leaves the sockets alone if the node is crowded. A task or a deadline ends the rest. */
+  private long rest(long before) {
+    long now = before;
+    long restNanos = batching.restNanos(now);
+    if (restNanos > OVERSLEEP_NANOS) {
+      resting.set(Thread.currentThread());
+      LockSupport.parkNanos(Math.min(restNanos - OVERSLEEP_NANOS, sleepNanos(now)));
+      resting.set(null);
+      now = Clock.SYSTEM.nanos();
+    }
+    batching.turnBegins(now);
+    return now;
+  }
+
+  private void turn(long now) {
+    if (ending) {
+      return;
+    }
+    wakeNanos = now + AFTER_FAILURE_NANOS;
+    poller.handle(now);
+    runTasks();
+    if (actorRan || now >= actorNanos) {
+      endTurn();
+    }
+    long flushNanos = flush.applyAsLong(now);
+    wakeNanos = Math.min(Math.min(actorNanos, flushNanos), poller.dueNanos());
+  }
+
+  private void runTasks() {
+    if (actor == null || tasks.isEmpty()) {
+      return;
+    }
+    // Tasks that arrive from now on wait for the next turn, so none can starve the sockets.
+    tasks.add(END_OF_TURN);
+    for (Runnable task = tasks.poll(); task != null && task != END_OF_TURN; task = tasks.poll()) {
+      runTask(task);
+    }
+  }
+
+  private void runTask(Runnable task) {
+    actorRan = true;
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      failed(failure);
+    }
+  }
+
+  void endTurn() {
+    actorRan = false;
+    if (actor == null) {
+      return;
+    }
+    try {
+      actorNanos = Math.max(0, actor.endTurn());
+    } catch (Throwable failure) {
+      failed(failure);
+      actorNanos = Clock.SYSTEM.nanos() + AFTER_FAILURE_NANOS;
+    }
+  }
+
+  private void failed(Throwable failure) {
+    try {
+      try {
+        settings.onFailure.accept(failure);
+      } finally {
+        LOG.error("Node {} failed in a turn", settings.name, failure);
+      }
+    } catch (Throwable second) {
+      // The first failure may be one whose message throws, so only the class is named.
+      LOG.error("Node {} could not report a failure: {}", settings.name, second.getClass());
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package dev.leasehold.internal.socket;
+
+import io.netty.buffer.ByteBuf;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** One connected socket, and the bytes that it has not yet taken or that are not yet understood. */
+public final class Connection implements Poller.Handler {
+  /** So that one busy sender cannot starve the others. */
+  private static final int MOST_READS_AT_ONCE = 8;
+
+  /** Hears what happens to a connection. */
+  public interface Listener {
+    /** It may be written to from now on. */
+    void opened();
+
+    /** Reads what it can. What it leaves is offered again, with what arrives next. */
+    void received(ByteBuf in);
+
+    /** All that had to wait for room in the socket has been written. */
+    void drained();
+
+    /** The connection is of no more use, and must be closed. The other end's close is an EOF. */
+    void failed(Throwable cause);
+  }
+
+  private final Poller poller;
+  private final Buffers buffers;
+  private final SocketChannel channel;
+  private final Listener listener;
+  private final ArrayDeque<ByteBuf> unsent = new ArrayDeque<>(2);
+  private @Nullable SelectionKey key;
+  private @Nullable Tls tls;
+  private @Nullable ByteBuf unread;
+  private long unsentBytes;
+  private boolean awaitsRoom;
+  private boolean closed;
+
+  public Connection(Poller poller, SocketChannel channel, Listener listener) {
+    this.poller = poller;
+    this.buffers = poller.buffers;
+    this.channel = channel;
+    this.listener = listener;
+  }
+
+  /** Starts to read, with TLS if there is a context. */
+  public void start(Optional<SSLContext> context, boolean dialled) {
+    try {
+      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      key = poller.register(channel, SelectionKey.OP_READ, this);
+      if (context.isPresent()) {
+        tls = new Tls(context.get(), dialled, this, poller, listener);
+        tls.advance();
+      } else {
+        listener.opened();
+      }
+    } catch (IOException | RuntimeException e) {
+      listener.failed(e);
+    }
+  }
+
+  @Override
+  public void ready(int operations) {
+    try {
+      if ((operations & SelectionKey.OP_READ) != 0) {
+        read();
+      }
+      if ((operations & SelectionKey.OP_WRITE) != 0 && !closed) {
+        writeUnsent();
+        if (!awaitsRoom) {
+          listener.drained();
+        }
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      // Bytes may have been lost in the middle of a message, so the rest must not be read.
+      listener.failed(e);
+    }
+  }
+
+  private void read() throws IOException {
+    ByteBuffer transfer = buffers.transfer;
+    int length = Buffers.TRANSFER_BYTES;
+    for (int i = 0; i < MOST_READS_AT_ONCE && length == Buffers.TRANSFER_BYTES && !closed; i++) {
+      length = channel.read(transfer.clear());
+      if (length < 0) {
+        throw new EOFException();
+      }
+      ByteBuf in = unread != null ? unread : buffers.take();
+      in.ensureWritable(length);
+      transfer.get(0, in.array(), in.writerIndex(), length);
+      in.writerIndex(in.writerIndex() + length);
+      unread = null;
+      if (tls == null) {
+        listener.received(in);
+        unread = buffers.keepRest(in);
+      } else {
+        tls.received(in);
+      }
+    }
+  }
+
+  /** Takes over one of the {@link Buffers}, to be written by the next {@link #flush}. */
+  public void add(ByteBuf bytes) {
+    if (tls == null) {
+      addRaw(bytes);
+    } else if (!closed) {
+      tls.encrypt(bytes);
+    }
+  }
+
+  void addRaw(ByteBuf bytes) {
+    if (!closed) {
+      unsentBytes += bytes.readableBytes();
+      unsent.add(bytes);
+    }
+  }
+
+  /** Writes as much as the socket takes. The rest follows when it has room. */
+  public void flush() {
+    try {
+      if (!awaitsRoom) {
+        writeUnsent();
+      }
+    } catch (IOException e) {
+      // The caller is in the middle of sending, so it hears of this afterwards.
+      close();
+      poller.execute(() -> listener.failed(e));
+    }
+  }
+
+  private void writeUnsent() throws IOException {
+    ByteBuffer transfer = buffers.transfer;
+    boolean full = false;
+    while (!unsent.isEmpty() && !full) {
+      transfer.clear();
+      for (ByteBuf bytes : unsent) {
+        int length = Math.min(bytes.readableBytes(), transfer.remaining());
+        transfer.put(bytes.array(), bytes.readerIndex(), length);
+        if (!transfer.hasRemaining()) {
+          break;
+        }
+      }
+      forget(channel.write(transfer.flip()));
+      full = transfer.hasRemaining();
+    }
+    if (full != awaitsRoom) {
+      awaitsRoom = full;
+      poller.watch(
+          Objects.requireNonNull(key), SelectionKey.OP_READ | (full ? SelectionKey.OP_WRITE : 0));
+    }
+  }
+
+  private void forget(int written) {
+    unsentBytes -= written;
+    int left = written;
+    for (ByteBuf first = unsent.peek(); first != null; first = unsent.peek()) {
+      if (first.readableBytes() > left) {
+        first.skipBytes(left);
+        return;
+      }
+      left -= first.readableBytes();
+      buffers.give(unsent.remove());
+    }
+  }
+
+  public long unsentBytes() {
+    return unsentBytes;
+  }
+
+  public boolean hasRoom() {
+    return !awaitsRoom && !closed;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public void close() {
+    closed = true;
+    unsent.clear();
+    Poller.close(channel);
+  }
+
+  @Override
+  public String toString() {
+    return String.valueOf(channel.socket().getRemoteSocketAddress());
+  }
+}

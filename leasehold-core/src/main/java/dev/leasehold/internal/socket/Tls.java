@@ -1,0 +1,214 @@
+package dev.leasehold.internal.socket;
+
+import io.netty.buffer.ByteBuf;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Passes one connection's bytes through the JDK's TLS engine. Both ends show a certificate. */
+final class Tls {
+  private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
+
+  /** The kinds of TLS record, one of which is the first byte that the other end sends. */
+  private static final int FIRST_KIND = 20;
+
+  private static final int LAST_KIND = 23;
+
+  /** Far more than a handshake needs, so that a stranger cannot fill the heap during one. */
+  private static final int MOST_HANDSHAKE_BYTES = 256 << 10;
+
+  private final SSLEngine engine;
+  private final Connection connection;
+  private final Poller poller;
+  private final Buffers buffers;
+  private final Connection.Listener listener;
+  private @Nullable ByteBuf encrypted;
+  private @Nullable ByteBuf decrypted;
+  private int recordBytes;
+  private boolean heard;
+  private boolean established;
+
+  /** Whether a worker has the engine, for a heavy step of the handshake. */
+  private boolean computing;
+
+  Tls(
+      SSLContext context,
+      boolean dialled,
+      Connection connection,
+      Poller poller,
+      Connection.Listener listener)
+      throws SSLException {
+    this.connection = connection;
+    this.poller = poller;
+    this.buffers = poller.buffers;
+    this.listener = listener;
+    engine = context.createSSLEngine();
+    engine.setUseClientMode(dialled);
+    engine.setNeedClientAuth(true);
+    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    engine.beginHandshake();
+    recordBytes = engine.getSession().getPacketBufferSize();
+  }
+
+  /** Takes over a buffer of bytes from the socket. */
+  void received(ByteBuf in) throws IOException {
+    if (!heard && in.isReadable()) {
+      heard = true;
+      int kind = in.getByte(in.readerIndex());
+      if (kind < FIRST_KIND || kind > LAST_KIND) {
+        throw new SSLException("this process uses TLS, and the other end does not");
+      }
+    }
+    if (encrypted == null) {
+      encrypted = in;
+    } else {
+      encrypted.writeBytes(in);
+      buffers.give(in);
+    }
+    if (computing && encrypted.readableBytes() > MOST_HANDSHAKE_BYTES) {
+      throw new SSLException("the other end sent too much during the handshake");
+    }
+    advance();
+  }
+
+  /** Does what the engine asks for, until it needs more bytes or a worker. */
+  void advance() throws IOException {
+    try {
+      boolean more = true;
+      while (more && !computing && !connection.isClosed()) {
+        more = step();
+      }
+    } catch (SSLException e) {
+      sendAlert();
+      throw e;
+    }
+    connection.flush();
+    ByteBuf plain = decrypted;
+    if (plain != null) {
+      listener.received(plain);
+      decrypted = buffers.keepRest(plain);
+    }
+  }
+
+  private boolean step() throws IOException {
+    switch (engine.getHandshakeStatus()) {
+      case NEED_TASK -> compute();
+      case NEED_WRAP -> wrap(ByteBuffer.allocate(0));
+      case NEED_UNWRAP, NEED_UNWRAP_AGAIN -> {
+        return unwrap();
+      }
+      case FINISHED, NOT_HANDSHAKING -> {
+        if (established) {
+          return unwrap();
+        }
+        established = true;
+        listener.opened();
+      }
+    }
+    return true;
+  }
+
+  private void compute() {
+    computing = true;
+    Workers.HANDSHAKES.execute(
+        () -> {
+          // The engine keeps a task's failure, and throws it at the next step.
+          for (Runnable task = engine.getDelegatedTask();
+              task != null;
+              task = engine.getDelegatedTask()) {
+            task.run();
+          }
+          poller.execute(this::resume);
+        });
+  }
+
+  private void resume() {
+    computing = false;
+    try {
+      advance();
+    } catch (IOException | RuntimeException e) {
+      listener.failed(e);
+    }
+  }
+
+  /** Reads one record, and returns whether there was a whole one. */
+  private boolean unwrap() throws IOException {
+    ByteBuf in = encrypted;
+    if (in == null) {
+      return false;
+    }
+    ByteBuf out = decrypted != null ? decrypted : buffers.take();
+    decrypted = out;
+    SSLEngineResult result = engine.unwrap(readable(in), room(out));
+    out.writerIndex(out.writerIndex() + result.bytesProduced());
+    encrypted = buffers.keepRest(in.skipBytes(result.bytesConsumed()));
+    return switch (result.getStatus()) {
+      case OK -> true;
+      case BUFFER_UNDERFLOW -> false;
+      case BUFFER_OVERFLOW -> enlarge();
+      case CLOSED -> throw new EOFException();
+    };
+  }
+
+  /** The engine raises its limit for a peer that sends larger records than the standard's. */
+  private boolean enlarge() throws SSLException {
+    int wanted = engine.getSession().getPacketBufferSize();
+    if (wanted <= recordBytes) {
+      throw new SSLException("a TLS record of more than " + recordBytes + " bytes");
+    }
+    recordBytes = wanted;
+    return true;
+  }
+
+  /** Takes over a buffer of plain bytes, and gives the connection their records. */
+  void encrypt(ByteBuf plain) {
+    try {
+      for (ByteBuffer in = readable(plain); in.hasRemaining(); ) {
+        wrap(in);
+      }
+      buffers.give(plain);
+    } catch (SSLException | RuntimeException | Error e) {
+      connection.close();
+      poller.execute(() -> listener.failed(e));
+    }
+  }
+
+  private void wrap(ByteBuffer in) throws SSLException {
+    ByteBuffer record = buffers.record(recordBytes);
+    SSLEngineResult result = engine.wrap(in, record);
+    if (result.bytesProduced() > 0) {
+      connection.addRaw(buffers.take().writeBytes(record.flip()));
+    } else if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW) {
+      enlarge();
+    } else if (result.getStatus() == SSLEngineResult.Status.CLOSED || in.hasRemaining()) {
+      throw new SSLException("the TLS engine takes no more: " + result);
+    }
+  }
+
+  /** Tells the other end why the handshake failed, so that its log can name the cause too. */
+  private void sendAlert() {
+    try {
+      wrap(ByteBuffer.allocate(0));
+      connection.flush();
+    } catch (SSLException e) {
+      // The engine may throw the same failure again, and then has no alert to send.
+      LOG.debug("No alert was sent", e);
+    }
+  }
+
+  private static ByteBuffer readable(ByteBuf bytes) {
+    return ByteBuffer.wrap(bytes.array(), bytes.readerIndex(), bytes.readableBytes());
+  }
+
+  private ByteBuffer room(ByteBuf bytes) {
+    bytes.ensureWritable(recordBytes);
+    return ByteBuffer.wrap(bytes.array(), bytes.writerIndex(), bytes.writableBytes());
+  }
+}

@@ -1,0 +1,126 @@
+package dev.leasehold.internal.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.socket.Buffers;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Release;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class LevelsTest {
+  /** A message that 0.3.0 cannot read, and what it gets instead. */
+  private record Novel(Message older) implements Message {
+    @Override
+    public int tag() {
+      return Note.TAG;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      new Note(4).write(out);
+    }
+
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_4) ? this : older;
+    }
+  }
+
+  private static byte[] frames(Note... notes) {
+    Outbox outbox = new Outbox(new Buffers());
+    List.of(notes).forEach(note -> outbox.add(note, Level.CURRENT));
+    return ByteBufUtil.getBytes(outbox.takeFrames());
+  }
+
+  private static byte[] oldGreeting(Address sender) {
+    byte[] body =
+        Wire.toBytes(
+            out -> {
+              Wire.putString(out, "one");
+              Address.put(out, sender);
+              Wire.putString(out, "");
+            });
+    return Wire.toBytes(
+        out -> out.writeInt(0x4C484C44).writeByte(1).writeShort(body.length).writeBytes(body));
+  }
+
+  private static Level level(Station station, Address peer) {
+    Env env = station.node.env();
+    return CompletableFuture.supplyAsync(() -> env.level(peer), env).join();
+  }
+
+  @Test
+  void aNewPeerGetsTheNewFormEvenOfTheFirstMessage() throws Exception {
+    try (Station a = new Station(Station.server());
+        Station b = new Station(Station.server())) {
+      assertThat(level(a, b.address())).isEqualTo(Level.OLDEST);
+      a.send(b.address(), new Novel(null));
+
+      assertThat(b.nextNumber()).isEqualTo(4);
+      assertThat(level(b, a.address())).isEqualTo(Level.CURRENT);
+      assertThat(b.node.releaseOf(a.address())).contains(Release.NAME);
+    }
+  }
+
+  @Test
+  void anOldPeerGetsOnlyOldFormsInOrderBeforeAndAfterItsGreeting() throws Exception {
+    try (Station a = new Station(Station.server());
+        ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Address old = new Address("127.0.0.1", port.getLocalPort());
+      Message[] messages = {new Note(1), new Novel(null), new Novel(new Note(3)), new Note(5)};
+      byte[] expected = frames(new Note(1), new Note(3), new Note(5));
+      a.send(old, messages);
+      try (Socket socket = port.accept()) {
+        socket.getOutputStream().write(oldGreeting(old));
+        socket
+            .getInputStream()
+            .skipNBytes(Wire.toBytes(new Hello("one", a.address(), "")::write).length);
+        assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
+        a.send(old, messages);
+        assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
+        assertThat(level(a, old)).isEqualTo(Level.V0_3);
+        assertThat(a.node.releaseOf(old)).contains("0.3.0");
+      }
+    }
+  }
+
+  @Test
+  void whatWaitedForANewPeerIsLostIfItComesBackOlder() {
+    Outbox outbox = new Outbox(new Buffers());
+    outbox.add(new Novel(null), Level.V0_4);
+
+    assertThat(outbox.fitTo(Level.V0_3)).isFalse();
+    assertThat(outbox.bytes()).isZero();
+  }
+
+  @Test
+  void aLaterReleaseIsTalkedToAtThisOnesLevel() {
+    ByteBuf greeting = Wire.buffer(64);
+    new Hello("one", new Address("later", 1), "").write(greeting);
+    greeting.setByte(greeting.writerIndex() - 1, 200).writeLong(7);
+    greeting.setShort(5, greeting.getShort(5) + Long.BYTES);
+
+    assertThat(Hello.read(greeting).level()).isEqualTo(Level.CURRENT);
+  }
+
+  @Test
+  void theReleaseIsNamedAsInThePom() throws IOException {
+    assertThat(Files.readString(Path.of("pom.xml"))).contains("<version>" + Release.NAME + "<");
+  }
+}
