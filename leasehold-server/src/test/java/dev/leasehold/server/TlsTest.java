@@ -1,5 +1,9 @@
 package dev.leasehold.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
 import com.sun.management.ThreadMXBean;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
@@ -29,11 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
-
-
 
 /** Mutual TLS between nodes, with what the certs command makes. */
 @Timeout(120)
@@ -139,7 +138,8 @@ class TlsTest {
     KeyStore authorities = KeyStore.getInstance("PKCS12");
     authorities.load(null, null);
     try (InputStream in = Files.newInputStream(ours.resolve("ca.crt"))) {
-      authorities.setCertificateEntry("ours", CertificateFactory.getInstance("X.509").generateCertificate(in));
+      authorities.setCertificateEntry(
+          "ours", CertificateFactory.getInstance("X.509").generateCertificate(in));
     }
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(authorities);
