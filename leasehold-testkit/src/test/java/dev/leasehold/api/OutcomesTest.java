@@ -104,7 +104,7 @@ class OutcomesTest extends ClusterTest {
         };
     a.banks().put("k", 0L);
     Command<Long, Long, Long> add = new Command<>("add", 1, Codecs.int64(), unreadable, ADD.body());
-    Table<Long> banks = Game.of(cluster.member()).banks();
+    Table<Long> banks = Game.of(cluster.member(builder -> builder.register(add))).banks();
     assertThatThrownBy(() -> banks.apply("k", add, 1L))
         .isInstanceOf(AlreadyAppliedException.class)
         .hasCauseInstanceOf(CodecException.class);
