@@ -1,5 +1,6 @@
 package dev.leasehold;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,14 @@ public interface Leasehold extends AutoCloseable {
    * @throws IllegalArgumentException if this process has opened the table with another codec
    */
   <V> Table<V> table(String name, Codec<V> codec);
+
+  /**
+   * Returns a view of this member whose calls, and those of the tables that it opens, wait for at
+   * most this long. It is cheap to make, and closing it closes the member.
+   *
+   * @throws IllegalArgumentException unless the timeout is from 100 ms to 5 minutes
+   */
+  Leasehold withTimeout(Duration timeout);
 
   /**
    * Changes two keys, whole or not at all.
@@ -110,6 +119,13 @@ public interface Leasehold extends AutoCloseable {
    * Whether this process holds a valid lease now. Suits a readiness probe, not a liveness probe.
    */
   boolean isReady();
+
+  /**
+   * Whether this member can still do its work. It cannot while a function has blocked its engine
+   * for seconds, and the log then names that function. Suits a liveness probe: an outage of the
+   * servers does not make it false.
+   */
+  boolean isLive();
 
   /** Returns this process's counters. */
   Stats stats();

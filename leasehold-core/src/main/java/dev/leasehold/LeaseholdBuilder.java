@@ -3,7 +3,7 @@ package dev.leasehold;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.member.MemberSettings;
-import dev.leasehold.internal.member.Sideline;
+import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.runtime.Hooks;
 import dev.leasehold.internal.runtime.Launch;
 import dev.leasehold.internal.runtime.MemberProcess;
@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of one member. Each setter rejects a bad value with a message that names it. */
 public final class LeaseholdBuilder {
-  private static final Duration MIN_TIMEOUT = Duration.ofMillis(100);
-  private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
-
   private final List<Procedure<?, ?>> procedures = new ArrayList<>();
   private List<Address> coordinators = List.of();
   private Address listen = new Address("127.0.0.1", 0);
@@ -91,10 +88,7 @@ public final class LeaseholdBuilder {
 
   /** Sets the longest that a call waits, from 100 ms to 5 minutes. The default is 3 s. */
   public LeaseholdBuilder timeout(Duration value) {
-    require(
-        value.compareTo(MIN_TIMEOUT) >= 0 && value.compareTo(MAX_TIMEOUT) <= 0,
-        "timeout must be from 100 ms to 5 minutes, not " + value);
-    timeout = value;
+    timeout = MemberSettings.checkTimeout(value);
     return this;
   }
 
@@ -178,7 +172,7 @@ public final class LeaseholdBuilder {
                 movePolicy,
                 List.copyOf(procedures),
                 executor,
-                Sideline.newThread(),
+                SideThread.newThreads(),
                 hooks.observer()),
             hooks));
   }

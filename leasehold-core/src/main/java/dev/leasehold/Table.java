@@ -1,5 +1,6 @@
 package dev.leasehold;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keys and values of one type. Reads are linearizable from every process. A write is durable when
  * it returns, and takes effect at most once; {@link Leasehold} lists its other outcomes. Null
- * stands for an absent key. Each call waits for at most the member's timeout.
+ * stands for an absent key. Each call waits for at most the member's timeout, or its view's. Writes
+ * to one key that one thread starts never take effect in another order.
  *
  * <p>Each write takes an optional {@link RequestId}, which makes the caller's own retries safe.
  */
@@ -25,6 +27,14 @@ public interface Table<V> {
   AsyncTable<V> async();
 
   /**
+   * Returns a view of this table whose calls, in both forms, wait for at most this long. It is
+   * cheap enough to make for one call.
+   *
+   * @throws IllegalArgumentException unless the timeout is from 100 ms to 5 minutes
+   */
+  Table<V> withTimeout(Duration timeout);
+
+  /**
    * Returns the key's value, from the heap if this process owns it.
    *
    * @throws NotAppliedException if no answer came in time
@@ -34,8 +44,7 @@ public interface Table<V> {
 
   /**
    * Returns the keys that are present. Each read is linearizable, but they are not one snapshot.
-   * More keys than half of {@code maxInFlight} are read in several rounds, each with its own
-   * timeout.
+   * Many keys, or large values, are read in several rounds, each with its own timeout.
    */
   Map<String, V> getAll(Collection<String> keys);
 

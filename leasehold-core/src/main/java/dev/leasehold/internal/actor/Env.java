@@ -35,6 +35,11 @@ public interface Env extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Names the thread that is calling. Any thread may ask. */
+  default long callingThread() {
+    return Thread.currentThread().getId();
+  }
+
   /** Asks that the next message be delivered as soon as it comes, since much waits behind it. */
   default void hurry() {}
 

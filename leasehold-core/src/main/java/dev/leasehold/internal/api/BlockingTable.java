@@ -8,35 +8,40 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.owner.Entry;
+import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.value.Value;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A table's blocking calls, and the read path that every local read takes. */
 final class BlockingTable<V> implements Table<V> {
-  final Orders<V> orders;
+  final TableCalls<V> calls;
 
   private final Gate gate;
   private final Clock clock;
   private final Codec<V> codec;
   private final Map<String, Entry> owned;
+  private final LongAdder localReads;
   private final AsyncTable<V> async;
 
-  BlockingTable(Gate gate, String name, Codec<V> codec, Map<String, Entry> owned) {
+  BlockingTable(Gate gate, Codec<V> codec, OwnedTable table) {
     this.gate = gate;
     this.codec = codec;
-    this.owned = owned;
+    owned = table.entries;
+    localReads = gate.calls.localReads;
     clock = gate.clock;
-    orders = new Orders<>(gate, name, codec);
-    async = new FutureTable<>(gate, orders, this::local);
+    calls = new TableCalls<>(gate, table, codec);
+    async = new FutureTable<>(gate, calls, this::local);
   }
 
   /** Returns a key's value or {@link Entry#HIDDEN}, with no lock and no allocation. */
@@ -45,7 +50,7 @@ final class BlockingTable<V> implements Table<V> {
     Entry entry = owned.get(key);
     Object value = entry == null ? Entry.HIDDEN : entry.read(clock, codec);
     if (value != Entry.HIDDEN) {
-      gate.localReads.increment();
+      localReads.increment();
     }
     return (V) value;
   }
@@ -54,14 +59,19 @@ final class BlockingTable<V> implements Table<V> {
   public @Nullable V get(String key) {
     gate.requireMayBlock();
     V value = local(key);
-    return value != Entry.HIDDEN ? value : gate.await(orders.get(key));
+    return value != Entry.HIDDEN ? value : gate.await(calls.get(key));
   }
 
   @Override
   public Map<String, V> getAll(Collection<String> keys) {
     gate.requireMayBlock();
     Map<String, V> found = new LinkedHashMap<>();
-    FutureTable.parts(gate, orders, keys).forEach(part -> read(part, found));
+    List<String> left = calls.distinct(keys);
+    while (!left.isEmpty()) {
+      int count = Math.min(left.size(), gate.readsAtOnce(calls.table));
+      read(left.subList(0, count), found);
+      left = left.subList(count, left.size());
+    }
     return found;
   }
 
@@ -69,7 +79,7 @@ final class BlockingTable<V> implements Table<V> {
     List<Supplier<@Nullable V>> reads = new ArrayList<>(keys.size());
     for (String key : keys) {
       V value = local(key);
-      Pending<Value, Value> pending = value == Entry.HIDDEN ? gate.begin(orders.get(key)) : null;
+      CallFuture<Value, Value> pending = value == Entry.HIDDEN ? gate.begin(calls.get(key)) : null;
       reads.add(() -> pending == null ? value : gate.await(pending).decode(codec));
     }
     FutureTable.addPresent(found, keys, i -> reads.get(i).get());
@@ -77,7 +87,12 @@ final class BlockingTable<V> implements Table<V> {
 
   @Override
   public String name() {
-    return orders.table;
+    return calls.table.name;
+  }
+
+  @Override
+  public Table<V> withTimeout(Duration timeout) {
+    return new BlockingTable<>(gate.withTimeout(timeout), codec, calls.table);
   }
 
   @Override
@@ -92,56 +107,56 @@ final class BlockingTable<V> implements Table<V> {
 
   @Override
   public void put(String key, V value, @Nullable RequestId id) {
-    gate.await(orders.put(key, value, id));
+    gate.await(calls.put(key, value, id));
   }
 
   @Override
   public boolean putIfAbsent(String key, V value, @Nullable RequestId id) {
-    return gate.await(orders.putIfAbsent(key, value, id));
+    return gate.await(calls.putIfAbsent(key, value, id));
   }
 
   @Override
   public void delete(String key, @Nullable RequestId id) {
-    gate.await(orders.delete(key, id));
+    gate.await(calls.delete(key, id));
   }
 
   @Override
   public void erase(String key, @Nullable RequestId id) {
-    gate.await(orders.erase(key, id));
+    gate.await(calls.erase(key, id));
   }
 
   @Override
   public boolean compareAndSet(
       String key, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
-    return gate.await(orders.compareAndSet(key, expected, value, id));
+    return gate.await(calls.compareAndSet(key, expected, value, id));
   }
 
   @Override
   public @Nullable V update(String key, UnaryOperator<@Nullable V> update, @Nullable RequestId id) {
-    return gate.await(orders.update(key, update, id));
+    return gate.await(calls.update(key, update, id));
   }
 
   @Override
   public <A, R> R apply(String key, Command<V, A, R> command, A argument, @Nullable RequestId id) {
-    return gate.await(orders.invoke(command, List.of(orders.key(key)), argument, id));
+    return gate.await(calls.invoke(command, List.of(calls.key(key)), argument, id));
   }
 
   @Override
   public void prefer(String key) {
-    gate.await(orders.place(key, true));
+    gate.await(calls.place(key, true));
   }
 
   @Override
   public void release(String key) {
-    gate.await(orders.place(key, false));
+    gate.await(calls.place(key, false));
   }
 
   @Override
   public Optional<Owner> owner(String key) {
-    return gate.await(orders.owner(key));
+    return gate.await(calls.owner(key));
   }
 
   boolean isOf(Gate other) {
-    return gate == other;
+    return gate.calls == other.calls;
   }
 }

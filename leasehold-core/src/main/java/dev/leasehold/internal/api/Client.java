@@ -11,38 +11,54 @@ import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
-import dev.leasehold.internal.caller.OutcomeOp;
-import dev.leasehold.internal.owner.Entries;
+import dev.leasehold.internal.call.OutcomeCall;
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Leasehold} that a service holds. */
 public final class Client implements Leasehold {
-  private final Gate gate;
-  private final Entries entries;
-  private final BooleanSupplier ready;
-  private final Runnable closer;
+  /** What a client asks of its member as a whole. */
+  public interface Lifecycle {
+    boolean isReady();
 
-  public Client(Gate gate, Entries entries, BooleanSupplier ready, Runnable closer) {
+    boolean isLive();
+
+    void close();
+  }
+
+  private final Gate gate;
+  private final OwnedKeys owned;
+  private final Counters counters;
+  private final Lifecycle lifecycle;
+
+  public Client(Gate gate, OwnedKeys owned, Counters counters, Lifecycle lifecycle) {
     this.gate = gate;
-    this.entries = entries;
-    this.ready = ready;
-    this.closer = closer;
+    this.owned = owned;
+    this.counters = counters;
+    this.lifecycle = lifecycle;
+  }
+
+  @Override
+  public Leasehold withTimeout(Duration timeout) {
+    return new Client(gate.withTimeout(timeout), owned, counters, lifecycle);
   }
 
   @Override
   public <V> Table<V> table(String name, Codec<V> codec) {
     Text.check("A table's name", name, Limits.MAX_NAME_BYTES);
     return new BlockingTable<>(
-        gate, name, codec, entries.open(name, Objects.requireNonNull(codec, "codec")));
+        gate, codec, owned.open(name, Objects.requireNonNull(codec, "codec")));
   }
 
   @Override
@@ -52,7 +68,7 @@ public final class Client implements Leasehold {
       TableKey<Y> second,
       A argument,
       @Nullable RequestId id) {
-    return gate.await(order(transfer, List.of(first, second), argument, id));
+    return gate.await(prepare(transfer, List.of(first, second), argument, id));
   }
 
   @Override
@@ -61,7 +77,7 @@ public final class Client implements Leasehold {
       List<? extends TableKey<?>> keys,
       A argument,
       @Nullable RequestId id) {
-    return gate.await(order(transaction, keys, argument, id));
+    return gate.await(prepare(transaction, keys, argument, id));
   }
 
   @Override
@@ -71,7 +87,7 @@ public final class Client implements Leasehold {
       TableKey<Y> second,
       A argument,
       @Nullable RequestId id) {
-    return gate.async(order(transfer, List.of(first, second), argument, id));
+    return gate.async(prepare(transfer, List.of(first, second), argument, id));
   }
 
   @Override
@@ -80,35 +96,37 @@ public final class Client implements Leasehold {
       List<? extends TableKey<?>> keys,
       A argument,
       @Nullable RequestId id) {
-    return gate.async(order(transaction, keys, argument, id));
+    return gate.async(prepare(transaction, keys, argument, id));
   }
 
-  private <A, R> Order<Value, R> order(
+  private <A, R> PreparedCall<Value, R> prepare(
       Procedure<A, R> procedure,
       List<? extends TableKey<?>> named,
       A argument,
       @Nullable RequestId id) {
     List<Key> keys = keys(named);
-    return orders(named.get(0)).invoke(procedure, keys, argument, id);
+    return calls(named.get(0)).invoke(procedure, keys, argument, id);
   }
 
   @Override
   public RequestOutcome outcomeOf(RequestId id, TableKey<?>... keys) {
-    return gate.await(outcomeOrder(id, keys));
+    return gate.await(prepareOutcome(id, keys));
   }
 
   @Override
   public CompletableFuture<RequestOutcome> outcomeOfAsync(RequestId id, TableKey<?>... keys) {
-    return gate.async(outcomeOrder(id, keys));
+    return gate.async(prepareOutcome(id, keys));
   }
 
-  private Order<RequestOutcome, RequestOutcome> outcomeOrder(RequestId id, TableKey<?>[] named) {
+  private PreparedCall<RequestOutcome, RequestOutcome> prepareOutcome(
+      RequestId id, TableKey<?>[] named) {
     Objects.requireNonNull(id, "id");
     if (named.length == 0) {
       throw new IllegalArgumentException("A request id is scoped to its keys, so name them");
     }
     List<Key> keys = keys(List.of(named));
-    return new Order<>(done -> new OutcomeOp(id, keys, done), Function.identity(), 0, null);
+    return new PreparedCall<>(
+        (router, done) -> new OutcomeCall(router, id, keys, done), Function.identity(), 0, null);
   }
 
   private List<Key> keys(List<? extends TableKey<?>> named) {
@@ -118,7 +136,7 @@ public final class Client implements Leasehold {
     }
     List<Key> keys = new ArrayList<>(named.size());
     for (TableKey<?> tableKey : named) {
-      Key key = orders(tableKey).key(tableKey.key());
+      Key key = calls(tableKey).key(tableKey.key());
       if (keys.contains(key)) {
         throw new IllegalArgumentException("The key " + key + " is in the transaction twice");
       }
@@ -127,9 +145,9 @@ public final class Client implements Leasehold {
     return keys;
   }
 
-  private Orders<?> orders(TableKey<?> key) {
+  private TableCalls<?> calls(TableKey<?> key) {
     if (key.table() instanceof BlockingTable<?> table && table.isOf(gate)) {
-      return table.orders;
+      return table.calls;
     }
     throw new IllegalArgumentException(
         "Table '" + key.table().name() + "' was not opened by this member");
@@ -137,16 +155,39 @@ public final class Client implements Leasehold {
 
   @Override
   public boolean isReady() {
-    return ready.getAsBoolean();
+    return lifecycle.isReady();
+  }
+
+  @Override
+  public boolean isLive() {
+    return lifecycle.isLive();
   }
 
   @Override
   public Stats stats() {
-    return gate.stats();
+    return new Stats(
+        counters.get(Counter.OWNED_KEYS),
+        counters.get(Counter.OWNED_BYTES),
+        gate.calls.weight(),
+        gate.calls.localReads.sum(),
+        counters.get(Counter.DIRECT_READS),
+        counters.get(Counter.WRITES),
+        counters.get(Counter.FORWARDS),
+        counters.get(Counter.SERVED),
+        counters.get(Counter.LOOKUPS),
+        counters.get(Counter.CLAIMS),
+        counters.get(Counter.COMMITS),
+        counters.get(Counter.MOVES),
+        counters.get(Counter.LOANS),
+        counters.get(Counter.EVICTIONS),
+        counters.get(Counter.RENEWALS),
+        counters.get(Counter.EXPIRIES),
+        gate.calls.notApplied.sum(),
+        gate.calls.unknown.sum());
   }
 
   @Override
   public void close() {
-    closer.run();
+    lifecycle.close();
   }
 }

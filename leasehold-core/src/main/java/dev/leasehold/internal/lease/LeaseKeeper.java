@@ -47,7 +47,6 @@ public final class LeaseKeeper implements Actor {
   private @Nullable Call waiting;
   private long dueNanos;
   private boolean leaving;
-  private boolean hung;
   private @Nullable Runnable left;
 
   private record Held(Lease lease, Identity identity) {}
@@ -95,12 +94,6 @@ public final class LeaseKeeper implements Actor {
       if (leaving) {
         finishLeaving();
       } else if (!membership.working()) {
-        if (!hung) {
-          LOG.warn(
-              "This member's lease is not being renewed: an update or a command has run for seconds,"
-                  + " or its engine has had no CPU");
-        }
-        hung = true;
         // Resends would go on renewing the lease.
         cancel();
         dueNanos = now + RECHECK_NANOS;
@@ -116,7 +109,6 @@ public final class LeaseKeeper implements Actor {
   }
 
   private void ask(long sentNanos, long sentWallMillis) {
-    hung = false;
     Held renewing = held;
     long nonce = renewing == null ? env.random().nextLong() : renewing.identity.nonce();
     waiting =

@@ -1,12 +1,15 @@
 package dev.leasehold.internal.member;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Store;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -14,52 +17,64 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** What the caller's half and the owner's half of one member share, on the engine's thread. */
+/** What every part of an engine works with: its time, its messages, its lease and its store. */
 public final class Context {
   /** One period under one member id. */
   public record Incarnation(Lease lease, Directory directory) {}
 
   public final Env env;
   public final MemberSettings settings;
-  public final Counters counters = new Counters();
-  public final Peers peers;
-  public final Hints hints;
-  public final Sideline sideline;
+  public final Counters counters;
+  public final TimerWheel timers = new TimerWheel();
+  public final SteadyClock steadyClock;
 
+  private final Clock clock;
+  private final Address address;
   private final Queue<PeerMessage> toSelf = new ArrayDeque<>();
-  private final AtomicLong lastStepNanos;
+  private final AtomicLong stepDueNanos;
   private @Nullable Incarnation incarnation;
   private @Nullable Locator locator;
   private @Nullable Store store;
   private long lastNumber;
   private long retentionMillis = Long.MAX_VALUE;
-  private int failures;
-  private boolean muted;
+  private boolean abandoned;
 
-  public Context(Env env, MemberSettings settings) {
+  /**
+   * The request whose code is running on the engine's thread. Others read it only after seconds.
+   */
+  public @Nullable Object running;
+
+  public Context(Env env, MemberSettings settings, Counters counters) {
+    this.counters = counters;
     this.env = env;
     this.settings = settings;
-    lastStepNanos = new AtomicLong(env.clock().nanos());
-    peers = new Peers(env);
-    sideline = new Sideline(env, settings.sideline());
-    hints = new Hints(settings.maxMemoryBytes() / 32);
+    clock = env.clock();
+    address = env.self();
+    stepDueNanos = new AtomicLong(clock.nanos());
+
+    steadyClock = new SteadyClock(clock);
     // A late message for an earlier process at this address must match nothing of this one's.
     lastNumber = env.random().nextLong() >>> 2;
   }
 
-  /** Returns the time, to the engine's thread alone, and notes that it is still working. */
+  /** Returns the time, to the engine alone, and notes that it is still working. */
   public long now() {
-    long nanos = env.clock().nanos();
-    lastStepNanos.lazySet(nanos);
+    long nanos = clock.nanos();
+    stepDueNanos.lazySet(nanos);
     return nanos;
   }
 
+  /** Notes that the engine owes no work before this time, unless a message comes. */
+  public void restUntil(long nanos) {
+    stepDueNanos.lazySet(nanos);
+  }
+
   /**
-   * Returns when the engine last did anything, to any thread. Every call that it handles counts, so
-   * a long turn of a starved engine is no hang.
+   * Returns since when the engine has owed its next step, to any thread. Every call that it handles
+   * is a step, so a long turn of a starved engine is no hang.
    */
-  public long lastStepNanos() {
-    return lastStepNanos.get();
+  public long stepDueNanos() {
+    return stepDueNanos.get();
   }
 
   public void count(Counters.Counter counter) {
@@ -75,26 +90,26 @@ public final class Context {
   public void send(Address to, PeerMessage message) {
     if (isSelf(to)) {
       toSelf.add(message);
-    } else if (!muted) {
+    } else {
       env.send(to, message);
     }
   }
 
-  /** Runs a clean-up after a turn has thrown. Nothing that it concludes reaches a caller. */
-  public void afterFailure(Runnable cleanUp) {
-    failures++;
-    muted = true;
-    try {
-      cleanUp.run();
-    } finally {
-      muted = false;
-      toSelf.clear();
-    }
+  /** Answers a forward. Another member also learns this one's clock, for its next deadline. */
+  public void respond(Address to, long call, Result result) {
+    send(to, new PeerMessage.Response(call, result, isSelf(to) ? 0 : steadyClock.millis(now())));
   }
 
-  /** Counts the turns that have thrown. A reply to a call from before the last must be ignored. */
-  public int failures() {
-    return failures;
+  /**
+   * Ends this context after a turn has thrown. Replies to its calls must be ignored from now on.
+   */
+  public void abandon() {
+    abandoned = true;
+    incarnation = null;
+  }
+
+  public boolean isAbandoned() {
+    return abandoned;
   }
 
   /** Returns how long the cluster keeps receipts. */
@@ -106,17 +121,8 @@ public final class Context {
     retentionMillis = millis;
   }
 
-  /** Sends a message that may wait for other traffic to the same member. */
-  public void sendWithNextCall(Address to, PeerMessage message) {
-    if (isSelf(to)) {
-      toSelf.add(message);
-    } else {
-      peers.sendWithNextCall(to, message);
-    }
-  }
-
-  public boolean isSelf(Address address) {
-    return address.equals(env.self());
+  public boolean isSelf(Address other) {
+    return address.equals(other);
   }
 
   public @Nullable PeerMessage nextToSelf() {
@@ -126,6 +132,13 @@ public final class Context {
   /** Whether the member has an id, which it lacks between an expiry and its next join. */
   public boolean joined() {
     return incarnation != null;
+  }
+
+  /** Whether the coordinator has answered of late, so that keys can change owner. */
+  public boolean hearsCoordinator(long nowNanos) {
+    return incarnation != null
+        && nowNanos
+            < incarnation.lease.untilNanos() - Timing.LEASE_NANOS + Tuning.STALE_LEASE_NANOS;
   }
 
   public Incarnation incarnation() {

@@ -2,6 +2,7 @@ package dev.leasehold.internal.member;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.Procedure;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -13,5 +14,26 @@ public record MemberSettings(
     MovePolicy movePolicy,
     List<Procedure<?, ?>> procedures,
     Executor callbacks,
-    Executor sideline,
-    Observer observer) {}
+    Executor sideThreads,
+    Observer observer) {
+  /** A call counts against {@link #maxInFlight} once, and once more for each of these. */
+  public static final int BYTES_PER_CALL = 4096;
+
+  /** Returns a timeout that a user has given, if it is allowed. */
+  public static Duration checkTimeout(Duration value) {
+    if (value.compareTo(Duration.ofMillis(100)) < 0 || value.compareTo(Duration.ofMinutes(5)) > 0) {
+      throw new IllegalArgumentException("timeout must be from 100 ms to 5 minutes, not " + value);
+    }
+    return value;
+  }
+
+  /** Returns how many bytes the waiting calls of this process may hold, and those of others. */
+  public long bytesHeld() {
+    return Math.min((long) maxInFlight * BYTES_PER_CALL, Math.max(maxMemoryBytes / 2, 32 << 20));
+  }
+
+  /** Returns how many bytes of one kind of work may be on their way at once. */
+  public long bytesUnderWay() {
+    return Math.min(bytesHeld(), Math.max(4 << 20, Math.min(maxMemoryBytes / 16, 16 << 20)));
+  }
+}

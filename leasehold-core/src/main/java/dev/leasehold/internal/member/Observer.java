@@ -13,6 +13,9 @@ public interface Observer {
   /** The member has stopped serving a key. Called on the engine's thread. */
   default void stopped(long member, Key key, long epoch) {}
 
+  /** A key's state has changed; the argument is a {@code Transition}. On the engine's thread. */
+  default void transition(Enum<?> transition) {}
+
   /** The lease was granted or renewed. Called on the lease keeper's thread. */
   default void renewed(Lease lease) {}
 }

@@ -1,297 +1,331 @@
 package dev.leasehold.internal.owner;
 
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.inspect.Departure.Reason;
+import dev.leasehold.internal.key.Agenda;
+import dev.leasehold.internal.key.Batch;
+import dev.leasehold.internal.key.Committer;
+import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.Job;
+import dev.leasehold.internal.key.Jobs;
+import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.key.Ownership;
+import dev.leasehold.internal.key.Reservation;
+import dev.leasehold.internal.key.Transition.Hold;
+import dev.leasehold.internal.key.Transition.Phase;
+import dev.leasehold.internal.member.Budgets;
+import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
-import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.Result;
-import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.txn.Borrower;
+import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** Takes each key's jobs in order, as far as the key's state allows. */
 final class Dispatcher {
-
-  private static final int BACKED_UP_BORROWERS = 16;
-  private static final long BACKED_UP_NANOS = 150 * Timing.MILLISECOND_NANOS;
-
   private final Context context;
-  private final Entries entries;
+  private final Hints hints;
   private final Agenda agenda;
   private final Jobs jobs;
   private final Ownership ownership;
+  private final Budgets budgets;
   private final Lender lender;
   private final Borrower borrower;
-  private final Committer committer;
   private final Writer writer;
-  private final List<Work> toCommit = new ArrayList<>();
+  private final Committer committer;
+  private final List<KeyState> toCommit = new ArrayList<>();
 
   Dispatcher(
       Context context,
-      Entries entries,
+      Hints hints,
       Agenda agenda,
       Jobs jobs,
       Ownership ownership,
-      Procedures procedures,
+      Budgets budgets,
       Lender lender,
-      Borrower borrower) {
+      Borrower borrower,
+      Writer writer,
+      Committer committer) {
     this.context = context;
-    this.entries = entries;
+    this.hints = hints;
     this.agenda = agenda;
     this.jobs = jobs;
     this.ownership = ownership;
+    this.budgets = budgets;
     this.lender = lender;
     this.borrower = borrower;
-    committer = new Committer(context, entries, agenda, jobs, ownership);
-    writer = new Writer(context, entries, agenda, jobs, procedures, committer, this::submit);
+    this.writer = writer;
+    this.committer = committer;
   }
 
-  /** Puts a job in line, for the first time or after a loan or a look-up. */
+  /** Puts a job in line, for the first time or after it has been away. */
   void submit(Job job) {
-    Entry entry = entries.get(job.key());
+    Entry entry = job.entry();
     if (!context.joined() || (entry == null && !job.borrowsAll())) {
-      jobs.answer(job, new Result.Redirect(context.hints.use(job.key()), false, false));
-    } else if (borrowsBeforeQueueing(job)) {
-      borrow(job);
+      jobs.answer(job, new Result.Redirect(hints.use(job.key()), false, false));
+    } else if (Borrower.borrowsBeforeQueueing(job)) {
+      if (jobs.isInOrder(job)) {
+        borrower.borrowNext(job);
+      }
     } else if (entry == null || job.borrowsAll()) {
-      writer.run(job, (Ask.Write) job.ask(), null);
+      writer.run(job, null);
     } else {
-      enqueue(job, agenda.open(job.key(), entry));
+      enqueue(job, agenda.open(job.key(), job.table, entry));
     }
   }
 
-  /** Keys are taken in their order, the owned one too: later ones are borrowed once it is held. */
-  private static boolean borrowsBeforeQueueing(Job job) {
-    Key missing = job.missingLoan();
-    return missing != null
-        && (job.borrowsAll() || job.held != null || missing.compareTo(job.key()) < 0);
-  }
-
-  private void enqueue(Job job, Work work) {
-    if (job.ask() == Ask.Plain.READ) {
-      work.heldReads.add(job);
-    } else if (job.ask() instanceof Ask.Swap swap && work.reservedBy == job.forward.fromMember()) {
-      // The others are waiting for this one, and a reserved key is never lent.
-      writer.run(job, swap, work);
-      if (swap.endsReservation()) {
-        work.endReservation(context.now());
-        work.swapCame(true);
-      }
-    } else if (job.held == work) {
-      job.queuedNanos = context.now();
-      work.queue.addFirst(job);
-    } else if (job.ask() == Ask.Plain.BORROW && isBackedUp(work)) {
+  private void enqueue(Job job, KeyState state) {
+    long nowNanos = context.now();
+    job.queuedNanos = nowNanos;
+    if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && takeResult(job, swap, state)) {
+      return;
+    }
+    if (job.holds(state) || (job.resumed && !job.isTransaction())) {
+      state.queue.addFirst(job);
+    } else if (job.ask() == Ask.Plain.BORROW && Lender.refuses(state, nowNanos)) {
       jobs.answer(job, Result.Plain.OVERLOADED);
     } else {
-      if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && swap.endsReservation()) {
-        work.swapCame(false);
-      } else if (job.ask() == Ask.Plain.RESERVE) {
-        dropEarlierReserve(job, work);
+      if (job.ask() == Ask.Plain.RESERVE) {
+        dropEarlierReserve(job, state);
       }
       // A hold that it still has is on an entry that has since been dropped.
       jobs.unhold(job);
-      if (work.loan != 0 || work.borrowers > 0) {
+      if (state.hold() == Hold.LENT || state.queue.borrowers() > 0) {
         jobs.giveBackAfter(job, job.key());
       }
-      work.borrowers += job.ask() == Ask.Plain.BORROW ? 1 : 0;
-      job.queuedNanos = context.now();
-      work.queue.add(job);
+      state.queue.add(job);
+      if (job.ask() == Ask.Plain.READ) {
+        agenda.lookBy(state, nowNanos + Tuning.DIRECT_READ_NANOS);
+      }
     }
   }
 
-  /** A key can be lent only once for each commit, so its queue can grow while all else is idle. */
-  private boolean isBackedUp(Work work) {
-    return work.borrowers > BACKED_UP_BORROWERS
-        && context.now() - work.queue.element().queuedNanos > BACKED_UP_NANOS;
+  /** Runs a lambda's result at once, and returns true, if the key is reserved for its caller. */
+  private boolean takeResult(Job job, Ask.Swap swap, KeyState state) {
+    Reservation reservation = state.reservation();
+    if (reservation == null) {
+      return false;
+    }
+    if (swap.after() == state.draft().name && !job.resumed) {
+      reservation.resultOnNewestState();
+    }
+    boolean inTime =
+        state.hold() == Hold.RESERVED && reservation.member() == job.forward.fromMember();
+    Batch open = state.open();
+    boolean runs = inTime && (open == null || !open.isFull());
+    if (runs && jobs.isInOrder(job)) {
+      writer.run(job, state);
+    } else if (inTime && !runs) {
+      // The rest of its chain waits for room behind it, and before all that could void it.
+      state.queue.addAfterResults(job);
+    }
+    if (swap.endsReservation()) {
+      reservation.resultCame(inTime);
+      if (inTime) {
+        state.endReservation(context.now());
+      }
+    }
+    return inTime;
   }
 
   /**
    * A member has one request for a reservation out on a key, so an earlier one has been given up.
    * It would hold the key in its turn for a caller that no longer listens.
    */
-  private void dropEarlierReserve(Job job, Work work) {
-    for (Job queued : work.queue) {
-      if (queued.ask() == Ask.Plain.RESERVE
-          && queued.forward.fromMember() == job.forward.fromMember()
-          && queued.forward.call() < job.forward.call()) {
-        jobs.answer(queued, Result.Plain.EXPIRED);
-      }
+  private void dropEarlierReserve(Job job, KeyState state) {
+    if (state.queue.size() > 0) {
+      state.queue.stream()
+          .filter(
+              queued ->
+                  queued.ask() == Ask.Plain.RESERVE
+                      && queued.forward.fromMember() == job.forward.fromMember()
+                      && queued.forward.call() < job.forward.call())
+          .forEach(queued -> jobs.answer(queued, Result.Plain.EXPIRED));
     }
   }
 
-  /** Looks at every key that is due, and returns whether there was any. */
+  /** Looks at every job and key that is due, and returns whether there was any. */
   boolean advance() {
-    boolean any = false;
-    for (Work work = agenda.next(); work != null; work = agenda.next()) {
+    boolean any = budgets.startWaiting() || submitResumed();
+    for (KeyState state = agenda.next(); state != null; state = agenda.next()) {
       any = true;
-      if (work.entry.loaded()) {
-        answerReads(work);
-        runQueue(work);
-        if (work.dropped) {
-          continue;
-        }
-        if (work.reservedBy != 0 && work.queue.size() > 1) {
-          context.env.hurry();
-        }
-        if (work.open != null && work.sent == null) {
-          toCommit.add(work);
-        } else if (work.idle()) {
-          work.retire(entries);
-          agenda.remove(work);
-        }
+      advance(state);
+      submitResumed();
+    }
+    return any;
+  }
+
+  private boolean submitResumed() {
+    boolean any = false;
+    for (Job job = jobs.nextResumed(); job != null; job = jobs.nextResumed()) {
+      any = true;
+      if (!job.isAnswered()) {
+        submit(job);
       }
     }
     return any;
   }
 
+  private void advance(KeyState state) {
+    if (state.queue.hasReads()) {
+      answerReads(state);
+    }
+    runQueue(state);
+    if (state.hold() == Hold.RESERVED && state.queue.size() > 1) {
+      context.env.hurry();
+    }
+    if (state.phase() == Phase.SERVING && state.open() != null && state.sent() == null) {
+      toCommit.add(state);
+    } else if (state.isIdle()) {
+      agenda.rest(state);
+    }
+  }
+
   /** Sends the open batches. It comes last in a turn, so that all of the turn's writes fold in. */
   void commit() {
-    toCommit.forEach(committer::sendOpen);
+    for (int i = 0; i < toCommit.size(); i++) {
+      committer.sendOpen(toCommit.get(i));
+    }
     toCommit.clear();
   }
 
-  void tick(Work work, long nowNanos) {
-    if (work.reservedBy != 0 && nowNanos >= work.reservedUntilNanos) {
-      work.endReservation(nowNanos);
-      agenda.wake(work);
-    }
-    if (work.swapDueNanos != 0 && nowNanos >= work.swapDueNanos) {
-      work.swapDueNanos = 0;
-      agenda.wake(work);
-    }
-    if (!work.queue.isEmpty() || !work.heldReads.isEmpty()) {
-      while (!work.queue.isEmpty() && work.queue.element().answered) {
-        dequeue(work);
+  void timeOut(KeyState state, long nowNanos) {
+    Reservation reservation = state.reservation();
+    if (reservation != null) {
+      if (state.hold() == Hold.RESERVED && nowNanos >= reservation.untilNanos()) {
+        state.endReservation(nowNanos);
       }
-      work.heldReads.removeIf(job -> job.answered);
-      agenda.wake(work);
+      if (nowNanos >= reservation.resultDueNanos()) {
+        reservation.stopAwaiting();
+      }
+      if (state.hold() == Hold.RESERVED) {
+        agenda.lookBy(state, reservation.untilNanos());
+      } else if (reservation.resultDueNanos() != 0) {
+        agenda.lookBy(state, reservation.resultDueNanos());
+      }
     }
+    state.queue.prune();
+    if (state.queue.hasReads()) {
+      agenda.lookBy(state, nowNanos + Tuning.DIRECT_READ_NANOS);
+    }
+    agenda.wake(state);
   }
 
-  private void answerReads(Work work) {
-    if (work.heldReads.isEmpty()) {
-      return;
-    }
+  private void answerReads(KeyState state) {
     Clock clock = context.env.clock();
-    Value value = work.entry.peek(clock);
-    if (value != null || !work.entry.lease().holds(clock.nanos(), clock.wallMillis())) {
+    Value value = state.entry.peek(clock);
+    if (value != null || !state.entry.isLeased(clock)) {
       Result result = value == null ? Result.Plain.NO_LEASE : new Result.Found(value);
-      work.heldReads.forEach(job -> jobs.answer(job, result));
-      work.heldReads.clear();
+      for (Job job : state.queue.takeReads()) {
+        jobs.answer(job, result);
+      }
     }
   }
 
-  private void runQueue(Work work) {
-    while (!work.dropped && work.loan == 0 && work.reservedBy == 0 && work.aside == null) {
-      Job job = work.queue.peek();
-      if (work.heir != null && (job == null || work.jobsBeforeHeir <= 0)) {
-        if (work.settled()) {
-          ownership.handOver(work, work.heir, work.heirReason);
+  private void runQueue(KeyState state) {
+    while (state.phase() == Phase.SERVING && state.hold() == Hold.FREE) {
+      Job job = state.queue.first();
+      KeyState.Heir heir = state.heir();
+      if (heir != null && (job == null || state.queue.passed() >= heir.afterJobs())) {
+        if (state.isClean()) {
+          ownership.handOver(state, heir.member(), heir.reason());
         }
         return;
       }
-      if (job == null || !(job.answered || isReady(job, work))) {
+      if (job == null || !isReady(job, state)) {
         return;
       }
-      dequeue(work);
-      if (!job.answered) {
-        start(job, work);
+      if (context.env.inline() && !writer.mayRunInline(job)) {
+        context.env.execute(() -> agenda.wake(state));
+        return;
       }
+      state.queue.removeFirst();
+      start(job, state);
     }
   }
 
-  private static void dequeue(Work work) {
-    work.borrowers -= work.queue.remove().ask() == Ask.Plain.BORROW ? 1 : 0;
-    work.jobsBeforeHeir--;
-  }
-
-  private boolean isReady(Job job, Work work) {
+  private boolean isReady(Job job, KeyState state) {
     if (job.ask() instanceof Ask.Write) {
-      return work.open == null || !work.open.full();
+      Batch open = state.open();
+      return open == null ? hasRoomToCommit(state) : !open.isFull();
     }
     if (job.ask() == Ask.Plain.BORROW) {
-      return work.settled() && work.holds == 0;
+      return Lender.canLend(state);
     }
     return job.ask() == Ask.Plain.RESERVE
-        || work.settled()
+        || state.isClean()
         || (job.ask() == Ask.Plain.TAKE && context.isSelf(job.from));
   }
 
-  private void start(Job job, Work work) {
-    if (job.ask() instanceof Ask.Write write) {
-      // A transaction keeps its place while it is away for a loan.
-      if (write instanceof Ask.Run run && run.keys().size() > 1) {
-        jobs.hold(job, work);
+  private boolean hasRoomToCommit(KeyState state) {
+    ByteBudget budget = budgets.forSize(state.entry.committed().size());
+    if (!budget.hasRoom()) {
+      agenda.wakeWithin(state, budget, this::advance);
+    }
+    return budget.hasRoom();
+  }
+
+  private void start(Job job, KeyState state) {
+    if (job.ask() instanceof Ask.Write) {
+      if (job.isTransaction()) {
+        // It keeps its place while it is away for a loan.
+        jobs.hold(job, state);
+      }
+      if (!jobs.isInOrder(job)) {
+        return;
       }
       if (job.missingLoan() == null) {
-        writer.run(job, write, work);
+        writer.run(job, state);
       } else {
-        borrow(job);
+        borrower.borrowNext(job);
       }
       return;
     }
     switch ((Ask.Plain) job.ask()) {
-      case RESERVE -> reserve(job, work);
-      case BORROW -> jobs.answer(job, new Result.Lent(lender.lend(work, job.from)));
-      case TAKE -> {
-        if (context.isSelf(job.from)) {
-          jobs.answer(job, Result.Plain.OK);
-        } else {
-          ownership.handOver(work, job.caller(), Reason.PREFERRED);
-          jobs.answer(job, new Result.Redirect(job.caller(), false, false));
-        }
-      }
+      case RESERVE -> reserve(job, state);
+      case BORROW ->
+          jobs.answer(
+              job,
+              state.entry.standsIn()
+                  ? Result.Plain.OVERLOADED
+                  : new Result.Lent(lender.lend(state, job.from)));
+      case TAKE -> take(job, state);
       case RELEASE -> {
-        ownership.release(work.key, work.entry, Reason.RELEASED);
+        // It is only a hint, and nobody could take the key while the coordinator is away.
+        if (context.hearsCoordinator(context.now())) {
+          ownership.release(state.key, state.entry, Reason.RELEASED);
+        }
         jobs.answer(job, Result.Plain.OK);
       }
       case READ -> throw new IllegalStateException("A read is never queued");
     }
   }
 
-  private void reserve(Job job, Work work) {
+  private void take(Job job, KeyState state) {
+    if (context.isSelf(job.from)) {
+      jobs.answer(job, Result.Plain.OK);
+    } else {
+      ownership.handOver(state, job.caller(), Reason.PREFERRED);
+      jobs.answer(job, new Result.Redirect(job.caller(), false, false));
+    }
+  }
+
+  private void reserve(Job job, KeyState state) {
     long nowNanos = context.now();
-    long untilNanos = nowNanos + work.reservationNanos;
-    if (untilNanos + work.reservationNanos > job.expiresNanos && !work.queue.isEmpty()) {
+    Reservation last = state.reservation();
+    if (last != null
+        && nowNanos + 2 * last.lengthNanos() > job.expiresNanos
+        && state.queue.size() > 0) {
       // A long queue's head is always about to time out, and would hold the key for nothing.
       jobs.answer(job, Result.Plain.EXPIRED);
       return;
     }
-    work.reservedBy = job.forward.fromMember();
-    work.heldSinceNanos = nowNanos;
-    work.reservedUntilNanos = untilNanos;
-    work.swapDueNanos = Math.max(work.swapDueNanos, job.expiresNanos);
-    jobs.answer(job, new Result.Reserved(work.entry.lastWrite, work.draft().value));
-  }
-
-  /** Borrows a transaction's next key. The key that it runs on goes on working meanwhile. */
-  private void borrow(Job job) {
-    Key key = Objects.requireNonNull(job.missingLoan());
-    jobs.giveBackAfter(job, key);
-    // The request outlasts its job, since a loan that nobody gives back stalls its key.
-    borrower.borrow(
-        key,
-        job.expiresNanos + Lender.MAX_LOAN_NANOS,
-        new Borrower.Listener() {
-          @Override
-          public void lent(Address from, Loan loan) {
-            jobs.addLoan(job, new Borrowed(from, loan));
-            if (job.answered) {
-              jobs.giveBackLoans(job);
-            } else {
-              submit(job);
-            }
-          }
-
-          @Override
-          public void failed() {
-            jobs.answer(job, Result.Plain.OVERLOADED);
-          }
-        });
+    agenda.lookBy(state, state.reserve(job.forward.fromMember(), nowNanos, job.expiresNanos));
+    jobs.answer(job, new Result.Reserved(state.draft().name, state.draft().value));
   }
 }

@@ -1,101 +1,162 @@
 package dev.leasehold.internal.owner;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.cluster.Hints;
+import dev.leasehold.internal.cluster.Peer;
+import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.inspect.Departure.Reason;
+import dev.leasehold.internal.key.Agenda;
+import dev.leasehold.internal.key.Committer;
+import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.Job;
+import dev.leasehold.internal.key.Jobs;
+import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.key.Ownership;
+import dev.leasehold.internal.key.Taking;
+import dev.leasehold.internal.key.Transition.Phase;
+import dev.leasehold.internal.lease.Directory;
+import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.peer.Ask;
-import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.placement.ColdKeys;
+import dev.leasehold.internal.placement.Evictor;
+import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.txn.Borrower;
+import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner's half of a member: it takes the calls for the keys that it has, from other members and
+ * The owning half of a member: it takes the calls for the keys that it has, from other members and
  * from its own callers alike.
  *
  * <p>Only reads depend on the lease. A write is safe without it, since the store accepts a commit
  * only at the key's present epoch, so an owner goes on writing while the coordinator is away.
  */
-public final class Host {
-  /** A larger value is not lent ahead, since it is sent again with each redirect. */
-  private static final int MAX_LENT_AHEAD_BYTES = 64 << 10;
-
-  /** A shard holds claims back in a mass takeover, and goes on answering reads. */
-  private static final long CLAIM_PATIENCE_NANOS = 150 * Timing.MILLISECOND_NANOS;
-
+public final class Host implements Directory.Listener {
+  public final OwnedKeys keys;
+  public final Ownership ownership;
+  public final Lender lender;
+  public final Mover mover;
+  public final Evictor evictor;
+  public final ColdKeys coldKeys;
   public final Inspector inspector;
 
   private final Context context;
-  private final Entries entries;
-  private final Agenda agenda = new Agenda();
+  private final Hints hints;
+  private final Agenda agenda;
   private final Jobs jobs;
-  private final Ownership ownership;
-  private final Lender lender;
   private final Procedures procedures;
   private final Dispatcher dispatcher;
-  private final Mover mover;
-  private final Evictor evictor;
   private boolean leaving;
 
-  public Host(Context context, Entries entries, Borrower borrower) {
+  public Host(
+      Context context,
+      OwnedKeys keys,
+      Peers peers,
+      Hints hints,
+      SideThread sideThread,
+      Borrower.Requests loans) {
     this.context = context;
-    this.entries = entries;
-    jobs = new Jobs(context, agenda);
-    ownership = new Ownership(context, entries, agenda, jobs);
-    lender = new Lender(context, entries, agenda, ownership);
-    procedures = new Procedures(context.settings.procedures(), entries);
+    this.keys = keys;
+    this.hints = hints;
+    Budgets budgets = new Budgets(context.settings);
+    agenda = new Agenda(context, keys);
+    jobs = new Jobs(context, agenda, peers);
+    ownership = new Ownership(context, keys, agenda, jobs, peers, hints, budgets);
+    lender = new Lender(context, keys, agenda, ownership, peers);
+    mover = new Mover(context, keys, agenda, ownership);
+    evictor = new Evictor(context, keys, ownership);
+    coldKeys = new ColdKeys(context, keys, ownership, hints);
+    inspector = new Inspector(context, keys, agenda, ownership);
+    procedures = new Procedures(context.settings.procedures(), keys);
+    Committer committer = new Committer(context, keys, agenda, jobs, ownership, budgets);
+    Writer writer = new Writer(context, keys, agenda, jobs, procedures, committer, sideThread);
     dispatcher =
-        new Dispatcher(context, entries, agenda, jobs, ownership, procedures, lender, borrower);
-    mover = new Mover(context, entries, agenda, ownership);
-    evictor = new Evictor(context, entries, ownership);
-    inspector = new Inspector(context, entries, agenda, ownership);
+        new Dispatcher(
+            context,
+            hints,
+            agenda,
+            jobs,
+            ownership,
+            budgets,
+            lender,
+            new Borrower(jobs, loans),
+            writer,
+            committer);
+    keys.onAbsent(evictor::absent);
+    agenda.onTimeout(this::timeOut);
   }
 
-  public void receive(Address from, PeerMessage.Forward forward) {
-    boolean local = context.isSelf(from);
-    Ask ask = forward.ask();
-    if (!local && !context.peers.isNew(from, forward.fromMember(), forward.sequence())) {
-      return;
+  /** Takes a call from another member. */
+  public void receive(Peer from, PeerMessage.Forward forward, long nowNanos) {
+    if (from.isNew(forward.fromMember(), forward.sequence())) {
+      receive(from.address, forward, false, nowNanos);
     }
-    Entry entry = entries.get(forward.key());
-    Result result = screen(forward, entry, local);
+  }
+
+  /** Takes a call from this member. */
+  public void receive(PeerMessage.Forward forward, long nowNanos) {
+    receive(context.env.self(), forward, true, nowNanos);
+  }
+
+  private void receive(Address from, PeerMessage.Forward forward, boolean local, long nowNanos) {
+    Ask ask = forward.ask();
+    OwnedTable table = keys.table(forward.key().table());
+    Entry entry = table.entries.get(forward.key().name());
+    long expiresNanos = expiry(forward, nowNanos);
+    Result result = screen(forward, entry, local, nowNanos);
+    if (result == null && expiresNanos <= nowNanos) {
+      result = Result.Plain.EXPIRED;
+    }
     if (result == null && entry != null) {
-      account(from, forward, entry, local);
+      account(from, forward, entry, local, nowNanos);
       Value value = ask == Ask.Plain.READ ? entry.peek(context.env.clock()) : null;
       result = value == null ? null : new Result.Found(value);
     }
     if (result == Result.Plain.NO_PROCEDURE && entry != null && !local) {
-      mover.lacksProcedure(entry, new Member(forward.fromMember(), from), forward.wantsKey());
+      mover.lacksProcedure(entry, from, forward, nowNanos);
     }
+    // A transaction becomes a job even so, which gives back the loans that came with it.
     if (result != null && !(ask instanceof Ask.Run)) {
-      context.send(from, new PeerMessage.Response(forward.call(), result));
+      context.respond(from, forward.call(), result);
       return;
     }
-    Job job = new Job(from, forward, context.now());
-    jobs.admit(job);
-    if (ask instanceof Ask.Run run) {
-      run.loans().forEach(loan -> jobs.addLoan(job, new Borrowed(from, loan)));
-    }
+    Job job = jobs.admit(from, forward, table, expiresNanos);
     if (result != null) {
       jobs.answer(job, result);
       return;
     }
     if (entry == null && !job.borrowsAll()) {
-      ownership.take(forward.key(), 0, null).entry.addCredit(1);
+      coldKeys.usedAgain(forward.key(), table);
+      ownership.take(forward.key(), null);
     }
     dispatcher.submit(job);
   }
 
+  /** Returns when a call must have started by, on this member's clock. */
+  private long expiry(PeerMessage.Forward forward, long nowNanos) {
+    long leftMillis = forward.budgetMillis();
+    if (forward.startByMillis() != PeerMessage.Forward.ANY_TIME) {
+      leftMillis =
+          Math.min(leftMillis, forward.startByMillis() - context.steadyClock.millis(nowNanos));
+    }
+    return nowNanos + Math.max(0, leftMillis) * Timing.MILLISECOND_NANOS;
+  }
+
   /** Returns why a call cannot be taken here, or null if it can. */
   private @Nullable Result screen(
-      PeerMessage.Forward forward, @Nullable Entry entry, boolean local) {
-    if (forward.toMember() != member()
-        && !(local && context.joined() && forward.toMember() == context.self().id())) {
+      PeerMessage.Forward forward, @Nullable Entry entry, boolean local, long nowNanos) {
+    if (!context.joined() || forward.toMember() != context.self().id() || (leaving && !local)) {
       return Result.Plain.GONE;
     }
     if (entry == null && forward.ask() == Ask.Plain.RELEASE) {
@@ -105,18 +166,22 @@ public final class Host {
     // that.
     boolean elsewhere = entry == null || (!local && waitsForSilentOwner(entry));
     if (elsewhere && !forward.confirmed()) {
-      return new Result.Redirect(context.hints.use(forward.key()), false, false);
+      return new Result.Redirect(hints.use(forward.key()), false, false);
+    }
+    if (!local && (entry == null || entry.epoch() == 0) && !context.hearsCoordinator(nowNanos)) {
+      return new Result.Redirect(null, false, false);
     }
     if (forward.ask() instanceof Ask.Run run && !procedures.canRun(run)) {
       return Result.Plain.NO_PROCEDURE;
     }
-    return (!local && jobs.full()) || (entry == null && crowded()) ? Result.Plain.OVERLOADED : null;
+    return (!local && jobs.isFull()) || (entry == null && isCrowded())
+        ? Result.Plain.OVERLOADED
+        : null;
   }
 
-  /**
-   * Counts a call towards eviction and moves. A loan or a swap is part of a call that was counted.
-   */
-  private void account(Address from, PeerMessage.Forward forward, Entry entry, boolean local) {
+  /** Counts a call towards eviction and moves. A loan or a swap is part of one that was counted. */
+  private void account(
+      Address from, PeerMessage.Forward forward, Entry entry, boolean local, long nowNanos) {
     Ask ask = forward.ask();
     inspector.called(forward.key(), local);
     if (!local) {
@@ -127,7 +192,7 @@ public final class Host {
     } else if (local) {
       entry.calledLocally();
     } else {
-      mover.called(entry, from, forward);
+      mover.called(entry, from, forward, nowNanos);
     }
   }
 
@@ -137,14 +202,11 @@ public final class Host {
     }
   }
 
-  public void receive(PeerMessage.LoanEnd end) {
-    lender.ended(end);
-  }
-
   public void receive(PeerMessage.Settled settled) {
-    Entry entry = entries.get(settled.key());
+    OwnedTable table = keys.table(settled.key().table());
+    Entry entry = table.entries.get(settled.key().name());
     if (entry != null && entry.loaded()) {
-      agenda.open(settled.key(), entry).draft().ledger.settle(settled.id());
+      agenda.open(settled.key(), table, entry).draft().ledger.settle(settled.id());
     }
   }
 
@@ -153,95 +215,39 @@ public final class Host {
     return context.joined() && !leaving ? context.self().id() : 0;
   }
 
-  /** Whether this member has the key, or is taking it. */
-  public boolean has(Key key) {
-    return entries.get(key) != null;
-  }
-
-  public boolean waitsForSilentOwner(Key key) {
-    return waitsForSilentOwner(entries.get(key));
-  }
-
-  private static boolean waitsForSilentOwner(@Nullable Entry entry) {
-    return entry != null && entry.work != null && entry.work.silentOwner != null;
-  }
-
-  /** Whether this member has lately sent a claim for the key, which will bring its value. */
-  public boolean hasJustClaimed(Key key, long nowNanos) {
-    Entry entry = entries.get(key);
-    return entry != null
-        && entry.epoch != 0
-        && !entry.loaded()
-        && entry.work != null
-        && nowNanos - entry.work.takingSinceNanos < CLAIM_PATIENCE_NANOS;
-  }
-
-  public boolean serves(Key key) {
-    Entry entry = entries.get(key);
-    return entry != null && entry.loaded();
-  }
-
-  /** Whether a key that it serves is contended, so that a transaction should come to it. */
-  public boolean isContended(Key key) {
-    Entry entry = entries.get(key);
-    return entry != null && entry.traffic != null && entry.traffic.shared();
-  }
-
-  /** Whether a key has jobs, commits or a loan under way. */
-  public boolean isBusy(Key key) {
-    Entry entry = entries.get(key);
-    return entry != null && entry.work != null && !entry.work.idle();
+  public static boolean waitsForSilentOwner(Entry entry) {
+    KeyState state = entry.state();
+    Taking taking = state == null ? null : state.taking();
+    return taking != null && taking.silentOwner() != null;
   }
 
   /** Starts to take a key if nobody has it, or once {@code silentOwner} has lost it. */
   public void take(Key key, @Nullable Member silentOwner) {
-    if (!has(key) && !crowded()) {
-      ownership.take(key, 0, silentOwner).entry.addCredit(1);
+    if (keys.get(key) == null && !isCrowded()) {
+      ownership.take(key, silentOwner);
     }
-  }
-
-  /** Lends a key to a transaction that is about to be forwarded, if that needs no waiting. */
-  public @Nullable Loan lendAhead(Key key, Address borrower) {
-    Entry entry = entries.get(key);
-    if (entry == null || !entry.loaded()) {
-      return null;
-    }
-    entry.used();
-    return isBusy(key) || entry.committed().size() > MAX_LENT_AHEAD_BYTES
-        ? null
-        : lender.lend(agenda.open(key, entry), borrower);
   }
 
   /** Whether this member could serve a key, and the calls like this one that others make on it. */
-  public boolean wantsKey(Ask ask) {
-    return !leaving && mover.healthy() && !(ask instanceof Ask.Run run && !procedures.canRun(run));
+  public boolean wantsKey(Ask ask, long nowNanos) {
+    return !leaving
+        && mover.canTakeKeys(nowNanos)
+        && !(ask instanceof Ask.Run run && !procedures.canRun(run));
   }
 
-  public int load() {
-    return mover.load();
-  }
-
+  @Override
   public void recalled(Key key, long epoch) {
     ownership.recalled(key, epoch, Reason.RECALLED);
   }
 
-  /** Hears that a member which was thought silent answers again. */
-  public void answered(long member) {
-    ownership.answered(member);
+  @Override
+  public void crowded(int count) {
+    evictor.shed(count);
   }
 
   /** Turns other members' new calls away. */
   public void leave() {
     leaving = true;
-  }
-
-  public void dropAll() {
-    ownership.dropAll();
-  }
-
-  /** Ends the jobs that no key knows of. */
-  public void dropJobs() {
-    jobs.answerAll(Result.Plain.GONE);
   }
 
   /** Runs what is due, and returns whether there was anything. */
@@ -250,36 +256,27 @@ public final class Host {
   }
 
   /** Sends the turn's commits, and evicts if memory is short. */
-  public void endTurn() {
+  public void endTurn(long nowNanos) {
     dispatcher.commit();
-    evictor.relieve();
+    evictor.endTurn(nowNanos);
   }
 
-  public void tick(long nowNanos) {
-    jobs.tick(nowNanos);
-    mover.tick(nowNanos);
-    evictor.tick(nowNanos);
-    agenda.forEach(
-        work -> {
-          dispatcher.tick(work, nowNanos);
-          lender.tick(work, nowNanos);
-          mover.tick(work, nowNanos);
-          if (!work.dropped) {
-            ownership.tick(work, nowNanos);
-          }
-        });
+  private void timeOut(KeyState state, long nowNanos) {
+    dispatcher.timeOut(state, nowNanos);
+    lender.timeOut(state, nowNanos);
+    if (state.phase() != Phase.GONE) {
+      mover.timeOut(state, nowNanos);
+    }
+    if (state.phase() != Phase.GONE) {
+      ownership.timeOut(state, nowNanos);
+    }
   }
 
   public boolean hasJobs() {
     return !jobs.isEmpty();
   }
 
-  /** Whether anything is waiting for a timer. */
-  public boolean busy() {
-    return hasJobs() || agenda.size() > 0 || evictor.overCap() || mover.awaitsRound();
-  }
-
-  private boolean crowded() {
+  private boolean isCrowded() {
     return agenda.size() >= 2L * context.settings.maxInFlight();
   }
 }

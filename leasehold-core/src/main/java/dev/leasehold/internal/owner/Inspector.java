@@ -11,8 +11,15 @@ import dev.leasehold.internal.inspect.InspectMessages.Explanation;
 import dev.leasehold.internal.inspect.InspectMessages.HotKeys;
 import dev.leasehold.internal.inspect.InspectMessages.Watch;
 import dev.leasehold.internal.inspect.KeyRate;
+import dev.leasehold.internal.key.Agenda;
+import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.Ownership;
+import dev.leasehold.internal.key.Traffic;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters.Counter;
+import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
@@ -27,6 +34,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,16 +46,17 @@ public final class Inspector {
   private static final int MAX_WAITING = 32;
 
   private final Context context;
-  private final Entries entries;
+  private final OwnedKeys owned;
   private final Agenda agenda;
   private final Ownership ownership;
   private final Queue<Consumer<Message>> watchers = new ArrayDeque<>();
   private final Map<Long, Call> storeCalls = new LinkedHashMap<>();
-  private @Nullable Census census;
+  private final Timer samplerTimer = Timer.of(this::sample);
+  private @Nullable HotKeySampler sampler;
 
-  Inspector(Context context, Entries entries, Agenda agenda, Ownership ownership) {
+  Inspector(Context context, OwnedKeys owned, Agenda agenda, Ownership ownership) {
     this.context = context;
-    this.entries = entries;
+    this.owned = owned;
     this.agenda = agenda;
     this.ownership = ownership;
   }
@@ -82,24 +91,21 @@ public final class Inspector {
   }
 
   void called(Key key, boolean local) {
-    if (census != null) {
-      census.called(key, local);
+    if (sampler != null) {
+      sampler.called(key, local);
     }
   }
 
-  /** Carries on with a count of hot keys, and returns when it next needs a turn. */
-  public long endTurn(long nowNanos) {
-    if (census == null) {
-      return Long.MAX_VALUE;
-    }
-    List<KeyRate> rates = nowNanos < census.nextStepNanos() ? null : census.step(nowNanos);
+  private void sample(long nowNanos) {
+    HotKeySampler running = Objects.requireNonNull(sampler);
+    List<KeyRate> rates = running.step(nowNanos);
     if (rates == null) {
-      return census.nextStepNanos();
+      context.timers.set(samplerTimer, running.nextStepNanos());
+      return;
     }
     watchers.forEach(reply -> reply.accept(new HotKeys(rates)));
     watchers.clear();
-    census = null;
-    return Long.MAX_VALUE;
+    sampler = null;
   }
 
   private void watch(Consumer<Message> reply) {
@@ -107,8 +113,9 @@ public final class Inspector {
       watchers.remove();
     }
     watchers.add(reply);
-    if (census == null) {
-      census = new Census(entries, context.now());
+    if (sampler == null) {
+      sampler = new HotKeySampler(owned, context.now());
+      context.timers.set(samplerTimer, 0);
     }
   }
 
@@ -132,8 +139,8 @@ public final class Inspector {
   private Description describe() {
     return new Description(
         member(),
-        entries.size(),
-        entries.bytes(),
+        owned.size(),
+        owned.bytes(),
         context.settings.maxMemoryBytes(),
         agenda.size(),
         context.counters.get(Counter.MOVES),
@@ -142,21 +149,21 @@ public final class Inspector {
   }
 
   private Explanation explain(Key key) {
-    Entry entry = entries.get(key);
+    Entry entry = owned.get(key);
     return new Explanation(entry == null ? null : holding(entry), ownership.departures.of(key));
   }
 
   private Holding holding(Entry entry) {
-    Work work = entry.work;
-    int queued = work == null ? 0 : work.queue.size() + work.heldReads.size();
+    KeyState state = entry.state();
+    int queued = state == null ? 0 : (int) state.queue.stream().count();
     Traffic traffic = entry.traffic;
     Traffic.Vote vote = traffic == null ? new Traffic.Vote(0, 0, 0) : traffic.vote();
     return new Holding(
         state(entry),
-        entry.epoch,
-        entry.version,
+        entry.epoch(),
+        entry.version(),
         queued,
-        work == null ? 0 : (int) work.jobs().count() - queued,
+        state == null ? 0 : (int) state.jobs().count() - queued,
         context.settings.movePolicy(),
         vote.candidate() != 0,
         vote.lead() > 0 ? vote.candidate() : 0,
@@ -165,19 +172,18 @@ public final class Inspector {
   }
 
   private Holding.State state(Entry entry) {
-    Work work = entry.work;
+    KeyState state = entry.state();
     if (!entry.loaded()) {
-      return entry.epoch == 0 ? Holding.State.ACQUIRING : Holding.State.CLAIMING;
-    }
-    if (!entry.lease().holds(context.now(), context.env.clock().wallMillis())) {
+      return entry.epoch() == 0 ? Holding.State.ACQUIRING : Holding.State.CLAIMING;
+    } else if (!entry.isLeased(context.env.clock())) {
       return Holding.State.LEASE_LAPSED;
+    } else if (state == null) {
+      return Holding.State.SERVING;
     }
-    if (work != null && work.loan != 0) {
-      return Holding.State.LENT;
-    }
-    if (work != null && work.reservedBy != 0) {
-      return Holding.State.RESERVED;
-    }
-    return work != null && work.heir != null ? Holding.State.MOVING : Holding.State.SERVING;
+    return switch (state.hold()) {
+      case LENT -> Holding.State.LENT;
+      case RESERVED -> Holding.State.RESERVED;
+      case FREE, COMPUTING -> state.heir() == null ? Holding.State.SERVING : Holding.State.MOVING;
+    };
   }
 }

@@ -1,49 +1,80 @@
 package dev.leasehold.internal.owner;
 
 import dev.leasehold.Procedure;
+import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.value.Logic;
-import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The procedures that this process has registered. */
+/** The procedures that this process has registered, and those that its tables have. */
 final class Procedures {
-  private final Entries entries;
-  private final Map<String, List<Procedure<?, ?>>> byName = new HashMap<>();
+  /** After this many runs on the engine's thread, one is trusted not to hold up a caller's. */
+  private static final int PROVING_RUNS = 200;
 
-  Procedures(List<Procedure<?, ?>> registered, Entries entries) {
-    this.entries = entries;
+  private static final class Registered {
+    final Procedure<?, ?> procedure;
+    int runs;
+
+    Registered(Procedure<?, ?> procedure) {
+      this.procedure = procedure;
+    }
+  }
+
+  private final OwnedKeys owned;
+  private final Map<String, List<Registered>> byName = new HashMap<>();
+
+  Procedures(List<Procedure<?, ?>> registered, OwnedKeys owned) {
+    this.owned = owned;
     for (Procedure<?, ?> procedure : registered) {
-      byName.computeIfAbsent(procedure.name(), unused -> new ArrayList<>()).add(procedure);
+      byName
+          .computeIfAbsent(procedure.name(), unused -> new ArrayList<>())
+          .add(new Registered(procedure));
     }
   }
 
   /** Whether this process has a call's code, and has opened all of its tables. */
   boolean canRun(Ask.Run run) {
-    for (Key key : run.keys()) {
-      if (entries.codec(key.table()) == null) {
+    for (int i = 0; i < run.keys().size(); i++) {
+      if (owned.table(run.keys().get(i).table()).codec() == null) {
         return false;
       }
     }
-    return run.logic() != null || find(run) != null;
+    return run.logic() != null || find(run) != null || puts(run).has(run.procedure());
   }
 
   /** Returns the code for a call that this process {@linkplain #canRun can run}. */
   Logic logic(Ask.Run run) {
-    return run.logic() != null
-        ? run.logic()
-        : Logic.of(Objects.requireNonNull(find(run)), run.argument());
+    if (run.logic() != null) {
+      return run.logic();
+    }
+    Registered registered = find(run);
+    if (registered == null) {
+      return puts(run).logic(run.procedure(), run.argument());
+    }
+    registered.runs = Math.min(PROVING_RUNS, registered.runs + 1);
+    return Logic.of(registered.procedure, run.argument());
   }
 
-  private @Nullable Procedure<?, ?> find(Ask.Run run) {
-    for (Procedure<?, ?> procedure : byName.getOrDefault(run.procedure().name(), List.of())) {
-      if (run.procedure().fits(procedure, run.keys().size())) {
-        return procedure;
+  /** Whether a call's code may run in a turn that its caller's thread takes. */
+  boolean isProven(Ask.Run run) {
+    Registered registered = find(run);
+    return run.logic() == null && (registered == null || registered.runs == PROVING_RUNS);
+  }
+
+  private Puts puts(Ask.Run run) {
+    return owned.table(run.keys().get(0).table()).puts();
+  }
+
+  private @Nullable Registered find(Ask.Run run) {
+    List<Registered> named = byName.getOrDefault(run.procedure().name(), List.of());
+    for (int i = 0; i < named.size(); i++) {
+      if (run.procedure().fits(named.get(i).procedure, run.keys().size())) {
+        return named.get(i);
       }
     }
     return null;

@@ -1,18 +1,25 @@
 package dev.leasehold.internal.owner;
 
 import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.Limits;
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.key.Agenda;
+import dev.leasehold.internal.key.Borrowed;
+import dev.leasehold.internal.key.Committer;
+import dev.leasehold.internal.key.Draft;
+import dev.leasehold.internal.key.Job;
+import dev.leasehold.internal.key.Jobs;
+import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.member.Context;
-import dev.leasehold.internal.member.Sideline;
+import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
-import dev.leasehold.internal.receipt.ArchiveCache;
-import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
@@ -24,146 +31,153 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a write on its keys' newest state, unless a receipt shows that it has run before. Refusals
- * and failures commit like any other outcome: that validates what they saw, and binds a late copy.
+ * and failures commit like any other outcome. That validates what they saw, and leaves a receipt,
+ * so that a delayed copy of the request is refused too.
  */
 final class Writer {
   private final Context context;
-  private final Entries entries;
+  private final OwnedKeys keys;
   private final Agenda agenda;
   private final Jobs jobs;
-  private final Committer committer;
-  private final Consumer<Job> resume;
   private final Procedures procedures;
+  private final Committer committer;
+  private final SideThread sideThread;
+  private final Repeats repeats;
 
   Writer(
       Context context,
-      Entries entries,
+      OwnedKeys keys,
       Agenda agenda,
       Jobs jobs,
       Procedures procedures,
       Committer committer,
-      Consumer<Job> resume) {
+      SideThread sideThread) {
     this.context = context;
-    this.entries = entries;
+    this.keys = keys;
     this.agenda = agenda;
     this.jobs = jobs;
-    this.committer = committer;
-    this.resume = resume;
     this.procedures = procedures;
+    this.committer = committer;
+    this.sideThread = sideThread;
+    repeats = new Repeats(context, jobs, committer);
   }
 
-  /** Runs a job that has all of its loans. {@code work} is null if it has borrowed every key. */
-  void run(Job job, Ask.Write write, @Nullable Work work) {
-    if (work != null && write instanceof Ask.Swap swap && swap.after() == work.entry.lastWrite) {
-      // A retry that is answered from its receipt writes nothing, and must free the key too.
-      work.swapDueNanos = 0;
-    }
-    List<Draft> drafts = drafts(job, work);
-    if (job.archived != null) {
-      // The commit that stored it may be so new that its owner still shows the value from before.
-      // A commit of our own lands only once no owner does.
-      commit(job, Receipts.replay(write.stamp(), job.archived, drafts.get(0).value), 0, work);
+  /** Whether a job may start in a turn that a caller's thread takes, which it must not hold up. */
+  boolean mayRunInline(Job job) {
+    return context.isSelf(job.from)
+        && job.ask() != Ask.Plain.RESERVE
+        && !(job.ask() instanceof Ask.Run run && !procedures.isProven(run));
+  }
+
+  /** Runs a job that has all of its loans. {@code state} is null if it has borrowed every key. */
+  void run(Job job, @Nullable KeyState state) {
+    Ask.Write write = (Ask.Write) job.ask();
+    long nowNanos = context.now();
+    // Past this time its caller may have started a later write, which it must not undo.
+    if (nowNanos >= job.expiresNanos
+        || context.steadyClock.millis(nowNanos) >= job.forward.startByMillis()) {
+      jobs.answer(job, Result.Plain.EXPIRED);
       return;
     }
-    if (!isFirstRun(job, write.stamp(), drafts, work)) {
+    List<Draft> drafts = drafts(job, state);
+    if (!repeats.isFirstRun(job, write.stamp(), drafts, state)) {
       return;
     }
-    if (write instanceof Ask.Swap swap) {
-      swap(job, swap, Objects.requireNonNull(work));
-      return;
+    if (write instanceof Ask.Run run) {
+      invoke(job, run, drafts, state);
+    } else if (write instanceof Ask.Swap swap) {
+      swap(job, swap, Objects.requireNonNull(state));
+    } else {
+      erase(job, Objects.requireNonNull(state));
     }
-    if (write instanceof Ask.Erase) {
-      erase(job, write.stamp(), Objects.requireNonNull(work));
-      return;
-    }
+  }
+
+  private void invoke(Job job, Ask.Run run, List<Draft> drafts, @Nullable KeyState state) {
     List<Codec<?>> codecs = new ArrayList<>(drafts.size());
     List<Value> values = new ArrayList<>(drafts.size());
     for (Draft draft : drafts) {
-      codecs.add(Objects.requireNonNull(entries.codec(draft.key.table())));
+      codecs.add(Objects.requireNonNull(keys.table(draft.key.table()).codec()));
       values.add(draft.value);
     }
-    Ask.Run run = (Ask.Run) write;
     Effect effect = job.effectOn(values);
     if (effect == null) {
       Logic logic = procedures.logic(run);
-      if (work != null && Sideline.takes(bytesOf(values) + run.argument().size())) {
-        runAside(job, work, values, () -> Effect.of(logic, codecs, values));
+      boolean large = SideThread.isLarge(bytesOf(values) + run.argument().size());
+      if (job.forward.retry() || (large && state != null)) {
+        runAside(job, state, values, () -> Effect.of(logic, codecs, values));
         return;
       }
+      context.running = job;
       effect = Effect.of(logic, codecs, values);
+      context.running = null;
     }
-    record(
-        job,
-        write.stamp(),
-        drafts,
-        effect,
-        work,
-        new Result.Done(effect.outcome(), effect.result(), effect.cause()));
+    if (effect.cause() instanceof CodecException && !context.isSelf(job.from)) {
+      // The caller's build may know what this one cannot read or keep.
+      jobs.answer(job, Result.Plain.NO_PROCEDURE);
+    } else {
+      Result done = new Result.Done(effect.outcome(), effect.result(), effect.cause());
+      record(job, drafts, effect, state, done);
+    }
   }
 
   /** The job comes back with its effect, which counts only if its keys still have those values. */
-  private void runAside(Job job, Work work, List<Value> inputs, Supplier<Effect> code) {
-    jobs.hold(job, work);
-    work.aside = job;
+  private void runAside(
+      Job job, @Nullable KeyState state, List<Value> inputs, Supplier<Effect> code) {
     Runnable goOn =
         () -> {
           job.onAnswer = null;
-          work.aside = null;
-          agenda.wake(work);
+          if (state != null) {
+            state.endComputing();
+            agenda.wake(state);
+          }
         };
+    if (state != null) {
+      jobs.hold(job, state);
+      state.compute();
+    }
     job.onAnswer = goOn;
     Consumer<Effect> then =
         effect -> {
           goOn.run();
           job.ranAside(inputs, effect);
-          resume.accept(job);
+          jobs.resume(job);
         };
-    if (job.loans.isEmpty()) {
-      context.sideline.run(code, () -> !job.answered, then);
-    } else {
-      context.sideline.runNext(code, () -> !job.answered, then);
-    }
+    RequestId id = ((Ask.Write) job.ask()).stamp().id();
+    sideThread.run(
+        new SideThread.Run(job.key(), id, inputs, code, () -> !job.isAnswered(), then),
+        !job.loans.isEmpty());
   }
 
-  private void swap(Job job, Ask.Swap swap, Work work) {
-    if (swap.after() != 0 && swap.after() != work.entry.lastWrite) {
+  private void swap(Job job, Ask.Swap swap, KeyState state) {
+    Draft draft = state.draft();
+    if (swap.after() != 0 && swap.after() != draft.name) {
       jobs.answer(job, Result.Plain.CONFLICT);
       return;
     }
-    Draft draft = work.draft();
     Value value = swap.outcome() == Receipt.Outcome.APPLIED ? swap.value() : draft.value;
-    record(
-        job,
-        swap.stamp(),
-        List.of(draft),
-        new Effect(swap.outcome(), List.of(value), swap.result(), null),
-        work,
-        Result.Plain.OK);
+    Effect effect = new Effect(swap.outcome(), List.of(value), swap.result(), null);
+    record(job, List.of(draft), effect, state, Result.Plain.OK);
   }
 
-  private void erase(Job job, Stamp stamp, Work work) {
+  private void erase(Job job, KeyState state) {
     if (!context.store().canErase()) {
       jobs.answer(job, Result.Plain.NO_PROCEDURE);
       return;
     }
-    work.draft().ledger.erase();
+    state.draft().ledger.erase();
     Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(Value.ABSENT), Value.ABSENT, null);
-    record(
-        job,
-        stamp,
-        List.of(work.draft()),
-        effect,
-        work,
-        new Result.Done(effect.outcome(), Value.ABSENT, null));
+    Result done = new Result.Done(effect.outcome(), Value.ABSENT, null);
+    record(job, List.of(state.draft()), effect, state, done);
   }
 
   private void record(
-      Job job, Stamp stamp, List<Draft> drafts, Effect effect, @Nullable Work work, Result result) {
+      Job job, List<Draft> drafts, Effect effect, @Nullable KeyState state, Result result) {
     long resultBytes = (long) effect.result().size() * drafts.size();
     if (bytesOf(effect.values()) + resultBytes > Limits.MAX_TRANSACTION_BYTES) {
       jobs.answer(job, Result.Plain.TOO_LARGE);
       return;
     }
+    Stamp stamp = ((Ask.Write) job.ask()).stamp();
     Receipt receipt =
         new Receipt(stamp.id(), stamp.fingerprint(), effect.outcome(), effect.result().bytes());
     for (int i = 0; i < drafts.size(); i++) {
@@ -171,117 +185,35 @@ final class Writer {
       draft.value = effect.values().get(i);
       // A retry looks at all of its keys, so one receipt would do; a caller's id is on each key so
       // that its reuse is noticed on any of them.
-      if (stamp.supplied() || draft.key.equals(job.key())) {
+      if (stamp.supplied() || drafts.size() == 1 || draft.key.equals(job.key())) {
         draft.ledger.add(receipt, stamp.supplied(), draft.value);
       }
     }
-    if (work != null) {
-      work.wrote(job.forward.call());
+    if (state != null) {
+      state.draft().name = job.forward.call();
+      state.overwritten();
     }
-    commit(job, result, resultBytes, work);
-  }
-
-  /** Gives a job its result once a commit of all of its keys is durable. */
-  private void commit(Job job, Result result, long resultBytes, @Nullable Work work) {
-    Batch batch = work == null || work.open == null ? new Batch() : work.open;
-    batch.bytes += resultBytes;
-    for (Borrowed borrowed : job.loans) {
-      batch.bytes += borrowed.draft().value.size() + borrowed.loan().row().ledger().length;
-      batch.loans.add(borrowed);
-    }
-    job.loans.clear();
-    jobs.unhold(job);
-    batch.await(job, result);
-    if (work == null) {
-      committer.sendBorrowed(batch);
-    } else {
-      work.open = batch;
-    }
-  }
-
-  /**
-   * Returns true if the request has certainly never run. Otherwise it deals with the job itself.
-   */
-  private boolean isFirstRun(Job job, Stamp stamp, List<Draft> drafts, @Nullable Work work) {
-    long wallMillis = context.env.clock().wallMillis();
-    for (Draft draft : drafts) {
-      Receipt receipt = draft.ledger.find(stamp.id());
-      if (receipt != null) {
-        // The receipt may be as uncommitted as the state that it came with.
-        Batch newest = work == null ? null : work.open != null ? work.open : work.sent;
-        jobs.giveBackLoans(job);
-        if (newest == null) {
-          jobs.answer(job, Receipts.replay(stamp, receipt, draft.value));
-        } else {
-          newest.await(job, Receipts.replay(stamp, receipt, draft.value));
-        }
-        return false;
-      }
-    }
-    for (Draft draft : drafts) {
-      if (draft.ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
-        lookUp(job, stamp, draft, work);
-        return false;
-      }
-    }
-
-    return true;
-  }
-
-  private void lookUp(Job job, Stamp stamp, Draft draft, @Nullable Work work) {
-    if (work != null) {
-      // A loan would replace the ledger and void the look-up, each time, on a key that is much
-      // lent.
-      jobs.hold(job, work);
-    }
-    ArchiveCache archive = draft.ledger.archive();
-    long mark = archive.mark();
-    Runnable unpin = work == null ? () -> {} : work.pin(agenda);
-    Call lookup =
-        context
-            .store()
-            .findReceipt(
-                draft.key,
-                stamp.id(),
-                found -> {
-                  if (job.answered) {
-                    return;
-                  }
-                  job.onAnswer = null;
-                  unpin.run();
-                  job.archived = found.receipt();
-                  if (job.archived != null) {
-                    resume.accept(job);
-                  } else if (Receipts.isTooLate(
-                      stamp, found, context.env.clock().wallMillis(), context.retentionMillis())) {
-                    jobs.answer(job, Result.Plain.FORGOTTEN);
-                  } else {
-                    archive.noteAbsent(stamp.id(), mark);
-                    resume.accept(job);
-                  }
-                });
-    job.onAnswer =
-        () -> {
-          lookup.cancel();
-          unpin.run();
-        };
+    committer.add(job, result, resultBytes, state);
   }
 
   private static long bytesOf(List<Value> values) {
     long bytes = 0;
-    for (Value value : values) {
-      bytes += value.size();
+    for (int i = 0; i < values.size(); i++) {
+      bytes += values.get(i).size();
     }
     return bytes;
   }
 
   /** Returns the job's keys, in its caller's order. */
-  private static List<Draft> drafts(Job job, @Nullable Work work) {
-    List<Key> keys = job.ask() instanceof Ask.Run run ? run.keys() : List.of(job.key());
+  private static List<Draft> drafts(Job job, @Nullable KeyState state) {
+    if (!job.isTransaction()) {
+      return List.of(Objects.requireNonNull(state).draft());
+    }
+    List<Key> keys = ((Ask.Run) job.ask()).keys();
     List<Draft> drafts = new ArrayList<>(keys.size());
     for (Key key : keys) {
       Borrowed borrowed = job.loan(key);
-      drafts.add(borrowed != null ? borrowed.draft() : Objects.requireNonNull(work).draft());
+      drafts.add(borrowed != null ? borrowed.draft() : Objects.requireNonNull(state).draft());
     }
     return drafts;
   }

@@ -3,6 +3,7 @@ package dev.leasehold.internal.peer;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
@@ -15,19 +16,10 @@ public sealed interface PeerMessage extends Message {
   Message.Reader READER =
       (tag, in) ->
           switch (tag) {
-            case Forward.TAG ->
-                new Forward(
-                    in.readLong(),
-                    Wire.getNumber(in),
-                    Wire.getNumber(in),
-                    Wire.getNumber(in),
-                    Encodings.getKey(in),
-                    in.readBoolean(),
-                    in.readBoolean(),
-                    (int) Wire.getNumber(in),
-                    (int) Wire.getNumber(in),
-                    Ask.get(in));
-            case Response.TAG -> new Response(in.readLong(), Result.get(in));
+            case Forward.TAG, Forward.TAG_0_3 -> inForm(tag, Forward.get(in, tag == Forward.TAG));
+            case Response.TAG ->
+                inForm(tag, new Response(in.readLong(), Result.get(in), Wire.getNumber(in)));
+            case Response.TAG_0_3 -> new Response(in.readLong(), Result.get(in), 0);
             case Offer.TAG ->
                 new Offer(Encodings.getKey(in), Wire.getNumber(in), (int) Wire.getNumber(in));
             case LoanEnd.TAG ->
@@ -43,6 +35,13 @@ public sealed interface PeerMessage extends Message {
             default -> null;
           };
 
+  private static Message inForm(int tag, Message message) {
+    if (message.tag() != tag) {
+      throw new MalformedException("message " + tag + " without the fields that it is for");
+    }
+    return message;
+  }
+
   /**
    * A call to the member that is believed to own a key.
    *
@@ -53,6 +52,10 @@ public sealed interface PeerMessage extends Message {
    * @param wantsKey whether the sender could serve the key
    * @param load the calls a second that the sender serves for others
    * @param budgetMillis how long the call may wait before it starts
+   * @param after the call of an earlier write, which must run before this one; 0 if there is none
+   * @param startByMillis the receiver's steady clock at which a write must have started, however
+   *     long it was on its way. A sender that does not know that clock gives 0, and learns it.
+   * @param retry whether an earlier try may have hung the member that ran its code
    */
   record Forward(
       long call,
@@ -64,9 +67,34 @@ public sealed interface PeerMessage extends Message {
       boolean wantsKey,
       int load,
       int budgetMillis,
-      Ask ask)
+      Ask ask,
+      long after,
+      long startByMillis,
+      boolean retry)
       implements PeerMessage {
-    static final int TAG = 16;
+    public static final long ANY_TIME = Long.MAX_VALUE;
+
+    static final int TAG = 23;
+
+    /** The form without the last three fields, which release 0.3.0 reads. Most calls need none. */
+    static final int TAG_0_3 = 16;
+
+    static Forward get(ByteBuf in, boolean whole) {
+      return new Forward(
+          in.readLong(),
+          Wire.getNumber(in),
+          Wire.getNumber(in),
+          Wire.getNumber(in),
+          Encodings.getKey(in),
+          in.readBoolean(),
+          in.readBoolean(),
+          (int) Wire.getNumber(in),
+          (int) Wire.getNumber(in),
+          Ask.get(in),
+          whole ? Wire.getNumber(in) : 0,
+          whole ? Wire.getNumber(in) : ANY_TIME,
+          whole && in.readBoolean());
+    }
 
     @Override
     public Message at(Level level) {
@@ -82,12 +110,15 @@ public sealed interface PeerMessage extends Message {
               wantsKey,
               load,
               budgetMillis,
-              ask.plain());
+              ask.plain(),
+              0,
+              ANY_TIME,
+              false);
     }
 
     @Override
     public int tag() {
-      return TAG;
+      return after == 0 && startByMillis == ANY_TIME && !retry ? TAG_0_3 : TAG;
     }
 
     @Override
@@ -101,26 +132,39 @@ public sealed interface PeerMessage extends Message {
       Wire.putNumber(out, load);
       Wire.putNumber(out, budgetMillis);
       ask.put(out);
+      if (tag() == TAG) {
+        Wire.putNumber(out, after);
+        Wire.putNumber(out, startByMillis);
+        out.writeBoolean(retry);
+      }
     }
   }
 
-  /** The answer to a {@link Forward}. */
-  record Response(long call, Result result) implements PeerMessage {
-    static final int TAG = 17;
+  /**
+   * The answer to a {@link Forward}.
+   *
+   * @param clockMillis the sender's steady clock; 0 from release 0.3.0, whose form lacks it
+   */
+  record Response(long call, Result result, long clockMillis) implements PeerMessage {
+    static final int TAG = 24;
+    static final int TAG_0_3 = 17;
 
     @Override
     public Message at(Level level) {
-      return level.has(Level.V0_4) ? this : new Response(call, result.plain());
+      return level.has(Level.V0_4) ? this : new Response(call, result.plain(), 0);
     }
 
     @Override
     public int tag() {
-      return TAG;
+      return clockMillis == 0 ? TAG_0_3 : TAG;
     }
 
     @Override
     public void write(ByteBuf out) {
       result.put(out.writeLong(call));
+      if (clockMillis != 0) {
+        Wire.putNumber(out, clockMillis);
+      }
     }
   }
 

@@ -18,6 +18,14 @@ public sealed interface Result {
     return this;
   }
 
+  /** Whether it says that a write has a receipt, from this run or an earlier one. */
+  default boolean isOutcome() {
+    return this instanceof Done
+        || this == Plain.OK
+        || this instanceof Reused
+        || this instanceof ResultGone;
+  }
+
   static Result get(ByteBuf in) {
     int kind = in.readUnsignedByte();
     return switch (kind) {
@@ -55,7 +63,9 @@ public sealed interface Result {
     FORGOTTEN,
     /** {@link Reused}, as release 0.3.0 says it. */
     ID_REUSED,
-    TOO_LARGE;
+    TOO_LARGE,
+    /** The write that it was to follow has not run here. */
+    OUT_OF_ORDER;
 
     private static final List<Plain> ALL = List.of(values());
 

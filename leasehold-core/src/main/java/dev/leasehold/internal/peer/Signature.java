@@ -9,6 +9,9 @@ import java.util.List;
 
 /** Names a procedure between processes. A command and a transfer of one name are not the same. */
 public record Signature(String name, int version, Kind kind) {
+  /** Stands for code that travels only within its own process. */
+  public static final Signature NONE = new Signature("", 0, Kind.UNSTATED);
+
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** The interface that it implements. Callers of release 0.3.0 do not say. */

@@ -5,17 +5,20 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.api.CallsInFlight;
 import dev.leasehold.internal.api.Client;
 import dev.leasehold.internal.api.Gate;
+import dev.leasehold.internal.call.Router;
+import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.Membership;
-import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.store.Store;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,22 +35,26 @@ import org.slf4j.LoggerFactory;
 public final class Assembly {
   private static final Logger LOG = LoggerFactory.getLogger(Assembly.class);
 
-  private final Engine engine;
+  private final Env env;
+  private final Counters counters = new Counters();
+  private final MemberSettings settings;
+  private final CallsInFlight calls;
+  private final Supervisor supervisor;
   private final LeaseKeeper keeper;
-  private final Gate gate;
   private final Client client;
+  private final BooleanSupplier mustNotBlock;
   private final Executor spareThread;
+  private final Runnable closer;
   private final AtomicBoolean abandoning = new AtomicBoolean();
   private final CompletableFuture<Layout> admitted = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private volatile @Nullable Joined joined;
-
-  private record Joined(Lease lease, Layout layout) {}
+  private volatile @Nullable Lease lease;
+  private boolean reportedHang;
 
   /**
    * Builds the actors. The member works once they run and {@link #useStore} has been called.
    *
-   * @param mustNotBlock whether the calling thread is the engine's, or runs user code for it
+   * @param mustNotBlock whether the calling thread is in one of the engine's turns
    * @param spareThread ends the calls that a stalled engine has left overdue
    * @param closer what {@link Leasehold#close()} does
    */
@@ -59,15 +66,21 @@ public final class Assembly {
       BooleanSupplier mustNotBlock,
       Executor spareThread,
       Runnable closer) {
+    env = engineEnv;
+    this.settings = settings;
+    this.mustNotBlock = mustNotBlock;
     this.spareThread = spareThread;
-    engine = new Engine(engineEnv, settings);
-    keeper = new LeaseKeeper(keeperEnv, coordinators, engineEnv.self(), new Link());
-    gate = new Gate(engine.context, engine.router, mustNotBlock);
-    client = new Client(gate, engine.entries, this::holdsLease, closer);
+    this.closer = closer;
+    calls = new CallsInFlight(settings);
+    OwnedKeys keys = new OwnedKeys(counters, settings.observer());
+    supervisor = new Supervisor(engineEnv, settings, counters, keys, calls);
+    keeper = new LeaseKeeper(keeperEnv, coordinators, engineEnv.self(), new KeeperLink());
+    CallersLink link = new CallersLink();
+    client = new Client(new Gate(engineEnv, settings, calls, link), keys, counters, link);
   }
 
   public Actor engine() {
-    return engine;
+    return supervisor;
   }
 
   public LeaseKeeper keeper() {
@@ -86,110 +99,125 @@ public final class Assembly {
 
   /** Returns the cluster's own store, for {@link #useStore}. It runs on the engine's thread. */
   public Store bundledStore(Layout layout) {
-    return engine.bundledStore(layout);
+    return supervisor.bundledStore(layout);
   }
 
-  /** Gives the engine its store, once the member has been admitted. */
+  /** Gives the engine its store, once the member has been admitted. Each new engine asks again. */
   public void useStore(Supplier<Store> store) {
-    engine.context.env.execute(
-        () -> {
-          engine.context.use(store.get());
-          enter();
-        });
+    env.execute(() -> supervisor.use(store));
   }
 
-  /** Gives up the lease, since the engine's state cannot be trusted. The member then joins anew. */
+  /** Gives up the lease and the engine's state after a turn has thrown. The member joins anew. */
   public void failed(Throwable cause) {
+    endLease();
+    supervisor.failed();
     LOG.error("Giving up this member's lease after an internal error", cause);
-    Joined current = joined;
-    if (current != null) {
-      current.lease.end();
-    }
-    engine.failed();
   }
 
   /** Refuses new calls, finishes those in flight, and gives up every key. It does not block. */
   public CompletableFuture<Void> close() {
-    if (gate.shut()) {
-      engine.context.env.execute(
-          () -> engine.close(() -> gate.inFlight() == 0, () -> keeper.leave(this::left)));
+    if (calls.shut()) {
+      env.execute(() -> supervisor.close(() -> keeper.leave(this::left)));
     }
     return closed;
   }
 
   private void left() {
-    gate.abandonOverdue(Long.MAX_VALUE);
+    calls.abandon(Long.MAX_VALUE, "The member closed during the call");
     closed.complete(null);
   }
 
   /** Stops answering at once, as a crash would. */
   public void abort() {
-    gate.shut();
-    gate.abandonOverdue(Long.MAX_VALUE);
-    Joined current = joined;
+    calls.shut();
+    calls.abandon(Long.MAX_VALUE, "The member stopped during the call");
+    endLease();
+  }
+
+  private void endLease() {
+    Lease current = lease;
     if (current != null) {
-      current.lease.end();
+      current.end();
     }
   }
 
-  private boolean holdsLease() {
-    Joined current = joined;
-    Clock clock = engine.context.env.clock();
-    return current != null
-        && gate.isOpen()
-        && current.lease.holds(clock.nanos(), clock.wallMillis());
-  }
-
-  /** Brings the engine in line with the newest lease. */
-  private void enter() {
-    Joined current = joined;
-    Context context = engine.context;
-    if (current == null || current.lease.ended() || !context.hasStore()) {
-      engine.left();
-    } else if (!context.joined() || context.incarnation().lease() != current.lease) {
-      engine.joined(current.lease, current.layout);
-    }
-  }
-
-  private final class Link implements Membership {
+  private final class CallersLink implements Gate.Entrance, Client.Lifecycle {
     @Override
-    public void joined(Lease lease, Layout layout) {
-      engine.context.settings.observer().renewed(lease);
-      joined = new Joined(lease, layout);
-      gate.admitted(lease.member().id());
-      engine.context.env.execute(Assembly.this::enter);
+    public long member() {
+      return Objects.requireNonNull(lease).member().id();
+    }
+
+    @Override
+    public Router router() {
+      return supervisor.engine().router;
+    }
+
+    @Override
+    public boolean mustNotBlock() {
+      return mustNotBlock.getAsBoolean();
+    }
+
+    @Override
+    public boolean isReady() {
+      Lease current = lease;
+      Clock clock = env.clock();
+      return current != null && calls.isOpen() && current.holds(clock.nanos(), clock.wallMillis());
+    }
+
+    @Override
+    public boolean isLive() {
+      return supervisor.hang() == null;
+    }
+
+    @Override
+    public void close() {
+      closer.run();
+    }
+  }
+
+  private final class KeeperLink implements Membership {
+    @Override
+    public void joined(Lease granted, Layout layout) {
+      settings.observer().renewed(granted);
+      lease = granted;
+      supervisor.joined(granted, layout);
       admitted.complete(layout);
     }
 
     @Override
-    public void renewed(Lease lease) {
-      engine.context.settings.observer().renewed(lease);
-      engine.context.count(Counters.Counter.RENEWALS);
+    public void renewed(Lease renewed) {
+      settings.observer().renewed(renewed);
+      counters.add(Counters.Counter.RENEWALS, 1);
     }
 
     @Override
-    public void expired(Lease lease) {
+    public void expired(Lease lost) {
       LOG.warn(
-          "Member {} has lost its lease; dropping its keys and joining again", lease.member().id());
-      engine.context.count(Counters.Counter.EXPIRIES);
-      engine.context.env.execute(Assembly.this::enter);
+          "Member {} has lost its lease; dropping its keys and joining again", lost.member().id());
+      counters.add(Counters.Counter.EXPIRIES, 1);
+      supervisor.leaseChanged();
     }
 
     @Override
     public boolean working() {
-      Clock clock = engine.context.env.clock();
+      Clock clock = env.clock();
       // Ending calls can run their callbacks, which no renewal may wait for.
-      if (gate.hasOverdue(clock.nanos()) && abandoning.compareAndSet(false, true)) {
+      if (calls.hasOverdue(clock.nanos()) && abandoning.compareAndSet(false, true)) {
         spareThread.execute(
             () -> {
               try {
-                gate.abandonOverdue(clock.nanos());
+                calls.abandon(clock.nanos(), "The member's engine did not answer in time");
               } finally {
                 abandoning.set(false);
               }
             });
       }
-      return engine.working();
+      String hang = supervisor.hang();
+      if (hang != null && !reportedHang) {
+        LOG.error("This member is not live: {}", hang);
+      }
+      reportedHang = hang != null;
+      return hang == null;
     }
   }
 }

@@ -4,7 +4,6 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.lease.MemoryClient;
-import dev.leasehold.internal.member.Sideline;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Layout;
@@ -136,7 +135,7 @@ public final class MemberProcess {
   }
 
   private boolean mustNotBlock() {
-    return engineNode.inLoop() || Sideline.isCurrentThread();
+    return engineNode.inLoop();
   }
 
   private void close() {

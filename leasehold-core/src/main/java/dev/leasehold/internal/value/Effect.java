@@ -49,6 +49,11 @@ public record Effect(
     }
   }
 
+  /** Returns the effect of code that was not run, on these values. */
+  public static Effect failed(String why, List<Value> values) {
+    return new Effect(Receipt.Outcome.FAILED, values, reason(why), null);
+  }
+
   /** Reads the result of a write that was not applied. */
   public static String reason(Value result) {
     byte[] bytes = result.bytes();

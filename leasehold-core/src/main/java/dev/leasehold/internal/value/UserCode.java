@@ -2,19 +2,23 @@ package dev.leasehold.internal.value;
 
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Knows whether the calling thread is inside an update or a procedure, of any member in this JVM.
- * Every read asks. Such code runs only on Netty's kind of thread, so for the service's own threads
- * the answer is one type check, with no thread-local map to allocate.
+ * Every read asks. Such code mostly runs on Netty's kind of thread, so for the service's own
+ * threads the answer is a type check and a counter, with no thread-local map to allocate.
  */
 public final class UserCode {
   private static final FastThreadLocal<Boolean> RUNNING = new FastThreadLocal<>();
 
+  /** How many of the service's own threads are in such code, in a turn that they took. */
+  private static final AtomicInteger ON_CALLERS = new AtomicInteger();
+
   private UserCode() {}
 
   public static boolean isRunning() {
-    return Thread.currentThread() instanceof FastThreadLocalThread
+    return (Thread.currentThread() instanceof FastThreadLocalThread || ON_CALLERS.get() > 0)
         && Boolean.TRUE.equals(RUNNING.getIfExists());
   }
 
@@ -28,6 +32,9 @@ public final class UserCode {
   }
 
   static void setRunning(boolean running) {
+    if (!(Thread.currentThread() instanceof FastThreadLocalThread)) {
+      ON_CALLERS.addAndGet(running ? 1 : -1);
+    }
     RUNNING.set(running);
   }
 }

@@ -285,6 +285,8 @@ class InspectCommandsTest {
 
     TestCluster.until(() -> one.stats().expiries() == 1 && one.isReady());
     assertThat(here.get("kept")).isEqualTo("x");
+    // The key is taken behind the read.
+    TestCluster.until(() -> owner("t/kept") != 0);
     assertThat(owner("t/kept")).isGreaterThan(id);
   }
 

@@ -98,6 +98,12 @@ final class Service implements Observer {
     return assembly.leasehold();
   }
 
+  /** Sets which thread makes the next calls. Those of one thread keep their order on each key. */
+  Service onThread(long thread) {
+    engine.callFrom(thread);
+    return this;
+  }
+
   long engineTurns() {
     return engine.turns();
   }
@@ -189,6 +195,11 @@ final class Service implements Observer {
   @Override
   public void stopped(long id, Key key, long epoch) {
     cluster.servers.ownership.stopped(key, id);
+  }
+
+  @Override
+  public void transition(Enum<?> transition) {
+    cluster.count("transition " + transition, 1);
   }
 
   @Override

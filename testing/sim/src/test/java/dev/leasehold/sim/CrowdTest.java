@@ -38,7 +38,9 @@ class CrowdTest {
     long startNanos = world.now();
     Answer command =
         cluster.await(
-            cluster.services.get(1), cluster.request(Kind.COMMAND, Temper.WILLING, 0), null);
+            cluster.services.get(1).onThread(1),
+            cluster.request(Kind.COMMAND, Temper.WILLING, 0),
+            null);
     assertThat(command.settled()).isTrue();
     assertThat(world.now() - startNanos).as("a command's wait").isLessThan(500 * MILLISECOND);
 

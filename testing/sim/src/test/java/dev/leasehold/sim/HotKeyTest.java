@@ -69,6 +69,7 @@ class HotKeyTest {
               : new ArrayList<>();
       world
           .pick(cluster.services)
+          .onThread(i)
           .call(cluster.request(kind, Temper.REFUSING, keys), null, answers::add);
       world.runFor(15 * MILLISECOND);
     }

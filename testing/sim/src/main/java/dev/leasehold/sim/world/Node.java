@@ -41,6 +41,7 @@ public final class Node implements Env {
   private boolean listening = true;
   private boolean dead;
   private long turns;
+  private long callingThread;
 
   /** Takes the address over from any earlier node. */
   public Node(World world, Network network, Machine machine, Address address) {
@@ -89,6 +90,16 @@ public final class Node implements Env {
   public Level level(Address peer) {
     Level other = peer.equals(address) ? ownLevel : peerLevels.getOrDefault(peer, Level.OLDEST);
     return other.has(ownLevel) ? ownLevel : other;
+  }
+
+  /** Sets which of the process's threads makes the next calls. */
+  public void callFrom(long thread) {
+    callingThread = thread;
+  }
+
+  @Override
+  public long callingThread() {
+    return callingThread;
   }
 
   public long turns() {

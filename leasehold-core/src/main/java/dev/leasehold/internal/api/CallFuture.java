@@ -1,0 +1,130 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.internal.call.Completion;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.value.Value;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call, as its caller holds it. It turns the engine's answer into the caller's, on the executor
+ * that it was given, where it also returns the call's share of the limits.
+ */
+final class CallFuture<A, T> implements Completion<A>, Runnable {
+  final CompletableFuture<T> future = new CompletableFuture<>();
+  final long number;
+  final int bytes;
+  final long deadlineNanos;
+
+  private final CallsInFlight calls;
+  private final @Nullable Stamp stamp;
+  private final Function<A, T> decode;
+  private final Executor executor;
+
+  // Set by whoever answers first, and read on the executor.
+  private @Nullable A answer;
+  private @Nullable RuntimeException failure;
+  private int answerBytes;
+  private volatile boolean answered;
+
+  CallFuture(
+      CallsInFlight calls,
+      PreparedCall<A, ?> call,
+      long deadlineNanos,
+      Function<A, T> decode,
+      Executor executor) {
+    this.calls = calls;
+    this.deadlineNanos = deadlineNanos;
+    this.decode = decode;
+    this.executor = executor;
+    number = calls.nextNumber();
+    bytes = call.bytes();
+    stamp = call.stamp();
+  }
+
+  boolean isAnswered() {
+    return answered;
+  }
+
+  @Override
+  public boolean succeed(A result) {
+    return end(result, null);
+  }
+
+  @Override
+  public boolean fail(RuntimeException cause) {
+    return end(null, cause);
+  }
+
+  /** Ends the call without the engine, which may yet run it. */
+  void abandon(String reason) {
+    fail(
+        stamp == null
+            ? new NotAppliedException(reason)
+            : new OutcomeUnknownException(reason, stamp.id()));
+  }
+
+  /** Ends a call that the engine will never see. A retry leaves an unknown outcome unknown. */
+  void refuse(String reason) {
+    if (stamp != null && stamp.retriesUnknown()) {
+      abandon(reason);
+    } else {
+      fail(new NotAppliedException(reason));
+    }
+  }
+
+  private boolean end(@Nullable A result, @Nullable RuntimeException cause) {
+    int resultBytes = result instanceof Value value ? value.size() : 0;
+    if (!calls.answer(this, resultBytes)) {
+      return false;
+    }
+    answer = result;
+    failure = cause;
+    answerBytes = resultBytes;
+    answered = true;
+    try {
+      executor.execute(this);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The user's executor has shut down or cannot start a thread, and the caller must hear the
+      // outcome all the same.
+      run();
+    }
+    return true;
+  }
+
+  /** Gives the caller its answer. */
+  @Override
+  @SuppressWarnings("NullAway") // With no failure there is an answer.
+  public void run() {
+    calls.leave(this, answerBytes);
+    if (failure instanceof NotAppliedException) {
+      calls.notApplied.increment();
+    } else if (failure instanceof OutcomeUnknownException) {
+      calls.unknown.increment();
+    }
+    try {
+      if (failure == null) {
+        future.complete(decode.apply(answer));
+      } else {
+        future.completeExceptionally(failure);
+      }
+    } catch (Throwable e) {
+      future.completeExceptionally(e);
+    }
+  }
+
+  /** Cheaper than the identity's. */
+  @Override
+  public int hashCode() {
+    return (int) number;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.AlreadyAppliedException;
+import dev.leasehold.internal.call.Completion;
+import dev.leasehold.internal.call.PendingCall;
+import dev.leasehold.internal.call.Router;
+import dev.leasehold.internal.peer.Stamp;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call that has been checked and encoded, ready to be made in its blocking or its asynchronous
+ * form.
+ *
+ * @param pending makes what the engine keeps of it
+ * @param bytes what it carries, counted against the in-flight limit
+ * @param stamp null unless it is a write
+ */
+record PreparedCall<A, T>(
+    BiFunction<Router, Completion<A>, PendingCall> pending,
+    Function<A, T> decode,
+    int bytes,
+    @Nullable Stamp stamp) {
+  /** Decodes the engine's answer. A write has committed by now, whatever its codec throws. */
+  T result(A answer) {
+    try {
+      return decode.apply(answer);
+    } catch (RuntimeException | Error e) {
+      if (stamp == null) {
+        throw e;
+      }
+      throw new AlreadyAppliedException(
+          "The write took effect, but this process cannot decode its result", e);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.Cell;
+import dev.leasehold.Codec;
+import dev.leasehold.Limits;
+import dev.leasehold.Owner;
+import dev.leasehold.Procedure;
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.call.Change;
+import dev.leasehold.internal.call.LocateCall;
+import dev.leasehold.internal.call.PlaceCall;
+import dev.leasehold.internal.call.ReadCall;
+import dev.leasehold.internal.call.WriteCall;
+import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.peer.Puts;
+import dev.leasehold.internal.peer.Signature;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.value.Logic;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Text;
+import dev.leasehold.store.Key;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks and encodes the calls of one table, once for both their blocking and asynchronous forms.
+ */
+@SuppressWarnings("NullAway") // Null stands for an absent value, and for the result of a void call.
+final class TableCalls<V> {
+  final OwnedTable table;
+  final Codec<V> codec;
+
+  private final Gate gate;
+
+  TableCalls(Gate gate, OwnedTable table, Codec<V> codec) {
+    this.gate = gate;
+    this.table = table;
+    this.codec = codec;
+  }
+
+  Key key(String name) {
+    return new Key(table.name, Text.check("A key", name, Limits.MAX_KEY_BYTES));
+  }
+
+  /** Checks the keys of a {@code getAll}, and drops repeats. */
+  List<String> distinct(Collection<String> names) {
+    if (names.size() > Limits.MAX_GET_ALL_KEYS) {
+      throw new IllegalArgumentException(
+          "getAll takes at most " + Limits.MAX_GET_ALL_KEYS + " keys, not " + names.size());
+    }
+    return names.stream().distinct().map(name -> key(name).name()).toList();
+  }
+
+  PreparedCall<Value, V> get(String name) {
+    Key key = key(name);
+    return new PreparedCall<>(
+        (router, done) -> new ReadCall(router, key, table, done),
+        value -> value.decode(codec),
+        0,
+        null);
+  }
+
+  PreparedCall<Value, Void> put(String name, V value, @Nullable RequestId id) {
+    return set(
+        key(name),
+        Value.encode(
+            codec, Objects.requireNonNull(value, "A value must not be null; delete removes a key")),
+        id);
+  }
+
+  PreparedCall<Value, Void> delete(String name, @Nullable RequestId id) {
+    return set(key(name), Value.ABSENT, id);
+  }
+
+  PreparedCall<Value, Void> erase(String name, @Nullable RequestId id) {
+    Key key = key(name);
+    Stamp stamp = gate.stamp(id, "=erase", List.of(key), codec);
+    return write(Change.erasing(key, codec, stamp), unused -> null);
+  }
+
+  private PreparedCall<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
+    Stamp stamp = gate.stamp(id, "=set", List.of(key), codec, value);
+    if (value.bytes() != null && codec.keepsUnknownFields()) {
+      return run(key, stamp, table.puts().put, value, Puts.putting(value), unused -> null);
+    }
+    return write(Change.setting(key, codec, stamp, value), unused -> null);
+  }
+
+  PreparedCall<Value, Boolean> putIfAbsent(String name, V value, @Nullable RequestId id) {
+    return compareAndSet(name, null, Objects.requireNonNull(value, "A value must not be null"), id);
+  }
+
+  /** Both values are encoded now, so that what the caller does to them later has no effect. */
+  PreparedCall<Value, Boolean> compareAndSet(
+      String name, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
+    Key key = key(name);
+    Value before = Value.encode(codec, expected);
+    Value after = Value.encode(codec, value);
+    Stamp stamp = gate.stamp(id, "=compareAndSet", List.of(key), codec, before, after);
+    Value pair = Puts.pair(before, after);
+    Puts puts = table.puts();
+    return run(key, stamp, puts.compareAndSet, pair, puts.comparing(pair), Puts::wasSet);
+  }
+
+  PreparedCall<Value, V> update(String name, UnaryOperator<V> update, @Nullable RequestId id) {
+    Objects.requireNonNull(update, "update");
+    Key key = key(name);
+    return run(
+        key,
+        gate.stamp(id, "=update", List.of(key), codec),
+        null,
+        Value.ABSENT,
+        cells -> {
+          Cell<V> cell = cells.at(0);
+          cell.set(update.apply(cell.get()));
+          return cells.value(0);
+        },
+        value -> value.decode(codec));
+  }
+
+  /** Calls a procedure whose first key is in this table. */
+  <A, R> PreparedCall<Value, R> invoke(
+      Procedure<A, R> procedure, List<Key> keys, A argument, @Nullable RequestId id) {
+    Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
+    Value encoded = Value.encode(procedure.argument(), argument);
+    Stamp stamp = gate.stamp(id, procedure.name(), keys, procedure.argument(), encoded);
+    Signature signature = gate.hasNamesakeOf(procedure) ? null : Signature.of(procedure);
+    return write(
+        Change.running(keys, codec, stamp, signature, encoded, Logic.of(procedure, encoded)),
+        result -> result.decode(procedure.result()));
+  }
+
+  PreparedCall<Value, Void> place(String name, boolean here) {
+    Key key = key(name);
+    return new PreparedCall<>(
+        (router, done) -> new PlaceCall(router, key, here, done), unused -> null, 0, null);
+  }
+
+  PreparedCall<Optional<Owner>, Optional<Owner>> owner(String name) {
+    Key key = key(name);
+    return new PreparedCall<>(
+        (router, done) -> new LocateCall(router, key, done), Function.identity(), 0, null);
+  }
+
+  private <T> PreparedCall<Value, T> run(
+      Key key,
+      Stamp stamp,
+      @Nullable Signature procedure,
+      Value argument,
+      Logic logic,
+      Function<Value, T> decode) {
+    return write(Change.running(List.of(key), codec, stamp, procedure, argument, logic), decode);
+  }
+
+  private <T> PreparedCall<Value, T> write(Change change, Function<Value, T> decode) {
+    long thread = gate.env.callingThread();
+    return new PreparedCall<>(
+        (router, done) -> new WriteCall(router, change, thread, done),
+        decode,
+        change.argument().size(),
+        change.stamp());
+  }
+}

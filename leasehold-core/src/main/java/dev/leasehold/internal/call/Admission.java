@@ -1,0 +1,159 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.member.ByteBudget;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * A member's one answer to overload: it limits the calls and the bytes that are under way, and the
+ * other calls wait in a line, where they cost nothing. A call that has started costs pings and
+ * resends for as long as it is late, and a caller that is refused only tries again.
+ *
+ * <p>The window on calls closes while even the quickest of them is slow. A dead owner or shard
+ * slows only some; a queue that stands, wherever it is, slows them all.
+ */
+final class Admission {
+  private static final int LEAST_WINDOW = 32;
+  private static final int NO_WINDOW = 1 << 20;
+
+  /** A pause makes calls slow too, but they then all end together. */
+  private static final int STANDING_ROUNDS = 2;
+
+  private final Context context;
+  private final Consumer<PendingCall> start;
+  private final BooleanSupplier callersKeepUp;
+  private final ByteBudget bytes;
+  private final Queue<PendingCall> line = new ArrayDeque<>();
+  private final Timer recheck = Timer.of(unused -> {});
+  private int window = NO_WINDOW;
+
+  /** The calls under way that began in this round, and in the last. Older ones take no room. */
+  private int young;
+
+  private int old;
+  private long roundNanos;
+  private long lastRoundNanos;
+  private int ends;
+  private long quickestNanos = Long.MAX_VALUE;
+  private int slowRounds;
+
+  /** How long the quickest calls take when this member's own calls form no queue. */
+  private long usualNanos;
+
+  Admission(Context context, Consumer<PendingCall> start, BooleanSupplier callersKeepUp) {
+    this.context = context;
+    this.start = start;
+    this.callersKeepUp = callersKeepUp;
+    bytes = new ByteBudget(context.settings.bytesUnderWay());
+  }
+
+  /** Returns when a call that is still held is refused: later, its work would likely be wasted. */
+  static long lastStartNanos(PendingCall call) {
+    return call.deadlineNanos - (call.deadlineNanos - call.startNanos) / 6;
+  }
+
+  /** Starts a call and returns true, or holds it. */
+  boolean offer(PendingCall call) {
+    long nowNanos = context.now();
+    endRound(nowNanos);
+    if (line.isEmpty() && hasRoom() && nowNanos < lastStartNanos(call)) {
+      start(call, nowNanos);
+      return true;
+    }
+    line.add(call);
+    return false;
+  }
+
+  /** Starts the held calls that there is room for, and returns whether there was any. */
+  boolean startHeld() {
+    if (line.isEmpty()) {
+      return false;
+    }
+    long nowNanos = context.now();
+    endRound(nowNanos);
+    boolean any = false;
+    for (PendingCall call = line.peek(); call != null; call = line.peek()) {
+      // Its own timer ends one that is too late.
+      boolean wanted = !call.done && nowNanos < lastStartNanos(call);
+      if (wanted && !hasRoom()) {
+        context.timers.setBy(recheck, nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS);
+        break;
+      }
+      line.remove();
+      if (wanted) {
+        any = true;
+        context.timers.cancel(call);
+        start(call, nowNanos);
+      }
+    }
+    return any;
+  }
+
+  private boolean hasRoom() {
+    return young + old < window && bytes.hasRoom() && callersKeepUp.getAsBoolean();
+  }
+
+  private void start(PendingCall call, long nowNanos) {
+    call.admittedNanos = Math.max(1, nowNanos);
+    call.admittedBytes = call.bytes();
+    bytes.take(call.admittedBytes);
+    young++;
+    start.accept(call);
+  }
+
+  /** Hears that a call has ended, whether it had started or not. */
+  void ended(PendingCall call) {
+    if (call.admittedNanos == 0) {
+      return;
+    }
+    bytes.giveBack(call.admittedBytes);
+    if (call.admittedNanos >= roundNanos) {
+      young--;
+    } else if (call.admittedNanos >= lastRoundNanos) {
+      old--;
+    }
+    long tookNanos = context.now() - call.admittedNanos;
+    ends++;
+    quickestNanos = Math.min(quickestNanos, tookNanos);
+    if (window < NO_WINDOW && tookNanos < usualNanos + Tuning.STANDING_QUEUE_NANOS / 2) {
+      window++;
+    }
+  }
+
+  private void endRound(long nowNanos) {
+    long elapsedNanos = nowNanos - roundNanos;
+    if (elapsedNanos < Tuning.ADMISSION_ROUND_NANOS) {
+      return;
+    }
+    if (ends > 0) {
+      adjust(elapsedNanos);
+    }
+    old = young;
+    young = 0;
+    lastRoundNanos = roundNanos;
+    roundNanos = nowNanos;
+    ends = 0;
+    quickestNanos = Long.MAX_VALUE;
+  }
+
+  private void adjust(long elapsedNanos) {
+    long allowedNanos = usualNanos + Tuning.STANDING_QUEUE_NANOS;
+    slowRounds = quickestNanos > allowedNanos ? slowRounds + 1 : 0;
+    if (quickestNanos < usualNanos) {
+      usualNanos = quickestNanos;
+    } else if (window == LEAST_WINDOW) {
+      // So few calls are no queue, so the way itself is slow.
+      usualNanos += (quickestNanos - usualNanos) / 4;
+    }
+    if (slowRounds >= STANDING_ROUNDS) {
+      // As many as end in the time allowed, at the present pace.
+      long fitting = ends * allowedNanos / elapsedNanos;
+      window = (int) Math.max(LEAST_WINDOW, Math.min(window, fitting));
+    }
+  }
+}

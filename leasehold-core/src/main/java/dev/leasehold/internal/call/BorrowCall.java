@@ -1,0 +1,57 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.key.Borrowed;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Key;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a key's owner for a loan, for a transaction that runs in this member. */
+final class BorrowCall extends PendingCall {
+  private final Consumer<@Nullable Borrowed> listener;
+
+  BorrowCall(Router router, Key key, Consumer<@Nullable Borrowed> listener) {
+    super(router, key);
+    this.listener = listener;
+  }
+
+  @Override
+  Ask ask(Member owner) {
+    return Ask.Plain.BORROW;
+  }
+
+  /** The first copy's loan would go unused, and stall the key until it timed out. */
+  @Override
+  boolean isRepeatable() {
+    return false;
+  }
+
+  /**
+   * A loan that comes after its call was given up is left to time out. It could be a repeat of one
+   * that is in use, so it must not be sent back as unused.
+   */
+  @Override
+  void answered(Result result) {
+    router.end(this);
+    if (result instanceof Result.Lent lent) {
+      listener.accept(new Borrowed(Objects.requireNonNull(callee).address(), lent.loan()));
+
+    } else {
+      throw unexpected(result);
+    }
+  }
+
+  /** Its transaction holds other keys meanwhile, and so backs off as a whole. */
+  @Override
+  void overloaded() {
+    router.giveUp(this, "");
+  }
+
+  @Override
+  void giveUp(String reason) {
+    listener.accept(null);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.Codec;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Signature;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.value.Logic;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a write does, in the forms in which it can be done. The owner is asked for a {@link #plain}
+ * write, or else to run a {@link #procedure}. If there is neither, or the owner lacks the
+ * procedure, the caller runs the {@link #logic} itself.
+ *
+ * @param codec of the first key's table
+ * @param argument of the procedure, or whatever else the write carries
+ */
+public record Change(
+    List<Key> keys,
+    Codec<?> codec,
+    Stamp stamp,
+    Ask.@Nullable Write plain,
+    @Nullable Signature procedure,
+    Value argument,
+    @Nullable Logic logic) {
+  /** Sets or deletes a value, whatever the key holds. */
+  public static Change setting(Key key, Codec<?> codec, Stamp stamp, Value value) {
+    Ask.Swap swap = new Ask.Swap(stamp, 0, false, Receipt.Outcome.APPLIED, value, Value.ABSENT);
+    return new Change(List.of(key), codec, stamp, swap, null, value, null);
+  }
+
+  public static Change erasing(Key key, Codec<?> codec, Stamp stamp) {
+    return new Change(List.of(key), codec, stamp, new Ask.Erase(stamp), null, Value.ABSENT, null);
+  }
+
+  /** Runs code, at the owner if it has {@code procedure}. */
+  public static Change running(
+      List<Key> keys,
+      Codec<?> codec,
+      Stamp stamp,
+      @Nullable Signature procedure,
+      Value argument,
+      Logic logic) {
+    return new Change(keys, codec, stamp, null, procedure, argument, logic);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.member.Budgets;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads of the store that take no key: one at a time for each key, within a budget. A call shares
+ * only a read that was sent after it began, since an earlier one could miss a write that its caller
+ * has seen.
+ */
+final class DirectReads {
+  /** One read of the store, the calls that it answers, and those that need the next. */
+  private final class Flight extends Timer implements Consumer<Store.Reading> {
+    final Key key;
+    final long sentNanos;
+    final long bytes;
+    final List<ReadCall> calls;
+    List<ReadCall> next = List.of();
+    @Nullable Call call;
+
+    Flight(List<ReadCall> calls) {
+      this.calls = calls;
+      key = calls.get(0).key;
+      bytes = weight(calls.get(0));
+      sentNanos = context.now();
+    }
+
+    @Override
+    public void accept(Store.Reading reading) {
+      if (context.isAbandoned()) {
+        return;
+      }
+      end(this);
+      Value value = Value.of(reading.row().value());
+      long nowNanos = context.now();
+      for (ReadCall each : calls) {
+        each.stored(value, nowNanos + Timing.surelyAfter(reading.waitNanos()), nowNanos);
+      }
+    }
+
+    /**
+     * None is cancelled as soon as its callers leave, since the store would answer all the same.
+     */
+    @Override
+    protected void due(long nowNanos) {
+      calls.removeIf(each -> each.done);
+      if (calls.isEmpty()) {
+        Objects.requireNonNull(call).cancel();
+        end(this);
+      } else {
+        if (!next.isEmpty()) {
+          next.removeIf(each -> each.done);
+        }
+        context.timers.set(this, nowNanos + Tuning.RESEND_NANOS);
+      }
+    }
+  }
+
+  private final Context context;
+  private final Budgets budgets;
+  private final Map<Key, Flight> flights = new HashMap<>();
+
+  DirectReads(Context context) {
+    this.context = context;
+    budgets = new Budgets(context.settings);
+  }
+
+  /** Arranges for {@link ReadCall#stored}, or returns false if there is no room now. */
+  boolean read(ReadCall call) {
+    Flight flight = flights.get(call.key);
+    if (flight == null) {
+      if (!context.hasStore() || !budgets.forSize(weight(call)).hasRoom()) {
+        return false;
+      }
+      List<ReadCall> calls = new ArrayList<>(1);
+      calls.add(call);
+      send(calls);
+    } else if (flight.sentNanos > call.startNanos) {
+      flight.calls.add(call);
+    } else {
+      if (flight.next.isEmpty()) {
+        flight.next = new ArrayList<>(2);
+      }
+      flight.next.add(call);
+    }
+    return true;
+  }
+
+  private void send(List<ReadCall> calls) {
+    Flight flight = new Flight(calls);
+    flights.put(flight.key, flight);
+    budgets.forSize(flight.bytes).take(flight.bytes);
+    context.timers.set(flight, flight.sentNanos + Tuning.RESEND_NANOS);
+    context.count(Counters.Counter.DIRECT_READS);
+    flight.call = context.store().read(flight.key, flight);
+  }
+
+  private void end(Flight flight) {
+    flights.remove(flight.key);
+    budgets.forSize(flight.bytes).giveBack(flight.bytes);
+    context.timers.cancel(flight);
+    if (!flight.next.isEmpty()) {
+      flight.next.removeIf(each -> each.done);
+      if (!flight.next.isEmpty()) {
+        send(flight.next);
+      }
+    }
+  }
+
+  private static long weight(ReadCall call) {
+    return Math.max(MemberSettings.BYTES_PER_CALL / 2, call.bytes());
+  }
+}

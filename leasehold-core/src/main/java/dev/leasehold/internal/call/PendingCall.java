@@ -1,0 +1,111 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.cluster.Peer;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call on its way to a key's owner. The {@link Router} finds the owner, sends it again when
+ * needed, and ends it at its deadline; a subclass says what to ask and what the answers mean.
+ */
+public abstract class PendingCall extends Timer {
+  final Router router;
+  Key key;
+  long startNanos;
+  long deadlineNanos;
+
+  /** What holds it or has let it start. Calls that the engine makes for other calls have none. */
+  @Nullable Admission admission;
+
+  long admittedNanos;
+  long admittedBytes;
+
+  /** The number of the forward that is waiting for its response; 0 if none is. */
+  long number;
+
+  /** Where the last forward went. The peer is null if that was this member. */
+  @Nullable Member callee;
+
+  @Nullable Peer peer;
+  long sentNanos;
+
+  /** When to try again after a pause; 0 if it is not pausing. */
+  long retryNanos;
+
+  int redirects;
+  int pauses;
+
+  /** Whether a copy that got no clear answer may have run, or may yet. */
+  boolean inDoubt;
+
+  /** Whether a copy got no answer at all, and so may still be on its way to an owner. */
+  boolean hasLostCopy;
+
+  boolean done;
+
+  PendingCall(Router router, Key key) {
+    this.router = router;
+    this.key = key;
+  }
+
+  /** Returns the bytes that it carries or is likely to bring back. */
+  long bytes() {
+    return 0;
+  }
+
+  /** Makes the next attempt, knowing nothing new about the owner. */
+  void attempt() {
+    router.route(this);
+  }
+
+  /** Whether the call is for the key's owner, wherever that is, and not only for this member. */
+  boolean followsKey() {
+    return true;
+  }
+
+  /** Whether a second copy, sent while the first may only be slow, does no harm. */
+  boolean isRepeatable() {
+    return true;
+  }
+
+  /** Returns what to ask of {@code owner}, which is about to be sent it. */
+  abstract Ask ask(Member owner);
+
+  /** Takes an answer from the key's owner. */
+  abstract void answered(Result result);
+
+  /** Hears that the owner has no room for the call, or could not borrow a key for it. */
+  void overloaded() {
+    router.backOff(this);
+  }
+
+  /** Ends the call without an answer. */
+  abstract void giveUp(String reason);
+
+  /** Hears that the owner is thought silent, and that the call now waits for the key itself. */
+  void ownerIsSilent() {}
+
+  /** Returns when {@link #look} is due. */
+  long lookNanos() {
+    return Long.MAX_VALUE;
+  }
+
+  void look(long nowNanos) {}
+
+  /** Cancels what else it has under way. */
+  void ended() {}
+
+  final IllegalStateException unexpected(Result result) {
+    return new IllegalStateException(
+        result + " does not answer " + getClass().getSimpleName() + " of " + key);
+  }
+
+  @Override
+  protected final void due(long nowNanos) {
+    router.timeOut(this, nowNanos);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read that this process's heap could not answer. It goes to the key's owner if one is known, and
+ * else to the store, which answers in one round trip with no sync. If either is slow, or the
+ * store's value may not be shown yet, the other is asked as well, and the first answer wins.
+ */
+public final class ReadCall extends PendingCall {
+  private final OwnedTable table;
+  private final Completion<Value> completion;
+
+  /** When to ask whichever of the owner and the store has not been asked. */
+  private long askOtherNanos = Long.MAX_VALUE;
+
+  private boolean askedOwner;
+  private boolean askedStore;
+  private boolean answeredCaller;
+
+  /** The store's value, and when no owner can still be showing the one before it. */
+  private @Nullable Value stored;
+
+  private long showsNanos = Long.MAX_VALUE;
+
+  public ReadCall(Router router, Key key, OwnedTable table, Completion<Value> completion) {
+    super(router, key);
+    this.table = table;
+    this.completion = completion;
+  }
+
+  @Override
+  long bytes() {
+    return table.likelyBytes();
+  }
+
+  @Override
+  void attempt() {
+    if (!askedOwner && !askedStore) {
+      askOtherNanos = admittedNanos + Tuning.DIRECT_READ_NANOS;
+      Entry entry = table.entries.get(key.name());
+      if ((entry == null ? router.hints.uses(key) < 0 : !entry.loaded()) && askStore()) {
+        return;
+      }
+    }
+    askedOwner = true;
+    router.route(this);
+  }
+
+  private boolean askStore() {
+    askedStore = askedStore || router.directReads.read(this);
+    return askedStore;
+  }
+
+  @Override
+  Ask ask(Member owner) {
+    return Ask.Plain.READ;
+  }
+
+  @Override
+  void answered(Result result) {
+    if (result instanceof Result.Found found) {
+      table.saw(found.value());
+      succeed(found.value());
+    } else if (result == Result.Plain.NO_LEASE) {
+      // An owner that has lost touch with a coordinator that is up is about to lose the key.
+      if (peer != null && router.context.hearsCoordinator(router.context.now())) {
+        router.hints.put(key, null);
+      }
+      askOtherNanos = 0;
+      router.pause(this, Tuning.DIRECT_READ_NANOS);
+    } else {
+      throw unexpected(result);
+    }
+  }
+
+  @Override
+  void ownerIsSilent() {
+    // It leaves time for the directory to say that the owner has left already.
+    askOtherNanos = Math.min(askOtherNanos, admittedNanos + Tuning.FIRST_PAUSE_NANOS);
+  }
+
+  /** Takes the store's value, which may be shown from {@code fromNanos} on. */
+  void stored(Value value, long fromNanos, long nowNanos) {
+    if (done) {
+      return;
+    }
+    table.saw(value);
+    if (!askedOwner && fromNanos <= nowNanos) {
+      if (!table.entries.containsKey(key.name())) {
+        router.host.coldKeys.read(key, table, value.bytes() != null);
+      }
+      succeed(value);
+      return;
+    }
+    stored = value;
+    showsNanos = fromNanos;
+    look(nowNanos);
+    router.setTimer(this);
+  }
+
+  @Override
+  long lookNanos() {
+    return Math.min(askOtherNanos, showsNanos);
+  }
+
+  @Override
+  void look(long nowNanos) {
+    if (stored != null && nowNanos >= showsNanos) {
+      showsNanos = Long.MAX_VALUE;
+      // It goes on while the owner says nothing, or keys that are only read would never be taken.
+      if (number != 0 && peer != null && !peer.heardSince(sentNanos)) {
+        answerCaller(stored);
+      } else {
+        succeed(stored);
+      }
+    } else if (!askedOwner) {
+      askOtherNanos = Long.MAX_VALUE;
+      attempt();
+    } else if (nowNanos >= askOtherNanos) {
+      askOtherNanos = askStore() ? Long.MAX_VALUE : nowNanos + Tuning.DIRECT_READ_NANOS / 4;
+    }
+  }
+
+  private void succeed(Value value) {
+    router.end(this);
+    answerCaller(value);
+  }
+
+  private void answerCaller(Value value) {
+    if (!answeredCaller) {
+      answeredCaller = true;
+      completion.succeed(value);
+    }
+  }
+
+  @Override
+  void giveUp(String reason) {
+    if (!answeredCaller) {
+      completion.fail(new NotAppliedException(reason));
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Fetches a key's newest value for the lambdas that are waiting for it. They all run on that one
+ * reservation, each on the value of the one before, so a hot key pauses for one round trip and not
+ * one each. Writes that a thread has started between two of its lambdas run here with them.
+ */
+final class ReserveCall extends PendingCall {
+  private static final int MAX_CHAIN_BYTES = 1 << 20;
+
+  private final List<WriteCall> waiting = new ArrayList<>(1);
+
+  private ReserveCall(Router router, Key key) {
+    super(router, key);
+  }
+
+  static void join(Router router, WriteCall write) {
+    ReserveCall reserve = router.reserving.get(write.key);
+    if (reserve != null) {
+      reserve.waiting.add(write);
+      return;
+    }
+    reserve = new ReserveCall(router, write.key);
+    reserve.waiting.add(write);
+    router.reserving.put(write.key, reserve);
+    router.start(reserve, write.deadlineNanos);
+  }
+
+  private void startIfWanted() {
+    waiting.removeIf(write -> write.done);
+    if (waiting.isEmpty()) {
+      router.reserving.remove(key);
+    } else {
+      router.start(this, waiting.get(0).deadlineNanos);
+    }
+  }
+
+  @Override
+  Ask ask(Member owner) {
+    return Ask.Plain.RESERVE;
+  }
+
+  @Override
+  void answered(Result result) {
+    if (!(result instanceof Result.Reserved reserved)) {
+      throw unexpected(result);
+    }
+    router.end(this);
+    router.host.keys.table(key.table()).saw(reserved.value());
+    Member owner = Objects.requireNonNull(callee);
+    List<WriteCall> chain = chain();
+    long name = reserved.lastWrite();
+    Value value = reserved.value();
+    boolean ended = !router.context.joined();
+    long bytes = 0;
+    for (int i = 0; i < chain.size(); i++) {
+      WriteCall write = chain.get(i);
+      if (ended) {
+        if (!write.blocked) {
+          write.attempt();
+        }
+      } else if (write.runsAside(value)) {
+        // Until that write is through, another reservation would get the value from before it.
+        ReserveCall next = new ReserveCall(router, key);
+        router.reserving.put(key, next);
+        write.runAsideOn(owner, name, value, next::startIfWanted);
+        ended = true;
+      } else {
+        bytes += value.size();
+        ended = i == chain.size() - 1 || bytes > MAX_CHAIN_BYTES;
+        Value after = write.runOn(owner, name, value, ended);
+        if (write.number != 0) {
+          name = write.number;
+          value = after;
+        }
+      }
+    }
+  }
+
+  /** Returns each waiting lambda, and what waits behind it in its thread up to the last lambda. */
+  private List<WriteCall> chain() {
+    List<WriteCall> chain = new ArrayList<>(waiting.size());
+    for (WriteCall first : waiting) {
+      int size = chain.size();
+      for (WriteCall write = first;
+          write != null && !write.done && write.canRunHere();
+          write = router.order.blockedBehind(write)) {
+        chain.add(write);
+        size = write.runsHere() ? chain.size() : size;
+      }
+      chain.subList(size, chain.size()).clear();
+    }
+    return chain;
+  }
+
+  @Override
+  void ended() {
+    router.reserving.remove(key);
+  }
+
+  /** Those that came later have time left, and try again. */
+  @Override
+  void giveUp(String reason) {
+    for (WriteCall write : waiting) {
+      if (write.done) {
+        continue;
+      }
+      if (write.deadlineNanos <= deadlineNanos) {
+        router.giveUp(write, reason);
+      } else {
+        router.pause(write, 0);
+      }
+    }
+  }
+}

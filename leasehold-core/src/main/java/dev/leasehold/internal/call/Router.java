@@ -1,0 +1,370 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.cluster.Hints;
+import dev.leasehold.internal.cluster.Peer;
+import dev.leasehold.internal.cluster.Peers;
+import dev.leasehold.internal.key.Borrowed;
+import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.member.Budgets;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.SideThread;
+import dev.leasehold.internal.member.TimerWheel;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.owner.Host;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.txn.RunnerChoice;
+import dev.leasehold.store.Key;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calling half of a member. It sends each call to the key's owner, which may be this member,
+ * follows redirects, and waits at the directory for an owner that does not answer.
+ */
+public final class Router {
+  /** A timer may run a tick late, and a call must end by its deadline. */
+  private static final long EARLY_NANOS = 2 * TimerWheel.TICK_NANOS;
+
+  private static final int HINTED_REDIRECTS = 2;
+  private static final int PROMPT_REDIRECTS = 8;
+
+  public final Host host;
+  public final Peers peers;
+  public final SideThread sideThread;
+  final Context context;
+  final Hints hints;
+  final Map<Key, ReserveCall> reserving = new HashMap<>();
+  final DirectReads directReads;
+  final RunnerChoice runnerChoice;
+  final WriteOrder order = new WriteOrder();
+
+  private final Admission reads;
+  private final Admission writes;
+  private final Admission large;
+
+  /** The calls that wait for a response, by the numbers of their forwards. */
+  private final Map<Long, PendingCall> out = new HashMap<>();
+
+  /** {@code callersKeepUp} says whether the answers that callers have yet to take are few. */
+  public Router(Context context, OwnedKeys keys, BooleanSupplier callersKeepUp) {
+    this.context = context;
+    peers = new Peers(context, this::waitOutAll);
+    hints = new Hints(context.settings.maxMemoryBytes() / 32);
+    sideThread = new SideThread(context);
+    directReads = new DirectReads(context);
+    host = new Host(context, keys, peers, hints, sideThread, this::borrow);
+    runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
+    reads = new Admission(context, this::start, callersKeepUp);
+    writes = new Admission(context, this::start, callersKeepUp);
+    large = new Admission(context, this::start, callersKeepUp);
+  }
+
+  /** Takes a call of this process's, and starts it when there is room. */
+  public void admit(PendingCall call, long startNanos, long deadlineNanos) {
+    call.startNanos = startNanos;
+    call.deadlineNanos = deadlineNanos;
+    Admission admission =
+        Budgets.isLarge(call.bytes()) ? large : call instanceof WriteCall ? writes : reads;
+    if (call instanceof WriteCall write) {
+      admission = order.add(write, admission);
+    }
+    call.admission = admission;
+    if (!admission.offer(call)) {
+      setTimer(call);
+    }
+  }
+
+  private void borrow(Key key, long deadlineNanos, Consumer<@Nullable Borrowed> reply) {
+    start(new BorrowCall(this, key, reply), deadlineNanos);
+  }
+
+  /** Starts a call that the engine makes for another. */
+  void start(PendingCall call, long deadlineNanos) {
+    call.startNanos = context.now();
+    call.deadlineNanos = deadlineNanos;
+    start(call);
+  }
+
+  private void start(PendingCall call) {
+    call.attempt();
+    if (!call.isSet()) {
+      setTimer(call);
+    }
+  }
+
+  /** Ends a call. A response that comes later counts for nothing. */
+  void end(PendingCall call) {
+    call.done = true;
+    context.timers.cancel(call);
+    forget(call);
+    if (call.admission != null) {
+      call.admission.ended(call);
+    }
+    call.ended();
+  }
+
+  void route(PendingCall call) {
+    route(call, null, false);
+  }
+
+  private void route(PendingCall call, @Nullable Member told, boolean confirmed) {
+    if (!context.joined()) {
+      pause(call, 2 * Tuning.FIRST_PAUSE_NANOS);
+      return;
+    }
+    Member self = context.self();
+    Entry entry = host.keys.get(call.key);
+    Member owner = entry != null ? null : told != null ? told : hints.use(call.key);
+    if (owner == null || owner.id() == self.id()) {
+      if (entry != null && Host.waitsForSilentOwner(entry)) {
+        call.ownerIsSilent();
+      }
+      send(call, self, true);
+    } else if (peers.isSilent(peers.at(owner.address()), owner.id(), !confirmed, context.now())) {
+      call.ownerIsSilent();
+      host.take(call.key, owner);
+      send(call, self, true);
+    } else {
+      send(call, owner, confirmed);
+    }
+  }
+
+  void send(PendingCall call, Member to, boolean confirmed) {
+    long nowNanos = context.now();
+    long startByNanos = startByNanos(call);
+    if (startByNanos - nowNanos < Timing.MILLISECOND_NANOS) {
+      expire(call);
+      return;
+    }
+    Peer peer = context.isSelf(to.address()) ? null : peers.at(to.address());
+    long after = 0;
+    long startByMillis = PeerMessage.Forward.ANY_TIME;
+    if (call instanceof WriteCall write) {
+      after = order.after(write, to, peer == null || peer.keepsOrder(to.id()));
+      if (after == WriteOrder.WAIT) {
+        setTimer(call);
+        return;
+      }
+      startByMillis = peer == null ? startByMillis : peer.clockBy(to.id(), startByNanos);
+    }
+    Ask ask = call.ask(to);
+    call.number = context.nextNumber();
+    call.callee = to;
+    call.peer = peer;
+    call.sentNanos = nowNanos;
+    out.put(call.number, call);
+    setTimer(call);
+    if (peer != null) {
+      context.count(Counters.Counter.FORWARDS);
+    }
+    context.send(
+        to.address(),
+        new PeerMessage.Forward(
+            call.number,
+            peer == null ? 0 : peers.call(peer, nowNanos),
+            context.self().id(),
+            to.id(),
+            call.key,
+            confirmed,
+            peer != null && host.wantsKey(ask, nowNanos),
+            host.mover.load(nowNanos),
+            (int) ((startByNanos - nowNanos) / Timing.MILLISECOND_NANOS),
+            ask,
+            after,
+            startByMillis,
+            call instanceof WriteCall write && write.isRetry()));
+    if (call instanceof WriteCall write) {
+      order.sent(write);
+    }
+  }
+
+  /** Returns the time after which no owner starts any copy of a call. */
+  static long startByNanos(PendingCall call) {
+    return call.deadlineNanos
+        - Math.min(Tuning.ANSWER_NANOS, (call.deadlineNanos - call.startNanos) / 2);
+  }
+
+  public void receive(PeerMessage.Response response, long nowNanos) {
+    PendingCall call = out.get(response.call());
+    if (call == null) {
+      return;
+    }
+    if (call.peer != null) {
+      long member = Objects.requireNonNull(call.callee).id();
+      call.peer.clockShowed(member, response.clockMillis(), nowNanos);
+    }
+    stopWaiting(call);
+    Result result = response.result();
+    if (result instanceof Result.Redirect redirect && call.followsKey()) {
+      follow(call, redirect);
+    } else if (result == Result.Plain.GONE) {
+      waitOut(call);
+    } else if (result == Result.Plain.OVERLOADED) {
+      call.overloaded();
+    } else if (result == Result.Plain.EXPIRED) {
+      // The owner's clock may have been known badly, or not at all. It is known well now.
+      if (call.pauses++ == 0) {
+        call.attempt();
+      } else {
+        backOff(call);
+      }
+    } else {
+      call.answered(result);
+    }
+  }
+
+  private void follow(PendingCall call, Result.Redirect redirect) {
+    call.inDoubt |= redirect.inDoubt();
+    call.redirects++;
+    // Hints can form a circle, so after a few of them only the directory is believed.
+    Member owner =
+        redirect.confirmed() || call.redirects <= HINTED_REDIRECTS ? redirect.owner() : null;
+    if (call.redirects % PROMPT_REDIRECTS == 0) {
+      hints.put(call.key, null);
+      backOff(call);
+    } else {
+      hints.put(call.key, owner);
+      route(call, owner, redirect.confirmed());
+    }
+  }
+
+  /** Stops waiting for a callee, and waits for its lease to end or for it to answer a ping. */
+  private void waitOut(PendingCall call) {
+    Member callee = Objects.requireNonNull(call.callee);
+    forget(call);
+    if (call.peer == null && (!context.joined() || callee.id() == context.self().id())) {
+      backOff(call);
+    } else {
+      peers.markSilent(peers.at(callee.address()), callee.id(), context.now());
+      follow(call, new Result.Redirect(callee, true, false));
+    }
+  }
+
+  private void waitOutAll(Peer peer) {
+    List<PendingCall> calls =
+        out.values().stream()
+            .filter(call -> call.peer == peer)
+            .sorted(Comparator.comparingLong(call -> call.number))
+            .toList();
+    for (PendingCall call : calls) {
+      if (call.number != 0 && call.peer == peer) {
+        waitOut(call);
+      }
+    }
+  }
+
+  public void disconnected(Address address) {
+    Peer peer = peers.disconnected(address);
+    if (peer != null && peer.isAwaited()) {
+      waitOutAll(peer);
+    }
+  }
+
+  /** Tries again after a pause that doubles, so that no caller's retries can add to an overload. */
+  void backOff(PendingCall call) {
+    int doublings = Math.min(call.pauses++, Byte.SIZE);
+    pause(call, Math.min(Tuning.LONGEST_PAUSE_NANOS, Tuning.FIRST_PAUSE_NANOS << doublings));
+  }
+
+  void pause(PendingCall call, long nanos) {
+    call.retryNanos = context.now() + nanos + 1;
+    setTimer(call);
+  }
+
+  void giveUp(PendingCall call, String reason) {
+    end(call);
+    call.giveUp(reason);
+  }
+
+  private void expire(PendingCall call) {
+    giveUp(
+        call,
+        call.admission != null && call.admittedNanos == 0
+            ? "This process or the cluster is overloaded"
+            : "The call on " + call.key + " timed out");
+  }
+
+  /** Gives up on the forward that is out, which may still run. */
+  private void forget(PendingCall call) {
+    if (call.number != 0) {
+      stopWaiting(call);
+      call.inDoubt = true;
+      call.hasLostCopy = true;
+    }
+  }
+
+  private void stopWaiting(PendingCall call) {
+    out.remove(call.number);
+    call.number = 0;
+    if (call.peer != null) {
+      peers.answered(call.peer);
+    }
+  }
+
+  void setTimer(PendingCall call) {
+    if (call.done) {
+      return;
+    }
+    long dueNanos = Math.min(endNanos(call), call.lookNanos());
+    if (call.retryNanos != 0) {
+      dueNanos = Math.min(dueNanos, call.retryNanos);
+    } else if (isResent(call)) {
+      dueNanos = Math.min(dueNanos, resendNanos(call));
+    }
+    context.timers.set(call, dueNanos);
+  }
+
+  private static long endNanos(PendingCall call) {
+    return call.admission != null && call.admittedNanos == 0
+        ? Admission.lastStartNanos(call)
+        : call.deadlineNanos - EARLY_NANOS;
+  }
+
+  private static boolean isResent(PendingCall call) {
+    return call.number != 0 && call.peer != null && call.isRepeatable();
+  }
+
+  private long resendNanos(PendingCall call) {
+    return call.sentNanos + Tuning.RESEND_NANOS + peers.slownessNanos(call.sentNanos);
+  }
+
+  void timeOut(PendingCall call, long nowNanos) {
+    if (nowNanos >= call.lookNanos()) {
+      call.look(nowNanos);
+    }
+    if (call.done) {
+      return;
+    }
+    if (nowNanos >= endNanos(call)) {
+      expire(call);
+    } else if (call.retryNanos != 0 && nowNanos >= call.retryNanos) {
+      call.retryNanos = 0;
+      call.attempt();
+    } else if (isResent(call) && nowNanos >= resendNanos(call)) {
+      forget(call);
+      call.attempt();
+    }
+    setTimer(call);
+  }
+
+  /** Starts the calls for which this turn has made room, and returns whether there was any. */
+  public boolean advance() {
+    boolean any = order.attemptUnblocked();
+    any |= reads.startHeld();
+    any |= writes.startHeld();
+    return large.startHeld() || any;
+  }
+}

@@ -1,0 +1,340 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.Limits;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.RefusedException;
+import dev.leasehold.UpdateFailedException;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.SideThread;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Loan;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.peer.Signature;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write. A procedure runs at the owner, and a plain value is sent as it is. Code that only this
+ * process has runs here, on the value that the owner reserves for it, and commits through the owner
+ * on condition that no other write came between.
+ */
+public final class WriteCall extends PendingCall {
+  final List<Key> keys;
+  final long thread;
+  final WriteOrder.Place[] places;
+
+  /** Whether it waits for an earlier write of its thread. */
+  boolean blocked;
+
+  /** The forward that its last copy was to follow, and one that an owner did not have. */
+  long afterNumber;
+
+  long missedNumber;
+
+  private final Change change;
+  private final Completion<Value> completion;
+  private final boolean looksRetried;
+  private boolean runsHere;
+  private boolean turnedRound;
+
+  /** What its code did here in this attempt, and what it threw. */
+  private Ask.@Nullable Swap swap;
+
+  private @Nullable Throwable cause;
+  private @Nullable Runnable afterAttempt;
+
+  /** The results of earlier attempts that may have landed. */
+  private List<Value> sentInDoubt = List.of();
+
+  /** {@code thread} names the thread that made the call. */
+  public WriteCall(Router router, Change change, long thread, Completion<Value> completion) {
+    super(router, change.keys().get(0));
+    this.change = change;
+    this.thread = thread;
+    this.completion = completion;
+    keys = change.keys();
+    places = new WriteOrder.Place[keys.size()];
+    runsHere = change.plain() == null && change.procedure() == null;
+    Stamp stamp = change.stamp();
+    inDoubt = stamp.retriesUnknown();
+    looksRetried =
+        inDoubt
+            || (stamp.supplied()
+                && router.context.env.clock().wallMillis() - stamp.id().issuedAtMillis()
+                    > Tuning.RETRY_AGE_MILLIS);
+  }
+
+  /** Whether an earlier try may have hung the member that ran its code. */
+  boolean isRetry() {
+    return looksRetried || hasLostCopy;
+  }
+
+  boolean runsHere() {
+    return runsHere;
+  }
+
+  /** Whether it can run here, between two lambdas, though its owner could run it. */
+  boolean canRunHere() {
+    return keys.size() == 1 && !(change.plain() instanceof Ask.Erase);
+  }
+
+  boolean borrowsAll() {
+    return runsHere && keys.size() > 1;
+  }
+
+  /** Whether it was computed from the value that another write leaves, and so needs that one. */
+  boolean isChainedTo(WriteCall earlier) {
+    return swap != null && swap.after() == earlier.number;
+  }
+
+  @Override
+  long bytes() {
+    int fetchedBytes = runsHere ? router.host.keys.table(key.table()).likelyBytes() : 0;
+    return (long) change.argument().size() + fetchedBytes;
+  }
+
+  @Override
+  void attempt() {
+    endAttempt();
+    if (swap != null && inDoubt) {
+      sentInDoubt = new ArrayList<>(sentInDoubt);
+      sentInDoubt.add(swap.result());
+    }
+    swap = null;
+    WriteCall earlier = router.order.earlier(this);
+    if (!router.context.joined()) {
+      router.backOff(this);
+    } else if (earlier != null
+        && (runsHere || earlier.number == 0 || !keys.contains(earlier.key))) {
+      blocked = true;
+    } else if (borrowsAll()) {
+      router.send(this, router.context.self(), true);
+    } else if (runsHere) {
+      ReserveCall.join(router, this);
+    } else {
+      if (keys.size() > 1) {
+        key = router.runnerChoice.choose(keys);
+      }
+      router.route(this);
+    }
+  }
+
+  /** A transfer that ran here and could not borrow its other key goes to that one, once. */
+  @Override
+  void overloaded() {
+    if (keys.size() != 2 || runsHere || turnedRound || !router.host.keys.serves(key)) {
+      super.overloaded();
+      return;
+    }
+    turnedRound = true;
+    key = keys.get(1 - keys.indexOf(key));
+    router.runnerChoice.refusedLoan(key);
+    router.route(this);
+  }
+
+  @Override
+  Ask ask(Member owner) {
+    if (swap != null) {
+      return swap;
+    } else if (change.plain() != null) {
+      return change.plain();
+    }
+    return new Ask.Run(
+        change.stamp(),
+        Objects.requireNonNullElse(change.procedure(), Signature.NONE),
+        change.argument(),
+        keys,
+        keys.size() > 1 && !runsHere ? lendAhead(owner) : List.of(),
+        runsHere ? change.logic() : null);
+  }
+
+  private List<Loan> lendAhead(Member owner) {
+    // A key that is only being looked up here is not worth lending to.
+    if (router.context.isSelf(owner.address()) && !router.host.keys.serves(key)) {
+      return List.of();
+    }
+    List<Loan> loans = new ArrayList<>(keys.size() - 1);
+    for (int i = 0; i < keys.size(); i++) {
+      // An earlier write may have yet to borrow the key, and this one waits for that write.
+      if (!keys.get(i).equals(key) && places[i].isFirst()) {
+        Loan loan = router.host.lender.lendAhead(keys.get(i), owner.address());
+        if (loan != null) {
+          loans.add(loan);
+        }
+      }
+    }
+    return loans;
+  }
+
+  /** Whether its code belongs on the side thread. */
+  boolean runsAside(Value value) {
+    return change.logic() != null
+        && (isRetry() || SideThread.isLarge((long) value.size() + change.argument().size()));
+  }
+
+  /**
+   * Runs the code on a reserved value, sends the outcome to the owner, and returns the new value.
+   */
+  Value runOn(Member owner, long name, Value value, boolean endsReservation) {
+    router.context.running = this;
+    Effect effect = effectOn(value);
+    router.context.running = null;
+    send(owner, name, effect, endsReservation);
+    return effect.values().get(0);
+  }
+
+  /**
+   * As {@link #runOn}, but later, and as the last of its reservation. {@code then} runs once this
+   * attempt is over.
+   */
+  void runAsideOn(Member owner, long name, Value value, Runnable then) {
+    blocked = false;
+    afterAttempt = then;
+    Consumer<Effect> send =
+        effect -> {
+          if (router.context.joined()) {
+            send(owner, name, effect, true);
+          } else {
+            attempt();
+          }
+        };
+    router.sideThread.run(
+        new SideThread.Run(
+            key, change.stamp().id(), List.of(value), () -> effectOn(value), () -> !done, send),
+        false);
+  }
+
+  private Effect effectOn(Value value) {
+    return change.logic() == null
+        ? new Effect(Receipt.Outcome.APPLIED, List.of(change.argument()), Value.ABSENT, null)
+        : Effect.of(change.logic(), List.of(change.codec()), List.of(value));
+  }
+
+  private void send(Member owner, long name, Effect effect, boolean endsReservation) {
+    boolean applied = effect.outcome() == Receipt.Outcome.APPLIED;
+    Value after = applied ? effect.values().get(0) : Value.ABSENT;
+    swap =
+        new Ask.Swap(
+            change.stamp(), name, endsReservation, effect.outcome(), after, effect.result());
+    cause = effect.cause();
+    router.send(this, owner, false);
+    if (blocked) {
+      endAttempt();
+    }
+  }
+
+  @Override
+  void answered(Result result) {
+    if (result instanceof Result.Done ran) {
+      finish(ran.outcome(), ran.result(), ran.cause());
+    } else if (result == Result.Plain.OK && swap != null) {
+      finish(swap.outcome(), swap.result(), cause);
+    } else if (result == Result.Plain.OK && change.plain() instanceof Ask.Swap) {
+      finish(Receipt.Outcome.APPLIED, Value.ABSENT, null);
+    } else if (result == Result.Plain.CONFLICT) {
+      attempt();
+    } else if (result == Result.Plain.OUT_OF_ORDER) {
+      missedNumber = afterNumber;
+      attempt();
+    } else if (result == Result.Plain.NO_PROCEDURE && change.logic() != null) {
+      runsHere = true;
+      attempt();
+    } else if (result == Result.Plain.NO_PROCEDURE) {
+      reject("This store cannot erase " + key + ". If it is being upgraded, finish that first");
+    } else if (result == Result.Plain.FORGOTTEN) {
+      inDoubt = true;
+      router.giveUp(
+          this, "The request is too old to tell whether it has run, so it was not run again");
+    } else if (Endings.covers(result)) {
+      endWithOutcome();
+      Endings.tell(completion, change.stamp(), result, sentInDoubt);
+    } else if (result == Result.Plain.TOO_LARGE) {
+      reject(
+          "A transaction's values and results may hold at most "
+              + Limits.MAX_TRANSACTION_BYTES
+              + " bytes");
+    } else {
+      throw unexpected(result);
+    }
+  }
+
+  private void finish(Receipt.Outcome outcome, Value result, @Nullable Throwable thrown) {
+    endWithOutcome();
+    router.context.count(Counters.Counter.WRITES);
+    boolean heard =
+        switch (outcome) {
+          case APPLIED -> completion.succeed(result);
+          case REFUSED -> completion.fail(new RefusedException(Effect.reason(result)));
+          case FAILED ->
+              completion.fail(
+                  new UpdateFailedException(
+                      "The write to " + key + " failed: " + Effect.reason(result), thrown));
+        };
+    // The receipt must stay if another copy may still arrive, or if the caller may ask again.
+    Stamp stamp = change.stamp();
+    if (heard && !inDoubt && !stamp.supplied() && callee != null) {
+      router.peers.sendWithNextCall(callee.address(), new PeerMessage.Settled(key, stamp.id()));
+    }
+  }
+
+  /** The request has a receipt now, so a copy that is still on its way changes nothing. */
+  private void endWithOutcome() {
+    hasLostCopy = false;
+    router.end(this);
+  }
+
+  /** Ends a write that left no receipt. An earlier copy that is in doubt may have run. */
+  private void reject(String reason) {
+    if (inDoubt) {
+      router.giveUp(this, reason);
+    } else {
+      router.end(this);
+      completion.fail(new UpdateFailedException(reason, null));
+    }
+  }
+
+  @Override
+  void ended() {
+    endAttempt();
+    long startByNanos = Router.startByNanos(this);
+    if (hasLostCopy && router.context.now() < startByNanos) {
+      router.context.timers.set(Timer.of(unused -> router.order.remove(this)), startByNanos);
+    } else {
+      router.order.remove(this);
+    }
+  }
+
+  private void endAttempt() {
+    Runnable then = afterAttempt;
+    afterAttempt = null;
+    if (then != null) {
+      then.run();
+    }
+  }
+
+  @Override
+  void giveUp(String reason) {
+    completion.fail(
+        inDoubt
+            ? new OutcomeUnknownException(reason, change.stamp().id())
+            : new NotAppliedException(reason));
+  }
+
+  @Override
+  public String toString() {
+    return "the function of request " + change.stamp().id() + " on " + key;
+  }
+}

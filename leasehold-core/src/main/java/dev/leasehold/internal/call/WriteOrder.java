@@ -1,0 +1,170 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the writes that one thread starts on one key in their order (promise P9).
+ *
+ * <p>A write need not wait for the one before it if that one is out at the same owner, for the same
+ * key. It names that forward, and the owner runs it only afterwards. Any other write waits here
+ * until the one before has ended. One that ends with a copy unanswered keeps its place until no
+ * owner would start that copy any more.
+ */
+final class WriteOrder {
+  static final long WAIT = -1;
+
+  /** One write's place among a thread's writes to one key. Places of one lane are equal. */
+  static final class Place {
+    private final Key key;
+    private final long thread;
+    private @Nullable WriteCall write;
+    private @Nullable Place earlier;
+    private @Nullable Place later;
+
+    private Place(Key key, WriteCall write) {
+      this.key = key;
+      this.write = write;
+      thread = write.thread;
+    }
+
+    boolean isFirst() {
+      return earlier == null;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Place place && thread == place.thread && key.equals(place.key);
+    }
+
+    @Override
+    public int hashCode() {
+      return key.hashCode() + 31 * (int) thread;
+    }
+  }
+
+  /** The last place of each lane. */
+  private final Map<Place, Place> lanes = new HashMap<>();
+
+  private final Queue<WriteCall> unblocked = new ArrayDeque<>();
+
+  /** Adds a new write, and returns where it is admitted: behind an earlier one that is held. */
+  Admission add(WriteCall write, Admission usual) {
+    Admission admission = usual;
+    for (int i = 0; i < write.places.length; i++) {
+      Place place = new Place(write.keys.get(i), write);
+      write.places[i] = place;
+      place.earlier = lanes.put(place, place);
+      if (place.earlier != null) {
+        place.earlier.later = place;
+        WriteCall earlier = write(place.earlier);
+        if (earlier.admittedNanos == 0 && !earlier.done) {
+          admission = Objects.requireNonNull(earlier.admission);
+        }
+      }
+    }
+    return admission;
+  }
+
+  /** Returns any write that comes just before this one on one of its keys. */
+  @Nullable WriteCall earlier(WriteCall write) {
+    for (Place place : write.places) {
+      if (place.earlier != null) {
+        return write(place.earlier);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the write that waits just behind a write to one key. */
+  @Nullable WriteCall blockedBehind(WriteCall write) {
+    Place later = write.places[0].later;
+    return later != null && write(later).blocked ? write(later) : null;
+  }
+
+  /**
+   * Returns the number of the forward that a write must follow at an owner, or 0 if there is none.
+   * After {@link #WAIT}, the write gets another attempt when that may have changed.
+   */
+  long after(WriteCall write, Member owner, boolean ownerKeepsOrder) {
+    long after = 0;
+    for (Place place : write.places) {
+      if (place.earlier == null) {
+        continue;
+      }
+      WriteCall earlier = write(place.earlier);
+      if (earlier.number == 0
+          || earlier.number == write.missedNumber
+          || !earlier.key.equals(write.key)
+          || !owner.equals(earlier.callee)
+          || earlier.borrowsAll()
+          || write.borrowsAll()
+          || !(ownerKeepsOrder || write.isChainedTo(earlier))) {
+        write.blocked = true;
+        return WAIT;
+      }
+      // Those before it on its other keys are on this key too, and so no later than this one.
+      after = place.key.equals(write.key) ? earlier.number : after;
+    }
+    write.afterNumber = after;
+    return after;
+  }
+
+  void sent(WriteCall write) {
+    write.blocked = false;
+    for (Place place : write.places) {
+      unblock(place.later);
+    }
+  }
+
+  void remove(WriteCall write) {
+    for (Place place : write.places) {
+      if (place.earlier != null) {
+        place.earlier.later = place.later;
+      }
+      if (place.later != null) {
+        place.later.earlier = place.earlier;
+        unblock(place.later);
+      } else if (place.earlier != null) {
+        lanes.put(place, place.earlier);
+      } else {
+        lanes.remove(place);
+      }
+      // The map may keep this place as its key.
+      place.write = null;
+      place.earlier = null;
+      place.later = null;
+    }
+  }
+
+  private void unblock(@Nullable Place place) {
+    if (place != null && write(place).blocked) {
+      unblocked.add(write(place));
+    }
+  }
+
+  /**
+   * Gives the writes that need wait no longer another attempt, and returns whether there was any.
+   */
+  boolean attemptUnblocked() {
+    boolean any = false;
+    for (WriteCall write = unblocked.poll(); write != null; write = unblocked.poll()) {
+      if (write.blocked && !write.done) {
+        any = true;
+        write.blocked = false;
+        write.attempt();
+      }
+    }
+    return any;
+  }
+
+  private static WriteCall write(Place place) {
+    return Objects.requireNonNull(place.write);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.leasehold.internal.cluster;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Timing;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What this member knows of the process at one address. Its timer pings that process. */
+public final class Peer extends Timer {
+  public final Address address;
+  final List<PeerMessage> riders = new ArrayList<>(0);
+  long heardNanos;
+  long nextPingNanos;
+
+  /** When the oldest ping that has no answer was sent; 0 if none is out. */
+  long pingedNanos;
+
+  /** The calls that wait for its answer, and since when there has been one. */
+  int awaited;
+
+  long awaitedSinceNanos;
+
+  /** The member here that does not answer, or 0, and when a call last had to know. */
+  long silentMember;
+
+  long missedNanos;
+  boolean hungUp;
+  long sequence;
+
+  private final Peers peers;
+  private long caller;
+  private DuplicateFilter seen = new DuplicateFilter();
+  private long clockMember;
+  private long clockMillis;
+  private long clockHeardNanos;
+
+  Peer(Peers peers, Address address) {
+    this.peers = peers;
+    this.address = address;
+  }
+
+  public boolean isAwaited() {
+    return awaited > 0;
+  }
+
+  public boolean heardSince(long nanos) {
+    return heardNanos > nanos;
+  }
+
+  /**
+   * Returns whether a call has certainly not come before. A repeated one must not run: its receipt
+   * may have been dropped, and its loans used.
+   */
+  public boolean isNew(long member, long callSequence) {
+    if (member > caller) {
+      caller = member;
+      seen = new DuplicateFilter();
+    }
+    return member == caller && seen.add(callSequence);
+  }
+
+  /** Takes a reading of a member's steady clock from its response; 0 if it gave none. */
+  public void clockShowed(long member, long millis, long nowNanos) {
+    clockMember = millis == 0 ? 0 : member;
+    clockMillis = millis;
+    clockHeardNanos = nowNanos;
+  }
+
+  /** Whether a member has shown its clock, and so keeps deadlines and the order of writes. */
+  public boolean keepsOrder(long member) {
+    return member == clockMember;
+  }
+
+  /**
+   * Returns a time that a member's steady clock will have reached when this member's reaches {@code
+   * nanos}; 0 if that clock is unknown.
+   */
+  public long clockBy(long member, long nanos) {
+    return keepsOrder(member)
+        ? clockMillis + Timing.surelyWithin(nanos - clockHeardNanos) / Timing.MILLISECOND_NANOS
+        : 0;
+  }
+
+  @Override
+  protected void due(long nowNanos) {
+    peers.watch(this, nowNanos);
+  }
+}

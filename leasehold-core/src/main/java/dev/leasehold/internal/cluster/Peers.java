@@ -1,0 +1,230 @@
+package dev.leasehold.internal.cluster;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Timing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells slow peers from silent ones. A peer that owes an answer and is quiet gets pinged, and one
+ * that stays quiet is silent until it answers a ping. A silent one is pinged whatever else it
+ * sends, since only a pong says which member now lives at its address.
+ */
+public final class Peers {
+  private static final long FORGET_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  /** Quick peers are never pinged, so the estimate halves this often to end a slow spell. */
+  private static final long HALF_LIFE_NANOS = 5 * Timing.SECOND_NANOS;
+
+  private final Context context;
+  private final Consumer<Peer> onSilence;
+  private final Map<Address, Peer> peers = new HashMap<>();
+  private final List<Peer> withRiders = new ArrayList<>();
+  private final Timer ridersTimer = Timer.of(unused -> sendAllRiders());
+  private long sequences;
+  private long forgetNanos;
+
+  /** The engine's one estimate of how slow its peers are, from pongs, and when it was made. */
+  private long roundTripNanos;
+
+  private long estimatedNanos;
+
+  /** {@code onSilence} hears of a peer that has left its calls unanswered for too long. */
+  public Peers(Context context, Consumer<Peer> onSilence) {
+    this.context = context;
+    this.onSilence = onSilence;
+  }
+
+  public Peer at(Address address) {
+    Peer peer = peers.get(address);
+    return peer != null ? peer : add(address);
+  }
+
+  private Peer add(Address address) {
+    long nowNanos = context.now();
+    if (nowNanos >= forgetNanos) {
+      forgetNanos = nowNanos + FORGET_NANOS;
+      // These have been quiet for far longer than any connection stays open.
+      peers
+          .values()
+          .removeIf(
+              peer ->
+                  !peer.isSet()
+                      && nowNanos - Math.max(peer.heardNanos, peer.nextPingNanos) > FORGET_NANOS);
+    }
+    Peer peer = new Peer(this, address);
+    peers.put(address, peer);
+    return peer;
+  }
+
+  public Peer heard(Address address, long nowNanos) {
+    Peer peer = at(address);
+    peer.heardNanos = nowNanos;
+    peer.hungUp = false;
+    return peer;
+  }
+
+  /** Notes that a connection has failed, and returns the peer if there is one at that address. */
+  public @Nullable Peer disconnected(Address address) {
+    Peer peer = peers.get(address);
+    if (peer != null) {
+      peer.hungUp = true;
+    }
+    return peer;
+  }
+
+  /** Numbers a call that is about to be sent, and waits for its answer until {@link #answered}. */
+  public long call(Peer peer, long nowNanos) {
+    if (peer.awaited++ == 0) {
+      peer.awaitedSinceNanos = nowNanos;
+      context.timers.setBy(peer, nowNanos + Tuning.PING_NANOS);
+    }
+    if (!peer.riders.isEmpty()) {
+      sendRiders(peer);
+    }
+    // A peer that was forgotten goes on above its old numbers.
+    peer.sequence = (peer.sequence == 0 ? sequences : peer.sequence) + 1;
+    sequences++;
+    return peer.sequence;
+  }
+
+  /** Stops waiting for the answer to one call. */
+  public void answered(Peer peer) {
+    if (--peer.awaited == 0 && peer.silentMember == 0) {
+      context.timers.cancel(peer);
+    }
+  }
+
+  /**
+   * Returns whether a member is silent, and keeps pinging it if so. One that only a hint names is
+   * silent if its connection has ended: it has probably left, and the directory then says so at
+   * once.
+   */
+  public boolean isSilent(Peer peer, long member, boolean hinted, long nowNanos) {
+    if (peer.silentMember != member && !(hinted && peer.hungUp)) {
+      return false;
+    }
+    markSilent(peer, member, nowNanos);
+    return true;
+  }
+
+  /** Notes that a member does not answer, and that a call is waiting for it to. */
+  public void markSilent(Peer peer, long member, long nowNanos) {
+    peer.silentMember = member;
+    peer.hungUp = false;
+    peer.missedNanos = nowNanos;
+    context.timers.setBy(peer, Math.max(nowNanos, peer.nextPingNanos));
+  }
+
+  /** Takes a pong, and returns whether that member was thought silent. */
+  public boolean ponged(Peer peer, long member) {
+    if (peer.pingedNanos != 0) {
+      long usualNanos = roundTrip(peer.heardNanos);
+      long tookNanos =
+          Math.min(peer.heardNanos - peer.pingedNanos, Tuning.LONGEST_ROUND_TRIP_NANOS);
+      roundTripNanos = usualNanos + (tookNanos - usualNanos) / 8;
+      peer.pingedNanos = 0;
+    }
+    boolean wasSilent = member != 0 && peer.silentMember == member;
+    if (wasSilent) {
+      peer.silentMember = 0;
+    }
+    return wasSilent;
+  }
+
+  /** Returns how much longer than among quick peers an answer may take. */
+  public long slownessNanos(long nowNanos) {
+    return 3 * roundTrip(nowNanos);
+  }
+
+  private long roundTrip(long nowNanos) {
+    long halvings = (nowNanos - estimatedNanos) / HALF_LIFE_NANOS;
+    if (halvings > 0) {
+      estimatedNanos += halvings * HALF_LIFE_NANOS;
+      roundTripNanos >>= Math.min(halvings, Long.SIZE - 1);
+    }
+    return roundTripNanos;
+  }
+
+  /**
+   * Returns for how long a peer has said nothing to a member that has waited since {@code
+   * sinceNanos}, and pings it if that is long, so that one which is only slow gets to say so.
+   */
+  public long probe(Peer peer, long sinceNanos, long nowNanos) {
+    long quietNanos = nowNanos - Math.max(sinceNanos, peer.heardNanos);
+    if (quietNanos >= Tuning.PING_NANOS + roundTrip(nowNanos)) {
+      ping(peer, nowNanos);
+    }
+    return quietNanos;
+  }
+
+  private void ping(Peer peer, long nowNanos) {
+    if (nowNanos < peer.nextPingNanos) {
+      return;
+    }
+    if (peer.pingedNanos == 0) {
+      peer.pingedNanos = nowNanos;
+    }
+    // A ping to a dead member is a dial, and every survivor makes them until its lease ends.
+    long gapNanos =
+        Math.min(Tuning.LONGEST_PING_GAP_NANOS, Tuning.PING_NANOS + nowNanos - peer.pingedNanos);
+    peer.nextPingNanos = nowNanos + roundTrip(nowNanos) + gapNanos;
+    context.env.send(peer.address, new PeerMessage.Ping());
+  }
+
+  void watch(Peer peer, long nowNanos) {
+    if (peer.awaited > 0) {
+      long patienceNanos = Tuning.SILENT_NANOS + slownessNanos(nowNanos);
+      if (probe(peer, peer.awaitedSinceNanos, nowNanos) > patienceNanos) {
+        onSilence.accept(peer);
+      }
+    }
+    if (peer.awaited > 0) {
+      context.timers.setBy(peer, nowNanos + Tuning.PING_NANOS);
+    }
+    if (peer.silentMember != 0 && nowNanos - peer.missedNanos < Tuning.RESEND_NANOS) {
+      ping(peer, nowNanos);
+      context.timers.setBy(peer, peer.nextPingNanos);
+    }
+  }
+
+  /**
+   * Keeps a message that is in no hurry until the next call to that peer, or for a short while.
+   * Sent alone, it would cost a system call here and a wake-up there.
+   */
+  public void sendWithNextCall(Address to, PeerMessage message) {
+    if (context.isSelf(to)) {
+      context.send(to, message);
+      return;
+    }
+    Peer peer = at(to);
+    if (peer.riders.isEmpty()) {
+      withRiders.add(peer);
+      if (!ridersTimer.isSet()) {
+        context.timers.set(ridersTimer, context.now() + Tuning.RIDER_NANOS);
+      }
+    }
+    peer.riders.add(message);
+  }
+
+  private void sendAllRiders() {
+    withRiders.forEach(this::sendRiders);
+    withRiders.clear();
+  }
+
+  private void sendRiders(Peer peer) {
+    for (PeerMessage rider : peer.riders) {
+      context.env.send(peer.address, rider);
+    }
+    peer.riders.clear();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.key.Transition.Phase;
+import dev.leasehold.internal.member.ByteBudget;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Observer;
+import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The keys that have something under way: which need a look in this turn, and which later. */
+public final class Agenda {
+  final Observer observer;
+  private final Context context;
+  private final OwnedKeys keys;
+  private final Queue<KeyState> due = new ArrayDeque<>();
+  private ObjLongConsumer<KeyState> onTimeout = (state, nowNanos) -> {};
+  private int size;
+
+  public Agenda(Context context, OwnedKeys keys) {
+    this.context = context;
+    this.keys = keys;
+    observer = context.settings.observer();
+  }
+
+  /** Sets what looks at a key when a time that {@link #lookBy} was given has come. */
+  public void onTimeout(ObjLongConsumer<KeyState> action) {
+    onTimeout = action;
+  }
+
+  /** Returns an entry's state, which will get a look in this turn. */
+  public KeyState open(Key key, OwnedTable table, Entry entry) {
+    KeyState state = entry.state;
+    if (state == null) {
+      state = begin(key, table, entry, null);
+    }
+    wake(state);
+    return state;
+  }
+
+  KeyState begin(Key key, OwnedTable table, Entry entry, @Nullable Taking taking) {
+    KeyState state = new KeyState(this, key, table, entry, taking);
+    entry.state = state;
+    size++;
+    return state;
+  }
+
+  /** Gives a key a look in this turn. */
+  public void wake(KeyState state) {
+    if (!state.scheduled) {
+      state.scheduled = true;
+      due.add(state);
+    }
+  }
+
+  /** Gives a key a look once a budget has room. */
+  public void wakeWithin(KeyState state, ByteBudget budget, Consumer<KeyState> look) {
+    if (state.inLine) {
+      return;
+    }
+    state.inLine = true;
+    budget.await(
+        () -> {
+          state.inLine = false;
+          if (isUnderWay(state)) {
+            look.accept(state);
+          }
+        });
+  }
+
+  /** Gives a key a look by this time, if it is still under way. */
+  public void lookBy(KeyState state, long nanos) {
+    if (isUnderWay(state)) {
+      context.timers.setBy(state, nanos);
+    }
+  }
+
+  void timeOut(KeyState state, long nowNanos) {
+    onTimeout.accept(state, nowNanos);
+  }
+
+  /** Returns the next served key that is due, if there is any. */
+  public @Nullable KeyState next() {
+    for (KeyState state = due.poll(); state != null; state = due.poll()) {
+      state.scheduled = false;
+      if (state.phase() == Phase.SERVING) {
+        return state;
+      }
+    }
+    return null;
+  }
+
+  /** Folds what is worth keeping of an idle key's state back into its entry. */
+  public void rest(KeyState state) {
+    state.rest();
+    if (state.hasDraft()) {
+      keys.setLedger(state, state.draft().ledger.encode(state.entry.committed()));
+    }
+    end(state);
+  }
+
+  void drop(KeyState state) {
+    state.drop();
+    end(state);
+  }
+
+  private void end(KeyState state) {
+    state.entry.state = null;
+    context.timers.cancel(state);
+    size--;
+  }
+
+  private static boolean isUnderWay(KeyState state) {
+    return state.entry.state == state;
+  }
+
+  /** Returns how many keys have something under way. */
+  public int size() {
+    return size;
+  }
+}

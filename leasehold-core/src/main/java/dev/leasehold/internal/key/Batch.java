@@ -1,0 +1,93 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.member.Budgets;
+import dev.leasehold.internal.member.ByteBudget;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Call;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes that share one commit: all that ran on one owned key while its last commit was out, with
+ * the keys that they borrowed. A batch never holds two owned keys, so batches never wait for each
+ * other.
+ */
+public final class Batch {
+  private static final int MAX_JOBS = 2048;
+  private static final int MAX_BYTES = 4 << 20;
+
+  final List<Job> jobs = new ArrayList<>(1);
+
+  /** What each job is told once the commit is durable. */
+  final List<Result> results = new ArrayList<>(1);
+
+  List<Borrowed> loans = List.of();
+  @Nullable Call call;
+  long sentNanos;
+
+  /** What it holds besides the owned key's value. */
+  private long bytes;
+
+  private @Nullable ByteBudget budget;
+  private long budgetBytes;
+
+  void add(Job job, Result result) {
+    jobs.add(job);
+    results.add(result);
+  }
+
+  /** Takes over a job's loans, and counts all that it now holds against the store's budget. */
+  void grow(Job job, long resultBytes, int ownValueBytes, Budgets budgets) {
+    bytes += resultBytes;
+    if (!job.loans.isEmpty()) {
+      if (loans.isEmpty()) {
+        loans = new ArrayList<>(job.loans.size());
+      }
+      for (Borrowed borrowed : job.loans) {
+        bytes += borrowed.draft().value.size() + borrowed.loan().row().ledger().length;
+        loans.add(borrowed);
+      }
+      job.loans = List.of();
+    }
+    leaveBudget();
+    budgetBytes = bytes + ownValueBytes;
+    budget = budgets.forSize(ownValueBytes);
+    budget.take(budgetBytes);
+  }
+
+  void leaveBudget() {
+    if (budget != null) {
+      budget.giveBack(budgetBytes);
+      budget = null;
+    }
+  }
+
+  public boolean isFull() {
+    return jobs.size() >= MAX_JOBS || bytes >= MAX_BYTES;
+  }
+
+  public long sentNanos() {
+    return sentNanos;
+  }
+
+  /**
+   * Gives up on the commit. If it was sent it may still land, so every key in it must be claimed
+   * anew; the callers then try again, and the receipts tell whether they have run.
+   */
+  void abandon(Context context, Jobs all, @Nullable Member nextOwner) {
+    leaveBudget();
+    boolean inDoubt = call != null;
+    if (call != null) {
+      call.cancel();
+    }
+    for (Borrowed borrowed : loans) {
+      borrowed.end(context, inDoubt, null);
+    }
+    for (Job job : jobs) {
+      all.answer(job, new Result.Redirect(nextOwner, false, inDoubt));
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.key.Transition.Phase;
+import dev.leasehold.internal.member.Budgets;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Row;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends batches to the store, and publishes and answers them once they are durable. */
+public final class Committer {
+  private final Context context;
+  private final OwnedKeys keys;
+  private final Agenda agenda;
+  private final Jobs jobs;
+  private final Ownership ownership;
+  private final Budgets budgets;
+
+  public Committer(
+      Context context,
+      OwnedKeys keys,
+      Agenda agenda,
+      Jobs jobs,
+      Ownership ownership,
+      Budgets budgets) {
+    this.context = context;
+    this.keys = keys;
+    this.agenda = agenda;
+    this.jobs = jobs;
+    this.ownership = ownership;
+    this.budgets = budgets;
+  }
+
+  /**
+   * Gives a job its result once a commit of all of its keys is durable.
+   *
+   * @param state null if it has borrowed every key, and so commits alone
+   */
+  public void add(Job job, Result result, long resultBytes, @Nullable KeyState state) {
+    Batch batch = state == null ? new Batch() : state.openBatch();
+    batch.grow(job, resultBytes, state == null ? 0 : state.draft().value.size(), budgets);
+    jobs.answerAfter(batch, job, result);
+    if (state == null) {
+      send(batch, null);
+    }
+  }
+
+  /** Sends a key's open batch, unless an earlier one is still out. */
+  public void sendOpen(KeyState state) {
+    if (state.phase() == Phase.SERVING && state.open() != null && state.sent() == null) {
+      Batch batch = state.sendBatch();
+      send(batch, state);
+      agenda.lookBy(state, batch.sentNanos + Tuning.SLOW_SERVER_NANOS);
+    }
+  }
+
+  private void send(Batch batch, @Nullable KeyState state) {
+    List<Commit.Write> writes = new ArrayList<>(batch.loans.size() + 1);
+    Value value = state == null ? Value.ABSENT : state.draft().value;
+    if (state != null) {
+      Entry entry = state.entry;
+      writes.add(seal(state.draft(), entry.epoch, entry.version, entry.committed()));
+      if (batch.loans.isEmpty()) {
+        entry.showBriefly(context.env.clock());
+      } else {
+        // A lender that gives up reloads its key, and may show this commit before we hear of it.
+        entry.hide();
+      }
+    }
+    for (Borrowed borrowed : batch.loans) {
+      Row row = borrowed.loan().row();
+      writes.add(
+          seal(borrowed.draft(), borrowed.loan().epoch(), row.version(), Value.of(row.value())));
+    }
+    int showOldMillis = batch.loans.isEmpty() ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
+    Commit commit = new Commit(context.self().id(), context.nextNumber(), showOldMillis, writes);
+    context.count(Counters.Counter.COMMITS);
+    batch.sentNanos = context.now();
+    batch.call =
+        context
+            .store()
+            .commit(
+                commit,
+                landed -> {
+                  if (context.isAbandoned()) {
+                    return;
+                  }
+                  if (landed) {
+                    landed(batch, state, value, writes);
+                  } else if (state == null) {
+                    batch.abandon(context, jobs, null);
+                  } else {
+                    ownership.fence(state);
+                  }
+                });
+  }
+
+  private void landed(Batch batch, @Nullable KeyState state, Value value, List<Commit.Write> sent) {
+    batch.leaveBudget();
+    if (state != null) {
+      state.batchLanded();
+      agenda.wake(state);
+      state.draft().ledger.committed();
+      keys.publish(state, sent.get(0).row().version(), value);
+    }
+    int firstLoan = sent.size() - batch.loans.size();
+    for (int i = 0; i < batch.loans.size(); i++) {
+      batch.loans.get(i).landed(context, sent.get(firstLoan + i).row());
+    }
+    for (int i = 0; i < batch.jobs.size(); i++) {
+      jobs.answer(batch.jobs.get(i), batch.results.get(i));
+    }
+  }
+
+  private Commit.Write seal(Draft draft, long epoch, long version, Value stored) {
+    return draft.ledger.seal(
+        draft.key,
+        epoch,
+        version + 1,
+        context.store().takesPatches() ? stored : null,
+        draft.value,
+        context.env.clock().wallMillis(),
+        context.store().canErase());
+  }
+}

@@ -1,0 +1,207 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.Codec;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key under one grant. It is the only state that threads other than the engine's touch, and
+ * they only call {@link #read}. An entry is never reused: a key that is fenced or comes back gets a
+ * new one.
+ */
+public final class Entry {
+  /** What {@link #read} returns when the value may not be shown. */
+  public static final Object HIDDEN = new Object();
+
+  private static final AtomicReferenceFieldUpdater<Entry, Object> READY =
+      AtomicReferenceFieldUpdater.newUpdater(Entry.class, Object.class, "ready");
+
+  private static final int MAX_USES = 100;
+  private static final int MAX_CREDIT = 3;
+
+  /** Until when, by either clock, the value may be shown. */
+  private record Window(long untilNanos, long untilWallMillis) {}
+
+  private static final Window OPEN = new Window(Long.MAX_VALUE, Long.MAX_VALUE);
+  private static final Window SHUT = new Window(Long.MIN_VALUE, Long.MIN_VALUE);
+
+  /** The lease under which it was taken. A later lease says nothing about this value. */
+  private final Lease lease;
+
+  private volatile Window window = SHUT;
+  private Value value = Value.ABSENT;
+
+  /**
+   * The value for readers: the same, until one swaps in its shared decoding to spare others a hop.
+   */
+  private volatile Object ready = value;
+
+  /** Local uses that the engine has not yet taken. Readers race on it; a lost count is harmless. */
+  private byte uses;
+
+  private byte credit;
+
+  /** Whether it holds an epoch that was granted to another, and so may be written but not shown. */
+  boolean standsIn;
+
+  /** Whether it is on the list of keys that have no value. */
+  public boolean listedAbsent;
+
+  /** 0 until the key is being claimed. */
+  long epoch;
+
+  long version;
+
+  /** What it counts against the memory cap. */
+  int heapBytes;
+
+  /** The encoded ledger as of the key's last rest; null until the key is loaded. */
+  byte @Nullable [] ledger;
+
+  @Nullable KeyState state;
+
+  /** Only a key that other members call for has any. */
+  public @Nullable Traffic traffic;
+
+  public Entry(Lease lease) {
+    this.lease = lease;
+  }
+
+  /** Returns the committed value for a local caller, decoded, or {@link #HIDDEN}. */
+  public @Nullable Object read(Clock clock, Codec<?> codec) {
+    Window shownUntil = window;
+    Object shown = ready;
+    if (!shows(shownUntil, clock)) {
+      return HIDDEN;
+    }
+    used();
+    if (!(shown instanceof Value encoded)) {
+      return shown;
+    }
+    Object decoded = encoded.decode(codec);
+    if (encoded.isShared()) {
+      READY.compareAndSet(this, encoded, decoded);
+    }
+    return decoded;
+  }
+
+  /** Returns the committed value to the engine, or null if it may not be shown now. */
+  public @Nullable Value peek(Clock clock) {
+    return shows(window, clock) ? value : null;
+  }
+
+  /**
+   * The window is read before the value and written after it, so a window that a later value opened
+   * never lets an earlier value through. The clocks are read after both, since a pause that ends
+   * the lease also stops any timer.
+   */
+  private boolean shows(Window shownUntil, Clock clock) {
+    long nanos = clock.nanos();
+    long wallMillis = clock.wallMillis();
+    return nanos < shownUntil.untilNanos
+        && wallMillis < shownUntil.untilWallMillis
+        && lease.holds(nanos, wallMillis);
+  }
+
+  /** Whether this member may answer reads of the key, once nothing holds them back. */
+  public boolean isLeased(Clock clock) {
+    return !standsIn && lease.holds(clock.nanos(), clock.wallMillis());
+  }
+
+  /** Shows a value that the store has made durable. */
+  public void publish(Value committed) {
+    value = committed;
+    ready = committed;
+    window = standsIn ? SHUT : OPEN;
+  }
+
+  /** Limits how long the old value shows. It is called before a commit is first sent. */
+  public void showBriefly(Clock clock) {
+    if (!standsIn) {
+      long nanos = Timing.surelyWithin(Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS);
+      window =
+          new Window(clock.nanos() + nanos, clock.wallMillis() + nanos / Timing.MILLISECOND_NANOS);
+    }
+  }
+
+  /** Holds reads back until the next {@link #publish}. */
+  public void hide() {
+    window = SHUT;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only this one window stands for "hidden".
+  boolean hidden() {
+    return window == SHUT;
+  }
+
+  public Value committed() {
+    return value;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public boolean standsIn() {
+    return standsIn;
+  }
+
+  /** Returns null if the key is idle. */
+  public @Nullable KeyState state() {
+    return state;
+  }
+
+  long member() {
+    return lease.member().id();
+  }
+
+  public boolean loaded() {
+    return ledger != null;
+  }
+
+  public void used() {
+    if (uses < MAX_USES) {
+      uses++;
+    }
+  }
+
+  /** As {@link #used}, on the engine's thread, where one turn may bring thousands of calls. */
+  public void calledLocally() {
+    if (uses == MAX_USES && traffic != null) {
+      traffic.local(1);
+    }
+    used();
+  }
+
+  /** Returns the local uses since the last call, and counts them against eviction and a move. */
+  public int takeUses() {
+    int taken = uses;
+    uses = 0;
+    addCredit(taken);
+    if (traffic != null) {
+      traffic.local(taken);
+    }
+    return taken;
+  }
+
+  public void addCredit(int amount) {
+    credit = (byte) Math.min(MAX_CREDIT, credit + amount);
+  }
+
+  /** Spends one credit, and returns false if there was none. */
+  public boolean spendCredit() {
+    if (credit == 0) {
+      return false;
+    }
+    credit--;
+    return true;
+  }
+}

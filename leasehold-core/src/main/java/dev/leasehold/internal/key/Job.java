@@ -1,0 +1,168 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call as its key's owner sees it, from its arrival until its answer. */
+public final class Job extends Timer {
+  /** How far a job has got. */
+  enum Stage {
+    WAITING,
+    /** It has run and only waits for its commit, so it can no longer expire. */
+    RAN,
+    /** Its caller has been told a durable outcome. */
+    ENDED,
+    /** It has been answered with no outcome, and its caller may send it again. */
+    TURNED_AWAY
+  }
+
+  /** The caller, which may be this member. */
+  public final Address from;
+
+  public final PeerMessage.Forward forward;
+  public final OwnedTable table;
+  public final long expiresNanos;
+
+  /** The keys that a transaction has borrowed so far. */
+  public List<Borrowed> loans = List.of();
+
+  public long queuedNanos;
+
+  /** The receipt that a look-up found for it. */
+  public @Nullable Receipt archived;
+
+  /** Cancels the look-up or the run that it is waiting for, should it be answered first. */
+  public @Nullable Runnable onAnswer;
+
+  /** Whether it has had its turn in the queue, and so comes back to the front. */
+  public boolean resumed;
+
+  Stage stage = Stage.WAITING;
+
+  /** The owned key that it keeps from being lent while it is away for a loan or a look-up. */
+  @Nullable KeyState held;
+
+  /** When it got the first, and the latest, of its loans and its hold. */
+  long firstKeyNanos;
+
+  long lastKeyNanos;
+
+  /** The write that must take effect before this one, and those that wait for this one. */
+  @Nullable Job earlier;
+
+  List<Job> later = List.of();
+
+  private final Jobs jobs;
+  private List<Value> sideInputs = List.of();
+  private @Nullable Effect sideEffect;
+
+  Job(Jobs jobs, Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
+    this.jobs = jobs;
+    this.from = from;
+    this.forward = forward;
+    this.table = table;
+    this.expiresNanos = expiresNanos;
+  }
+
+  public boolean isAnswered() {
+    return stage == Stage.ENDED || stage == Stage.TURNED_AWAY;
+  }
+
+  public boolean holds(KeyState state) {
+    return held == state;
+  }
+
+  public boolean holdsItsKey() {
+    return held != null;
+  }
+
+  boolean hasKeys() {
+    return held != null || !loans.isEmpty();
+  }
+
+  /** Keeps what its code did on the side thread. */
+  public void ranAside(List<Value> inputs, Effect effect) {
+    sideInputs = inputs;
+    sideEffect = effect;
+  }
+
+  /**
+   * Returns what its code did to these very values, if it has run on them already. Values compare
+   * by identity, and each write, loan and load makes a new one.
+   */
+  public @Nullable Effect effectOn(List<Value> inputs) {
+    return sideEffect != null && inputs.equals(sideInputs) ? sideEffect : null;
+  }
+
+  public Key key() {
+    return forward.key();
+  }
+
+  public Ask ask() {
+    return forward.ask();
+  }
+
+  /** Returns the key's present entry, which may be another than when the job came. */
+  public @Nullable Entry entry() {
+    return table.entries.get(key().name());
+  }
+
+  public Member caller() {
+    return new Member(forward.fromMember(), from);
+  }
+
+  public boolean isTransaction() {
+    return ask() instanceof Ask.Run run && run.keys().size() > 1;
+  }
+
+  /** Whether it is a transaction that borrows all of its keys, and so waits on no key here. */
+  public boolean borrowsAll() {
+    return ask() instanceof Ask.Run run && run.logic() != null;
+  }
+
+  /** Returns the first key, in the keys' order, that it has yet to borrow. */
+  public @Nullable Key missingLoan() {
+    if (!isTransaction()) {
+      return null;
+    }
+    Key missing = null;
+    for (Key key : ((Ask.Run) ask()).keys()) {
+      if ((borrowsAll() || !key.equals(key()))
+          && loan(key) == null
+          && (missing == null || key.compareTo(missing) < 0)) {
+        missing = key;
+      }
+    }
+    return missing;
+  }
+
+  public @Nullable Borrowed loan(Key key) {
+    for (Borrowed borrowed : loans) {
+      if (borrowed.loan().key().equals(key)) {
+        return borrowed;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public String toString() {
+    return ask() instanceof Ask.Run run
+        ? "'" + run.procedure().name() + "' of request " + run.stamp().id() + " on " + key()
+        : "a call on " + key();
+  }
+
+  @Override
+  protected void due(long nowNanos) {
+    jobs.timeOut(this, nowNanos);
+  }
+}

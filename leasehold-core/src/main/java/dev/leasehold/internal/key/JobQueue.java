@@ -1,0 +1,135 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs that wait for one key. A job that has been answered stays until it is reached. */
+public final class JobQueue {
+  /** Everything but reads, in the order of arrival. */
+  private final ArrayDeque<Job> jobs = new ArrayDeque<>(1);
+
+  /** Reads that came while the value could not be shown. */
+  private List<Job> reads = List.of();
+
+  private long passed;
+  private int borrowers;
+
+  /** Jobs that are away, for a loan or a look-up, and keep the key from being lent meanwhile. */
+  int away;
+
+  /** How long loans and reservations have lasted since other jobs last passed them. */
+  private long heldNanos;
+
+  public void add(Job job) {
+    if (job.ask() == Ask.Plain.READ) {
+      if (reads.isEmpty()) {
+        reads = new ArrayList<>(2);
+      }
+      reads.add(job);
+    } else {
+      borrowers += job.ask() == Ask.Plain.BORROW ? 1 : 0;
+      jobs.add(job);
+    }
+  }
+
+  /** Puts back a job that was away. */
+  public void addFirst(Job job) {
+    jobs.addFirst(job);
+  }
+
+  /** Adds a lambda's result behind those at the front, and before all that could void it. */
+  public void addAfterResults(Job job) {
+    Deque<Job> results = new ArrayDeque<>();
+    while (jobs.peek() != null && jobs.peek().ask() instanceof Ask.Swap swap && swap.after() != 0) {
+      results.push(jobs.remove());
+    }
+    jobs.addFirst(job);
+    results.forEach(jobs::addFirst);
+  }
+
+  /** Returns the next job that has no answer yet. */
+  public @Nullable Job first() {
+    while (!jobs.isEmpty() && jobs.element().isAnswered()) {
+      removeFirst();
+    }
+    return jobs.peek();
+  }
+
+  public void removeFirst() {
+    borrowers -= jobs.remove().ask() == Ask.Plain.BORROW ? 1 : 0;
+    passed++;
+  }
+
+  public boolean hasReads() {
+    return !reads.isEmpty();
+  }
+
+  public List<Job> takeReads() {
+    List<Job> taken = reads;
+    reads = List.of();
+    return taken;
+  }
+
+  /** Forgets the jobs that have timed out. */
+  public void prune() {
+    first();
+    if (hasReads()) {
+      reads.removeIf(Job::isAnswered);
+    }
+  }
+
+  /**
+   * Lets all other jobs pass the asks that hold the key, once those have held it for a while. If
+   * they passed after each, the last of n such asks would wait for the whole queue n times.
+   */
+  void held(Ask.Plain ask, long nanos) {
+    heldNanos += nanos;
+    if (heldNanos < Tuning.HOLDERS_TURN_NANOS) {
+      return;
+    }
+    heldNanos = 0;
+    List<Job> holders = new ArrayList<>();
+    for (int left = jobs.size(); left > 0; left--) {
+      Job job = jobs.remove();
+      (job.ask() == ask ? holders : jobs).add(job);
+    }
+    jobs.addAll(holders);
+  }
+
+  /** Returns how many jobs wait, apart from reads. */
+  public int size() {
+    return jobs.size();
+  }
+
+  /** Returns how many jobs have left the queue. */
+  public long passed() {
+    return passed;
+  }
+
+  /** Returns how many of the jobs ask for a loan. */
+  public int borrowers() {
+    return borrowers;
+  }
+
+  public boolean hasJobsAway() {
+    return away > 0;
+  }
+
+  public boolean isEmpty() {
+    return jobs.isEmpty() && reads.isEmpty();
+  }
+
+  boolean isIdle() {
+    return isEmpty() && away == 0;
+  }
+
+  public Stream<Job> stream() {
+    return Stream.concat(reads.stream(), jobs.stream());
+  }
+}

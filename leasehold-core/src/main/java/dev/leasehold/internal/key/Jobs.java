@@ -1,0 +1,228 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.cluster.Peers;
+import dev.leasehold.internal.key.Job.Stage;
+import dev.leasehold.internal.key.Transition.Hold;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Loan;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The jobs that have no answer yet. Each is answered once, and gives back its loans by then.
+ *
+ * <p>A write may name an earlier one that its caller still has under way. It runs only after that
+ * one has, in the same chain of commits, and is turned away if that one is.
+ */
+public final class Jobs {
+  private final Context context;
+  private final Agenda agenda;
+  private final Peers peers;
+
+  /** By the numbers of their calls, which start at random in each process. */
+  private final Map<Long, Job> writes = new HashMap<>();
+
+  private final Queue<Job> resumed = new ArrayDeque<>();
+  private int size;
+  private long bytes;
+
+  public Jobs(Context context, Agenda agenda, Peers peers) {
+    this.context = context;
+    this.agenda = agenda;
+    this.peers = peers;
+  }
+
+  /** Whether there is no room for another member's call. */
+  public boolean isFull() {
+    return size >= 2L * context.settings.maxInFlight() || bytes >= context.settings.bytesHeld();
+  }
+
+  public boolean isEmpty() {
+    return size == 0;
+  }
+
+  public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
+    Job job = new Job(this, from, forward, table, expiresNanos);
+    size++;
+    bytes += carriedBytes(job);
+    context.timers.set(job, expiresNanos);
+    if (forward.ask() instanceof Ask.Write) {
+      writes.put(forward.call(), job);
+      job.earlier = forward.after() == 0 ? null : writes.get(forward.after());
+    }
+    if (forward.ask() instanceof Ask.Run run) {
+      for (Loan loan : run.loans()) {
+        addLoan(job, new Borrowed(from, loan));
+      }
+    }
+    return job;
+  }
+
+  /**
+   * Returns whether a job may run as far as its caller's earlier write goes. If not, it has been
+   * turned away, or is resumed once that write has run.
+   */
+  public boolean isInOrder(Job job) {
+    Job earlier = job.earlier;
+    if (job.forward.after() == 0) {
+      return true;
+    } else if (earlier == null || earlier.stage == Stage.TURNED_AWAY) {
+      answer(job, Result.Plain.OUT_OF_ORDER);
+      return false;
+    } else if (earlier.stage == Stage.WAITING) {
+      if (earlier.later.isEmpty()) {
+        earlier.later = new ArrayList<>(1);
+      }
+      earlier.later.add(job);
+      return false;
+    }
+    return true;
+  }
+
+  /** Has a job that was away looked at again in this turn. */
+  public void resume(Job job) {
+    job.resumed = true;
+    resumed.add(job);
+  }
+
+  public @Nullable Job nextResumed() {
+    return resumed.poll();
+  }
+
+  /** Gives a job its result once a batch is durable. */
+  public void answerAfter(Batch batch, Job job, Result result) {
+    leaveWaiting(job, Stage.RAN);
+    batch.add(job, result);
+  }
+
+  public void answer(Job job, Result result) {
+    if (job.isAnswered()) {
+      return;
+    }
+    boolean ended = result.isOutcome();
+    leaveWaiting(job, ended ? Stage.ENDED : Stage.TURNED_AWAY);
+    if (job.onAnswer != null) {
+      job.onAnswer.run();
+    }
+    size--;
+    bytes -= carriedBytes(job);
+    if (job.ask() instanceof Ask.Write) {
+      writes.remove(job.forward.call());
+    }
+    context.respond(job.from, job.forward.call(), result);
+  }
+
+  private void leaveWaiting(Job job, Stage next) {
+    job.stage = next;
+    job.earlier = null;
+    context.timers.cancel(job);
+    giveBackKeys(job);
+    if (!job.later.isEmpty()) {
+      job.later.forEach(this::resume);
+      job.later = List.of();
+    }
+  }
+
+  public void addLoan(Job job, Borrowed borrowed) {
+    notePossession(job);
+    if (job.loans.isEmpty()) {
+      job.loans = new ArrayList<>(2);
+    }
+    job.loans.add(borrowed);
+  }
+
+  /** Keeps a job's own key from being lent, and from resting. Other writes go on meanwhile. */
+  public void hold(Job job, KeyState state) {
+    if (job.held != state) {
+      unhold(job);
+      notePossession(job);
+      job.held = state;
+      state.queue.away++;
+    }
+  }
+
+  private void notePossession(Job job) {
+    long nowNanos = context.now();
+    if (!job.hasKeys()) {
+      job.firstKeyNanos = nowNanos;
+    }
+    job.lastKeyNanos = nowNanos;
+    if (job.isTransaction() && !job.isAnswered()) {
+      context.timers.setBy(job, nowNanos + Tuning.NEXT_KEY_NANOS);
+    }
+  }
+
+  public void unhold(Job job) {
+    if (job.held != null) {
+      job.held.queue.away--;
+      agenda.wake(job.held);
+      job.held = null;
+    }
+  }
+
+  /** Returns a job's loans unused, and lets go of its own key. */
+  public void giveBackKeys(Job job) {
+    if (job.hasKeys()) {
+      giveBack(job, unused -> true);
+    }
+  }
+
+  /** A job waits for a key only while all that it has sorts before that key, so no cycle forms. */
+  public void giveBackAfter(Job job, Key awaited) {
+    if (job.hasKeys()) {
+      giveBack(job, key -> key.compareTo(awaited) > 0);
+    }
+  }
+
+  private void giveBack(Job job, Predicate<Key> which) {
+    if (which.test(job.key())) {
+      unhold(job);
+    }
+    for (int i = job.loans.size() - 1; i >= 0; i--) {
+      if (which.test(job.loans.get(i).loan().key())) {
+        job.loans.remove(i).end(context, false, null);
+      }
+    }
+  }
+
+  void timeOut(Job job, long nowNanos) {
+    if (nowNanos >= job.expiresNanos) {
+      answer(job, Result.Plain.EXPIRED);
+      return;
+    }
+    context.timers.set(job, job.expiresNanos);
+    // One whose code is on the side thread keeps its keys, or the run would be void.
+    if (job.hasKeys() && !(job.held != null && job.held.hold() == Hold.COMPUTING)) {
+      long keepsNanos =
+          Math.min(
+              job.lastKeyNanos + Tuning.NEXT_KEY_NANOS + peers.slownessNanos(nowNanos),
+              job.firstKeyNanos + Tuning.ALL_KEYS_NANOS);
+      if (nowNanos >= keepsNanos) {
+        giveBackKeys(job);
+      } else {
+        context.timers.setBy(job, keepsNanos);
+      }
+    } else if (job.hasKeys()) {
+      context.timers.setBy(job, nowNanos + Tuning.NEXT_KEY_NANOS);
+    }
+  }
+
+  private static int carriedBytes(Job job) {
+    if (job.ask() instanceof Ask.Swap swap) {
+      return swap.value().size();
+    }
+    return job.ask() instanceof Ask.Run run ? run.argument().size() : 0;
+  }
+}

@@ -1,0 +1,292 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.inspect.Departure.Reason;
+import dev.leasehold.internal.key.Transition.Hold;
+import dev.leasehold.internal.key.Transition.Phase;
+import dev.leasehold.internal.member.Invariant;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Key;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is under way for one key. An idle key has none, which keeps it small.
+ *
+ * <pre>
+ * Acquiring → Claiming → Serving ⇄ Idle        any doubt → Gone, then Acquiring anew
+ * Serving has:  hold     Free | Reserved | Lent | Computing
+ *               commits  an open batch, a sent one, both or neither
+ *               leaving  an heir, or none
+ * </pre>
+ *
+ * <p>Each method that changes the state makes one {@link Transition}, which checks that it is
+ * allowed, and that the invariants hold afterwards.
+ */
+public final class KeyState extends Timer {
+  /** A loan that is out. */
+  public record Lent(long loan, Address borrower, long sinceNanos) {}
+
+  /** Who gets the key, once the queue has passed this many jobs in all. */
+  public record Heir(Member member, Reason reason, long afterJobs) {}
+
+  public final Key key;
+  public final OwnedTable table;
+  public final Entry entry;
+  public final JobQueue queue = new JobQueue();
+
+  /** Whether it is on the agenda for this turn, and whether it is in line for a budget. */
+  boolean scheduled;
+
+  boolean inLine;
+
+  private final Agenda agenda;
+  private Phase phase;
+  private Hold hold = Hold.FREE;
+  private @Nullable Taking taking;
+  private @Nullable Draft draft;
+  private @Nullable Batch open;
+  private @Nullable Batch sent;
+  private @Nullable Lent lent;
+  private @Nullable Reservation reservation;
+  private @Nullable Heir heir;
+
+  /** Makes the state of an idle key if there is no {@code taking}, and else of a new one. */
+  KeyState(Agenda agenda, Key key, OwnedTable table, Entry entry, @Nullable Taking taking) {
+    this.agenda = agenda;
+    this.key = key;
+    this.table = table;
+    this.entry = entry;
+    this.taking = taking;
+    phase = taking == null ? Phase.IDLE : Phase.ACQUIRING;
+    make(taking == null ? Transition.WAKE : Transition.ACQUIRE);
+  }
+
+  private void make(Transition step) {
+    if (phase == Phase.GONE
+        || (step.fromPhase != null && step.fromPhase != phase)
+        || (step.fromHold != null && step.fromHold != hold)) {
+      Invariant.check(false, step + " is not allowed for " + this);
+    }
+    phase = step.toPhase == null ? phase : step.toPhase;
+    hold = step.toHold == null ? hold : step.toHold;
+    if (phase != Phase.GONE) {
+      checkInvariants();
+    }
+    agenda.observer.transition(step);
+  }
+
+  private void checkInvariants() {
+    boolean taken = phase == Phase.SERVING || phase == Phase.IDLE;
+    boolean clean = open == null && sent == null;
+    Invariant.check(entry.loaded() == taken, "a key has a row exactly while it is served");
+    Invariant.check((entry.epoch == 0) == (phase == Phase.ACQUIRING), "a claim has an epoch");
+    Invariant.check(taken || taking != null, "a key that is not served is being taken");
+    Invariant.check(phase == Phase.SERVING || clean, "only a served key commits");
+    Invariant.check((hold == Hold.LENT) == (lent != null), "a lent key knows its loan");
+    Invariant.check(hold != Hold.LENT || clean, "a lent key has no write under way");
+    Invariant.check((taken && hold != Hold.LENT) || entry.hidden(), "only its holder shows a key");
+  }
+
+  // Taking the key.
+
+  void acquire() {
+    make(Transition.ACQUIRE);
+  }
+
+  void claim(long epoch, boolean granted) {
+    entry.epoch = epoch;
+    make(granted ? Transition.GRANTED : Transition.STAND_IN);
+  }
+
+  void outbid() {
+    entry.epoch = 0;
+    make(Transition.OUTBID);
+  }
+
+  /** A member that stands in goes on waiting for its grant. */
+  void claimed(boolean granted) {
+    if (granted) {
+      taking = null;
+    }
+    make(Transition.CLAIMED);
+  }
+
+  // Holds.
+
+  /** Returns when the reservation lapses. */
+  public long reserve(long member, long nowNanos, long resultDueNanos) {
+    if (reservation == null) {
+      reservation = new Reservation();
+    }
+    reservation.begin(member, nowNanos, resultDueNanos);
+    make(Transition.RESERVE);
+    return reservation.untilNanos();
+  }
+
+  public void endReservation(long nowNanos) {
+    make(Transition.END_RESERVATION);
+    queue.held(Ask.Plain.RESERVE, nowNanos - Objects.requireNonNull(reservation).sinceNanos);
+  }
+
+  public void lend(Lent loan) {
+    entry.hide();
+    lent = loan;
+    make(Transition.LEND);
+  }
+
+  /** Ends the loan. If the borrower has changed the key, what was known of it is void. */
+  public void endLoan(boolean changed, long nowNanos) {
+    long sinceNanos = Objects.requireNonNull(lent).sinceNanos;
+    lent = null;
+    if (changed) {
+      draft = null;
+      overwritten();
+    }
+    make(Transition.END_LOAN);
+    queue.held(Ask.Plain.BORROW, nowNanos - sinceNanos);
+  }
+
+  public void compute() {
+    make(Transition.COMPUTE);
+  }
+
+  public void endComputing() {
+    if (phase != Phase.GONE) {
+      make(Transition.END_COMPUTING);
+    }
+  }
+
+  // Commits.
+
+  /** Returns the batch that the next write joins. */
+  public Batch openBatch() {
+    if (open == null) {
+      open = new Batch();
+      make(Transition.OPEN_BATCH);
+    }
+    return open;
+  }
+
+  public Batch sendBatch() {
+    Invariant.check(sent == null, "a key has one commit out at a time");
+    sent = Objects.requireNonNull(open);
+    open = null;
+    make(Transition.SEND_BATCH);
+    return sent;
+  }
+
+  public void batchLanded() {
+    Invariant.check(sent != null, "only a commit that was sent lands");
+    sent = null;
+    make(Transition.BATCH_LANDED);
+  }
+
+  /** Notes a new value, which voids the lambdas that are running on the one before. */
+  public void overwritten() {
+    if (reservation != null) {
+      reservation.stopAwaiting();
+    }
+  }
+
+  // Leaving.
+
+  /** Arranges to hand the key over after the jobs that are queued, and the one that is arriving. */
+  public void bequeath(Member next, Reason reason) {
+    if (heir == null) {
+      heir = new Heir(next, reason, queue.passed() + queue.size() + 1);
+      make(Transition.BEQUEATH);
+    }
+  }
+
+  void rest() {
+    Invariant.check(isIdle(), "a key rests only with nothing under way");
+    make(Transition.REST);
+  }
+
+  void drop() {
+    make(Transition.DROP);
+  }
+
+  // Questions, which change nothing.
+
+  public Phase phase() {
+    return phase;
+  }
+
+  public Hold hold() {
+    return hold;
+  }
+
+  public @Nullable Taking taking() {
+    return taking;
+  }
+
+  public @Nullable Batch open() {
+    return open;
+  }
+
+  public @Nullable Batch sent() {
+    return sent;
+  }
+
+  public @Nullable Lent lent() {
+    return lent;
+  }
+
+  public @Nullable Reservation reservation() {
+    return reservation;
+  }
+
+  public @Nullable Heir heir() {
+    return heir;
+  }
+
+  /** Returns the newest state of a served key. */
+  public Draft draft() {
+    if (draft == null) {
+      draft = new Draft(key, entry.committed(), Objects.requireNonNull(entry.ledger));
+      // Any state that is read from the entry again has the same name, and no other state has.
+      draft.name = (entry.epoch * 0x9E3779B97F4A7C15L + entry.version) | Long.MIN_VALUE;
+    }
+    return draft;
+  }
+
+  boolean hasDraft() {
+    return draft != null;
+  }
+
+  /** Whether the key is served, and the store has all that is known of it. */
+  public boolean isClean() {
+    return phase == Phase.SERVING && open == null && sent == null && hold != Hold.LENT;
+  }
+
+  public boolean isIdle() {
+    return isClean()
+        && hold == Hold.FREE
+        && queue.isIdle()
+        && heir == null
+        && taking == null
+        && (reservation == null || reservation.resultDueNanos() == 0);
+  }
+
+  /** Returns every job that is waiting for this key. */
+  public Stream<Job> jobs() {
+    return Stream.concat(
+        Stream.of(sent, open).filter(Objects::nonNull).flatMap(batch -> batch.jobs.stream()),
+        queue.stream());
+  }
+
+  @Override
+  protected void due(long nowNanos) {
+    agenda.timeOut(this, nowNanos);
+  }
+
+  @Override
+  public String toString() {
+    return key + " at epoch " + entry.epoch + ", " + phase + " and " + hold;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.Codec;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Counters.Counter;
+import dev.leasehold.internal.member.Observer;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The keys that this member owns or is taking, by table, and the heap that they use. */
+public final class OwnedKeys {
+  /** The map's node and slot, the entry, and the headers of the key's string and of its ledger. */
+  private static final int OVERHEAD_BYTES = 176;
+
+  private static final int TRAFFIC_BYTES = 72;
+
+  private final Map<String, OwnedTable> tables = new ConcurrentHashMap<>();
+  private final Counters counters;
+  private final Observer observer;
+  private Consumer<KeyState> onAbsent = state -> {};
+
+  public OwnedKeys(Counters counters, Observer observer) {
+    this.counters = counters;
+    this.observer = observer;
+  }
+
+  /** Sets what hears of each key that is loaded with no value, or is left with none. */
+  public void onAbsent(Consumer<KeyState> listener) {
+    onAbsent = listener;
+  }
+
+  /** Forgets every key without a word to anyone. The lease must have ended. */
+  public void clear() {
+    for (Iterator<Key> all = iterator(); all.hasNext(); ) {
+      Key key = all.next();
+      remove(key, Objects.requireNonNull(get(key)));
+    }
+    counters.add(Counter.OWNED_KEYS, -size());
+    counters.add(Counter.OWNED_BYTES, -bytes());
+  }
+
+  /** Fixes a table's codec. Any thread may call it. */
+  public OwnedTable open(String name, Codec<?> codec) {
+    OwnedTable table = table(name);
+    table.open(codec);
+    return table;
+  }
+
+  public OwnedTable table(String name) {
+    OwnedTable table = tables.get(name);
+    return table != null ? table : tables.computeIfAbsent(name, OwnedTable::new);
+  }
+
+  public @Nullable Entry get(Key key) {
+    return table(key.table()).entries.get(key.name());
+  }
+
+  public boolean serves(Key key) {
+    Entry entry = get(key);
+    return entry != null && entry.loaded();
+  }
+
+  void remove(Key key, Entry entry) {
+    entry.hide();
+    table(key.table()).entries.remove(key.name());
+    if (entry.loaded()) {
+      counters.add(Counter.OWNED_KEYS, -1);
+      counters.add(Counter.OWNED_BYTES, -entry.heapBytes);
+      if (!entry.standsIn) {
+        observer.stopped(entry.member(), key, entry.epoch);
+      }
+    }
+  }
+
+  /** Starts serving a key that has just been claimed. */
+  void load(KeyState state, Row row) {
+    Entry entry = state.entry;
+    if (!entry.standsIn) {
+      observer.serving(entry.member(), state.key, entry.epoch);
+    }
+    counters.add(Counter.OWNED_KEYS, 1);
+    publish(state, row);
+    state.table.saw(entry.committed());
+  }
+
+  /** Takes up a row that the store or a borrower has sent. */
+  public void publish(KeyState state, Row row) {
+    state.entry.ledger = row.ledger();
+    publish(state, row.version(), Value.of(row.value()));
+  }
+
+  public void publish(KeyState state, long version, Value value) {
+    state.entry.version = version;
+    state.entry.publish(value);
+    weigh(state);
+    if (value.bytes() == null) {
+      onAbsent.accept(state);
+    } else if (!state.table.hasSeenValue()) {
+      state.table.saw(value);
+    }
+  }
+
+  void setLedger(KeyState state, byte[] ledger) {
+    state.entry.ledger = ledger;
+    weigh(state);
+  }
+
+  private void weigh(KeyState state) {
+    Entry entry = state.entry;
+    long bytes =
+        OVERHEAD_BYTES
+            + (entry.traffic == null ? 0 : TRAFFIC_BYTES)
+            + state.key.name().length()
+            + Objects.requireNonNull(entry.ledger).length
+            + state.table.heapBytes(entry.committed());
+    int before = entry.heapBytes;
+    entry.heapBytes = (int) Math.min(Integer.MAX_VALUE, bytes);
+    counters.add(Counter.OWNED_BYTES, entry.heapBytes - before);
+  }
+
+  public long bytes() {
+    return counters.get(Counter.OWNED_BYTES);
+  }
+
+  public long size() {
+    return counters.get(Counter.OWNED_KEYS);
+  }
+
+  /** Walks over the keys, tolerating changes along the way. */
+  public Iterator<Key> iterator() {
+    Iterator<OwnedTable> remaining = tables.values().iterator();
+    return new Iterator<>() {
+      private String table = "";
+      private Iterator<String> names = Collections.emptyIterator();
+
+      @Override
+      public boolean hasNext() {
+        while (!names.hasNext() && remaining.hasNext()) {
+          OwnedTable next = remaining.next();
+          table = next.name;
+          names = next.entries.keySet().iterator();
+        }
+        return names.hasNext();
+      }
+
+      @Override
+      public Key next() {
+        return new Key(table, names.next());
+      }
+    };
+  }
+}

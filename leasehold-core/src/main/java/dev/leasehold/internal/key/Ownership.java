@@ -1,0 +1,303 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.cluster.Hints;
+import dev.leasehold.internal.cluster.Peers;
+import dev.leasehold.internal.inspect.Departure.Reason;
+import dev.leasehold.internal.key.Transition.Phase;
+import dev.leasehold.internal.lease.Directory;
+import dev.leasehold.internal.member.Budgets;
+import dev.leasehold.internal.member.ByteBudget;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.receipt.Ledger;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
+import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes keys, with a grant from the directory and then a claim at the store, and gives them up.
+ *
+ * <p>If the directory is away just as a key is handed over or fenced, nobody could take it. The
+ * member then <i>stands in</i>: it claims the epoch that the key last had, which nobody serves any
+ * more, and commits under it until its own grant comes. That is safe since each commit also names
+ * the version that it follows. It shows no value meanwhile, for it has no lease on the key, and
+ * lends none, for an earlier loan of that epoch could be in the same commit.
+ */
+public final class Ownership {
+  public final Departures departures;
+  private final Context context;
+  private final OwnedKeys keys;
+  private final Agenda agenda;
+  private final Jobs jobs;
+  private final Hints hints;
+  private final Budgets budgets;
+  private final SilentOwners silentOwners;
+
+  public Ownership(
+      Context context,
+      OwnedKeys keys,
+      Agenda agenda,
+      Jobs jobs,
+      Peers peers,
+      Hints hints,
+      Budgets budgets) {
+    this.context = context;
+    this.keys = keys;
+    this.agenda = agenda;
+    this.jobs = jobs;
+    this.hints = hints;
+    this.budgets = budgets;
+    departures = new Departures(context);
+    silentOwners = new SilentOwners(context, peers);
+  }
+
+  /** Starts to take a key that has no entry. With a silent owner, it waits at the directory. */
+  public KeyState take(Key key, @Nullable Member silentOwner) {
+    KeyState state = begin(key);
+    state.entry.addCredit(1);
+    if (silentOwner != null) {
+      silentOwners.add(silentOwner, state);
+    }
+    acquire(state, new Directory.Terms(0, 0, silentOwner == null ? 0 : silentOwner.id()));
+    return state;
+  }
+
+  public void offered(PeerMessage.Offer offer) {
+    Entry entry = keys.get(offer.key());
+    if (entry != null && entry.epoch != 0) {
+      return;
+    }
+    KeyState state = entry == null ? begin(offer.key()) : Objects.requireNonNull(entry.state);
+    state.acquire();
+    silentOwners.remove(state);
+    taking(state).formerEpoch = offer.epoch();
+    state.entry.traffic = new Traffic(offer.recentCalls(), context.now());
+    acquire(state, new Directory.Terms(offer.epoch(), 0, 0));
+  }
+
+  /** Reloads a key under a fresh epoch, which shuts out any commit that is still on its way. */
+  public void fence(KeyState state) {
+    Entry entry = state.entry;
+    departures.note(state.key, entry.epoch, Reason.FENCED, 0);
+    drop(state.key, entry, context.self(), false);
+    KeyState next = begin(state.key);
+    next.entry.traffic = entry.traffic;
+    taking(next).formerEpoch = entry.epoch;
+    acquire(next, Directory.Terms.PLAIN);
+  }
+
+  private KeyState begin(Key key) {
+    OwnedTable table = keys.table(key.table());
+    Entry entry = new Entry(context.incarnation().lease());
+    table.entries.put(key.name(), entry);
+    return agenda.begin(key, table, entry, new Taking());
+  }
+
+  private void acquire(KeyState state, Directory.Terms terms) {
+    Taking taking = taking(state);
+    cancel(taking.acquire);
+    context.count(Counters.Counter.LOOKUPS);
+    long nowNanos = context.now();
+    taking.acquiredNanos = nowNanos;
+    taking.acquire =
+        context.incarnation().directory().acquire(state.key, terms, found -> placed(state, found));
+    agenda.lookBy(
+        state, nowNanos + (context.hearsCoordinator(nowNanos) ? Tuning.SLOW_SERVER_NANOS : 0));
+  }
+
+  private void placed(KeyState state, Directory.Placement placement) {
+    taking(state).acquire = null;
+    silentOwners.remove(state);
+    state.table.granted.tried();
+    if (!placement.granted()) {
+      drop(state.key, state.entry, placement.owner(), true);
+      return;
+    }
+    state.table.granted.succeeded();
+    KeyState granted = state;
+    if (state.entry.standsIn) {
+      drop(state.key, state.entry, context.self(), false);
+      granted = begin(state.key);
+    }
+    granted.claim(placement.epoch(), true);
+    claimWithinBudget(granted);
+  }
+
+  private void claimWithinBudget(KeyState state) {
+    int bytes = state.table.likelyBytes();
+    ByteBudget budget = budgets.forSize(bytes);
+    if (!budget.hasRoom()) {
+      agenda.wakeWithin(state, budget, this::claimWithinBudget);
+      return;
+    }
+    Taking taking = taking(state);
+    taking.claimedNanos = context.now();
+    context.count(Counters.Counter.CLAIMS);
+    taking.claim = context.store().claim(state.key, state.entry.epoch, row -> claimed(state, row));
+    taking.claimBytes = bytes;
+    budget.take(bytes);
+    agenda.lookBy(state, taking.claimedNanos + Tuning.SLOW_SERVER_NANOS);
+  }
+
+  private void claimed(KeyState state, Store.Claim claim) {
+    if (context.isAbandoned()) {
+      return;
+    }
+    Entry entry = state.entry;
+    Taking taking = taking(state);
+    endClaim(taking);
+    Row row = claim.row();
+    if (row == null) {
+      state.outbid();
+      taking.formerEpoch = 0;
+      if (entry.standsIn) {
+        entry.standsIn = false;
+        agenda.lookBy(state, 0);
+      } else {
+        acquire(state, new Directory.Terms(0, claim.epoch(), 0));
+      }
+      return;
+    }
+    if (row.ledger().length == 0) {
+      row = new Row(row.version(), 0, Ledger.blank(claim.horizonMillis()), row.value());
+    }
+    keys.load(state, row);
+    state.claimed(!entry.standsIn);
+    agenda.wake(state);
+  }
+
+  private void endClaim(Taking taking) {
+    budgets.forSize(taking.claimBytes).giveBack(taking.claimBytes);
+    taking.claimBytes = 0;
+    taking.claim = null;
+  }
+
+  /** Looks at a key that has been on its way here for long. */
+  public void timeOut(KeyState state, long nowNanos) {
+    Taking taking = state.taking();
+    if (taking == null || state.phase() == Phase.SERVING) {
+      return;
+    }
+    boolean acquiring = state.phase() == Phase.ACQUIRING;
+    boolean cutOff = !context.hearsCoordinator(nowNanos);
+    if (acquiring
+        && taking.formerEpoch != 0
+        && (cutOff || nowNanos - taking.acquiredNanos >= Tuning.SLOW_SERVER_NANOS)) {
+      state.entry.standsIn = true;
+      state.claim(taking.formerEpoch, false);
+      claimWithinBudget(state);
+      return;
+    }
+    if (acquiring && cutOff) {
+      // The others may well reach the directory, and get the key once this member has expired.
+      state
+          .jobs()
+          .filter(job -> !context.isSelf(job.from))
+          .toList()
+          .forEach(job -> jobs.answer(job, new Result.Redirect(null, false, false)));
+      state.queue.prune();
+    }
+    if (nowNanos - taking.acquiredNanos > Tuning.ABANDON_NANOS && state.queue.isEmpty()) {
+      release(state.key, state.entry, Reason.ABANDONED);
+    } else {
+      agenda.lookBy(state, nowNanos + Tuning.SLOW_SERVER_NANOS);
+    }
+  }
+
+  /** Stops serving a key, and lets another member acquire it in place of this epoch. */
+  public void handOver(KeyState state, Member heir, Reason reason) {
+    Entry entry = state.entry;
+    departures.note(state.key, entry.epoch, reason, heir.id());
+    keys.remove(state.key, entry);
+    // The offer goes first, so that the heir is taking the key by the time its calls come back.
+    context.send(
+        heir.address(),
+        new PeerMessage.Offer(
+            state.key, entry.epoch, entry.traffic == null ? 0 : entry.traffic.recentCalls()));
+    turnAway(state.key, entry, heir, false);
+    context.count(Counters.Counter.MOVES);
+  }
+
+  /** Stops serving a key, and frees it. */
+  public void release(Key key, Entry entry, Reason reason) {
+    departures.note(key, entry.epoch, reason, 0);
+    drop(key, entry, null, false);
+    if (entry.epoch != 0) {
+      context.incarnation().directory().release(key, entry.epoch);
+    }
+  }
+
+  /** The epoch may be one whose grant never arrived, so an older one and any acquire go first. */
+  public void recalled(Key key, long epoch, Reason reason) {
+    Entry entry = keys.get(key);
+    if (entry != null && entry.epoch > epoch) {
+      return;
+    }
+    if (entry != null) {
+      drop(key, entry, null, false);
+    }
+    departures.note(key, epoch, reason, 0);
+    context.incarnation().directory().release(key, epoch);
+  }
+
+  /** Stops waiting out the lease of a member that answers again. */
+  public void answered(Member member) {
+    for (KeyState state : silentOwners.waitingFor(member)) {
+      drop(state.key, state.entry, member, false);
+    }
+  }
+
+  public void dropAll() {
+    for (Iterator<Key> all = keys.iterator(); all.hasNext(); ) {
+      Key key = all.next();
+      drop(key, Objects.requireNonNull(keys.get(key)), null, false);
+    }
+  }
+
+  /** Ends an entry for good, and sends whoever waits for it to {@code next}. */
+  private void drop(Key key, Entry entry, @Nullable Member next, boolean confirmed) {
+    keys.remove(key, entry);
+    turnAway(key, entry, next, confirmed);
+  }
+
+  private void turnAway(Key key, Entry entry, @Nullable Member next, boolean confirmed) {
+    hints.put(key, next);
+    KeyState state = entry.state;
+    if (state == null) {
+      return;
+    }
+    agenda.drop(state);
+    Taking taking = state.taking();
+    if (taking != null) {
+      silentOwners.remove(state);
+      cancel(taking.acquire);
+      cancel(taking.claim);
+      endClaim(taking);
+    }
+    for (Batch batch : new Batch[] {state.sent(), state.open()}) {
+      if (batch != null) {
+        batch.abandon(context, jobs, next);
+      }
+    }
+    Result redirect = new Result.Redirect(next, confirmed, false);
+    state.queue.stream().forEach(job -> jobs.answer(job, redirect));
+  }
+
+  private static Taking taking(KeyState state) {
+    return Objects.requireNonNull(state.taking());
+  }
+
+  private static void cancel(@Nullable Call call) {
+    if (call != null) {
+      call.cancel();
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.member.Tuning;
+
+/** A key's present or latest reservation for a caller's lambdas. Safety does not rest on it. */
+public final class Reservation {
+  long sinceNanos;
+  private long member;
+  private long lengthNanos = Tuning.SHORTEST_RESERVATION_NANOS;
+  private long resultDueNanos;
+
+  /** The callers that have been given the newest state, and have not sent a result. */
+  private int awaited;
+
+  void begin(long caller, long nowNanos, long dueNanos) {
+    member = caller;
+    awaited++;
+    sinceNanos = nowNanos;
+    resultDueNanos = Math.max(resultDueNanos, dueNanos);
+  }
+
+  public long member() {
+    return member;
+  }
+
+  /** Returns how long other writers wait for the caller. */
+  public long lengthNanos() {
+    return lengthNanos;
+  }
+
+  public long untilNanos() {
+    return sinceNanos + lengthNanos;
+  }
+
+  /**
+   * Returns until when a lambda's result on the newest state may still come, or 0. The key is not
+   * idle before that, since an eviction would void the result, and might do so on every try.
+   */
+  public long resultDueNanos() {
+    return resultDueNanos;
+  }
+
+  /** Hears of a result on the newest state. A retry writes nothing, and must free the key too. */
+  public void resultOnNewestState() {
+    if (--awaited <= 0) {
+      stopAwaiting();
+    }
+  }
+
+  public void stopAwaiting() {
+    awaited = 0;
+    resultDueNanos = 0;
+  }
+
+  /** Learns from a lambda's result. Reservations that all lapse make every caller try again. */
+  public void resultCame(boolean inTime) {
+    lengthNanos =
+        inTime
+            ? Math.max(Tuning.SHORTEST_RESERVATION_NANOS, lengthNanos - lengthNanos / 32)
+            : Math.min(Tuning.LONGEST_RESERVATION_NANOS, 2 * lengthNanos);
+  }
+}

@@ -1,0 +1,31 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Call;
+import org.jspecify.annotations.Nullable;
+
+/** The requests with which a member is taking a key. */
+public final class Taking {
+  /** The owner whose lease the acquire is waiting out. */
+  @Nullable Member silentOwner;
+
+  /** An epoch that nobody serves any more, at which this member could stand in; or 0. */
+  long formerEpoch;
+
+  @Nullable Call acquire;
+  long acquiredNanos;
+  @Nullable Call claim;
+  long claimedNanos;
+
+  /** What the claim has taken of the budget for loads. */
+  long claimBytes;
+
+  public @Nullable Member silentOwner() {
+    return silentOwner;
+  }
+
+  /** Returns for how long the store has owed an answer to the claim; 0 if it owes none. */
+  public long claimAgeNanos(long nowNanos) {
+    return claim == null ? 0 : nowNanos - claimedNanos;
+  }
+}

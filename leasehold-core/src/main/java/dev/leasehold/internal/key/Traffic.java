@@ -1,0 +1,162 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.protocol.Timing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who has been calling for one key, as its owner sees it. Only keys that others call for have one.
+ *
+ * <p>Two rules find a better owner. A running majority vote notices within a dozen calls that a
+ * player has moved. Counts over a longer window notice a process that has the largest share but no
+ * majority.
+ */
+public final class Traffic {
+  /** What a move costs, in forwards. */
+  private static final int MOVE_COST = 12;
+
+  private static final int WINDOW_CALLS = 64;
+  private static final int TRACKED_CALLERS = 4;
+
+  private long candidate;
+  private int lead;
+
+  /**
+   * The lead that the candidate needs: the more others have called of late, the less a burst means.
+   */
+  private int bar;
+
+  /** Calls from others, halved each second. */
+  private int recentCalls;
+
+  private long halvedNanos;
+  private long windowNanos;
+  private int localCalls;
+  private int remoteCalls;
+  private int servedBefore;
+
+  /** The window's most frequent callers and their counts, in pairs, by Misra and Gries's method. */
+  private long @Nullable [] callers;
+
+  private boolean shared;
+
+  /** Calls since the window was full. */
+  private byte overtime;
+
+  public Traffic(int recentCalls, long nowNanos) {
+    this.recentCalls = recentCalls;
+    halvedNanos = nowNanos;
+    windowNanos = nowNanos;
+  }
+
+  public void local(int calls) {
+    lead = Math.max(0, lead - calls);
+    localCalls = (int) Math.min(Integer.MAX_VALUE / 4, (long) localCalls + calls);
+  }
+
+  /** Counts a call from another member, and returns whether that member should have the key. */
+  public boolean remote(long member, long nowNanos) {
+    long seconds = (nowNanos - halvedNanos) / Timing.SECOND_NANOS;
+    if (seconds > 0) {
+      int halvings = (int) Math.min(seconds, Integer.SIZE - 1);
+      recentCalls >>= halvings;
+      bar = MOVE_COST + ((bar - MOVE_COST) >> halvings);
+      halvedNanos = nowNanos;
+    }
+    if (lead == 0) {
+      candidate = member;
+      bar = MOVE_COST + recentCalls;
+    }
+    lead += member == candidate ? 1 : -1;
+    recentCalls++;
+    remoteCalls++;
+    shared |= remoteCalls > MOVE_COST && remoteCalls > localCalls;
+    long share = count(member);
+    boolean wonVote = member == candidate && lead >= bar;
+    return wonVote
+        || (windowIsFull(nowNanos)
+            && share >= 2L * localCalls + MOVE_COST
+            && share >= remoteCalls / 10);
+  }
+
+  /**
+   * Starts a new window if this one is over. If others made most of the key's calls in it, it
+   * returns their share of all that the owner served meanwhile; else 0.
+   *
+   * @param served the owner's count of others' calls on any key, the latest included
+   */
+  public double closeWindow(long nowNanos, int served) {
+    if (remoteCalls == 1) {
+      servedBefore = served - 1;
+    }
+    // The window stays open a little longer, until its most frequent caller is likely to have
+    // called.
+    if (!windowIsFull(nowNanos) || ++overtime < MOVE_COST) {
+      return 0;
+    }
+    shared = remoteCalls > localCalls;
+    double share =
+        remoteCalls > 2 * localCalls ? remoteCalls / (double) (served - servedBefore) : 0;
+    openWindow(nowNanos);
+    return share;
+  }
+
+  /** Forgets who has called, though not how much. */
+  public void startAgain(long nowNanos) {
+    lead = 0;
+    openWindow(nowNanos);
+  }
+
+  private void openWindow(long nowNanos) {
+    windowNanos = nowNanos;
+    localCalls = 0;
+    remoteCalls = 0;
+    overtime = 0;
+    callers = null;
+  }
+
+  /** How the running vote stands. */
+  public record Vote(long candidate, int lead, int bar) {}
+
+  public Vote vote() {
+    return new Vote(candidate, lead, bar);
+  }
+
+  public int recentCalls() {
+    return recentCalls;
+  }
+
+  /** Whether most of the key's calls come from other members. */
+  public boolean shared() {
+    return shared;
+  }
+
+  private boolean windowIsFull(long nowNanos) {
+    return remoteCalls >= WINDOW_CALLS && nowNanos - windowNanos >= Timing.SECOND_NANOS;
+  }
+
+  /** Returns a lower bound of the member's calls in this window. A quiet key keeps no counts. */
+  private long count(long member) {
+    if (remoteCalls < MOVE_COST) {
+      return 0;
+    }
+    if (callers == null) {
+      callers = new long[2 * TRACKED_CALLERS];
+    }
+    int free = -1;
+    for (int i = 0; i < callers.length; i += 2) {
+      if (callers[i] == member) {
+        return ++callers[i + 1];
+      } else if (callers[i + 1] == 0) {
+        free = i;
+      }
+    }
+    if (free >= 0) {
+      callers[free] = member;
+      return ++callers[free + 1];
+    }
+    for (int i = 1; i < callers.length; i += 2) {
+      callers[i]--;
+    }
+    return 0;
+  }
+}

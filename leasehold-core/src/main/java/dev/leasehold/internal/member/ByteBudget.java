@@ -1,0 +1,44 @@
+package dev.leasehold.internal.member;
+
+import java.util.ArrayDeque;
+
+/**
+ * Bounds the bytes of one kind of work that is under way. Work that finds no room waits in line.
+ * There is always room for one, so a value that is larger than the budget still gets through.
+ */
+public final class ByteBudget {
+  private final long limitBytes;
+  private final ArrayDeque<Runnable> line = new ArrayDeque<>();
+  private long usedBytes;
+
+  public ByteBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  public boolean hasRoom() {
+    return usedBytes < limitBytes;
+  }
+
+  public void take(long bytes) {
+    usedBytes += bytes;
+  }
+
+  public void giveBack(long bytes) {
+    usedBytes -= bytes;
+  }
+
+  /** Has {@link #startWaiting} run some work once there is room. */
+  public void await(Runnable start) {
+    line.add(start);
+  }
+
+  /** Starts the work that there is room for, and returns whether there was any. */
+  public boolean startWaiting() {
+    boolean any = false;
+    while (!line.isEmpty() && hasRoom()) {
+      any = true;
+      line.remove().run();
+    }
+    return any;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.leasehold.internal.member;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs user code beside the engine, one run at a time: code on large values, whose decoding would
+ * hold up every other call, and retries, whose first try may have hung the member that ran it. A
+ * run that hangs is left behind with its thread, and the next gets a new one.
+ */
+public final class SideThread {
+  private static final Logger LOG = LoggerFactory.getLogger(SideThread.class);
+
+  /** JSON of this size takes about a millisecond. */
+  private static final int LARGE_BYTES = 128 << 10;
+
+  /** Past this, no more are left behind, and the member reports that it is not live. */
+  private static final int MOST_HUNG_THREADS = 8;
+
+  /**
+   * One run of a request's code.
+   *
+   * @param wanted whether the call still waits for it
+   * @param then takes the effect, on the engine's thread
+   */
+  public record Run(
+      Key key,
+      RequestId id,
+      List<Value> inputs,
+      Supplier<Effect> code,
+      BooleanSupplier wanted,
+      Consumer<Effect> then) {}
+
+  private final Context context;
+  private final Timer watch = Timer.of(unused -> hung());
+
+  /** The limits on calls and jobs bound these. */
+  private final Deque<Run> waiting = new ArrayDeque<>();
+
+  private final List<Run> hung = new ArrayList<>();
+  private @Nullable Run running;
+  private volatile boolean exhausted;
+
+  public SideThread(Context context) {
+    this.context = context;
+  }
+
+  /** Returns threads for one member, which exist only while they have work. */
+  public static Executor newThreads() {
+    return new ThreadPoolExecutor(
+        0,
+        Integer.MAX_VALUE,
+        10,
+        TimeUnit.SECONDS,
+        new SynchronousQueue<>(),
+        new DefaultThreadFactory("leasehold-side", true));
+  }
+
+  /** Whether code on so many bytes is too slow for the engine's thread. */
+  public static boolean isLarge(long inputBytes) {
+    return inputBytes >= LARGE_BYTES;
+  }
+
+  /** Whether this request's code is still running from an earlier try, and must not run again. */
+  private boolean hangs(RequestId id) {
+    for (Run run : hung) {
+      if (run.id.equals(id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Queues a run.
+   *
+   * @param urgent whether it goes first, since it holds keys that others have lent
+   */
+  public void run(Run run, boolean urgent) {
+    if (urgent) {
+      waiting.addFirst(run);
+    } else {
+      waiting.addLast(run);
+    }
+    startNext();
+  }
+
+  private void startNext() {
+    while (running == null && !exhausted && !waiting.isEmpty()) {
+      Run run = waiting.remove();
+      if (!run.wanted.getAsBoolean()) {
+        continue;
+      }
+      running = run;
+      if (hangs(run.id)) {
+        context.env.execute(() -> ended(run, Effect.failed(describe(run), run.inputs)));
+        return;
+      }
+      context.timers.set(watch, context.now() + Tuning.HUNG_NANOS);
+      context
+          .settings
+          .sideThreads()
+          .execute(
+              () -> {
+                Effect effect = run.code.get();
+                context.env.execute(() -> ended(run, effect));
+              });
+    }
+    while (!waiting.isEmpty() && !waiting.element().wanted.getAsBoolean()) {
+      waiting.remove();
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two tries of one request are two runs.
+  private void ended(Run run, Effect effect) {
+    if (context.isAbandoned()) {
+      return;
+    }
+    if (run == running) {
+      running = null;
+      context.timers.cancel(watch);
+    }
+    hung.removeIf(each -> each == run);
+    exhausted = hung.size() >= MOST_HUNG_THREADS;
+    startNext();
+    if (run.wanted.getAsBoolean()) {
+      run.then.accept(effect);
+    }
+  }
+
+  private void hung() {
+    Run run = Objects.requireNonNull(running);
+    LOG.error("{}. Its thread is left behind, and its retries here fail", describe(run));
+    hung.add(run);
+    exhausted = hung.size() >= MOST_HUNG_THREADS;
+    running = null;
+    startNext();
+  }
+
+  private static String describe(Run run) {
+    return "The function of request " + run.id + " on " + run.key + " does not return";
+  }
+
+  /** Whether so many runs hang that no more are started. Any thread may ask. */
+  public boolean isExhausted() {
+    return exhausted;
+  }
+}

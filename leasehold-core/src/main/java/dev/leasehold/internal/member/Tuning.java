@@ -1,0 +1,133 @@
+package dev.leasehold.internal.member;
+
+import dev.leasehold.internal.lease.LeaseKeeper;
+import dev.leasehold.internal.protocol.Timing;
+
+/**
+ * Every time that a member's engine waits for. Safety rests on none of them: those that it does
+ * rest on are in {@link Timing}.
+ */
+public final class Tuning {
+  private static final long MS = Timing.MILLISECOND_NANOS;
+
+  // Peers. Each of these grows by Peers.slownessNanos() where it waits for an answer.
+
+  /** A peer that owes an answer and has said nothing for this long is pinged. */
+  public static final long PING_NANOS = 40 * MS;
+
+  public static final long LONGEST_PING_GAP_NANOS = 500 * MS;
+
+  /** One that stays quiet for this long is silent: its callers wait for its lease to end. */
+  public static final long SILENT_NANOS = 300 * MS;
+
+  /** The most that one late pong adds to the estimate of a round trip. */
+  public static final long LONGEST_ROUND_TRIP_NANOS = 400 * MS;
+
+  /** A call that a living owner has not answered by now was probably lost. */
+  public static final long RESEND_NANOS = 1000 * MS;
+
+  /** How long a message that only tidies up waits for a call to travel with. */
+  public static final long RIDER_NANOS = 1000 * MS;
+
+  // Calls.
+
+  /** The owner drops a call this long before its deadline, so the caller hears "not applied". */
+  public static final long ANSWER_NANOS = 60 * MS;
+
+  /** The first pause before a call is tried again. It doubles up to the longest. */
+  public static final long FIRST_PAUSE_NANOS = 5 * MS;
+
+  public static final long LONGEST_PAUSE_NANOS = 100 * MS;
+
+  /** A read that its owner has not answered by now goes to the store as well. */
+  public static final long DIRECT_READ_NANOS = 100 * MS;
+
+  /** A request id of this age has had time to be tried before, and to time out. */
+  public static final long RETRY_AGE_MILLIS = 1000;
+
+  /** Calls stand in a queue if even the quickest took this much longer than it usually does. */
+  public static final long STANDING_QUEUE_NANOS = 150 * MS;
+
+  /** How often admission looks for a standing queue. */
+  public static final long ADMISSION_ROUND_NANOS = 250 * MS;
+
+  // Keys.
+
+  /** How long other writers wait for a caller that runs a lambda. It adapts between these. */
+  public static final long SHORTEST_RESERVATION_NANOS = 20 * MS;
+
+  public static final long LONGEST_RESERVATION_NANOS = 320 * MS;
+
+  /** How long loans and reservations may hold a key before the writes behind them pass. */
+  public static final long HOLDERS_TURN_NANOS = 5 * MS;
+
+  /** A key with many borrowers refuses more once the first has waited this long. */
+  public static final long BACKED_UP_NANOS = 50 * MS;
+
+  /** A lender takes its key back from a borrower that is quiet for this long. */
+  public static final long QUIET_BORROWER_NANOS = 100 * MS;
+
+  /** A borrower that still talks gets longer, so that a slow store does not fence every loan. */
+  public static final long LONGEST_LOAN_NANOS = 1000 * MS;
+
+  /** How long a transaction keeps the keys that it has while it waits for the next. */
+  public static final long NEXT_KEY_NANOS = 200 * MS;
+
+  /** How long it keeps them in all. The rest of the longest loan is for the commit. */
+  public static final long ALL_KEYS_NANOS = 666 * MS;
+
+  /** A directory or a store that takes this long is in trouble, and so is not counted on. */
+  public static final long SLOW_SERVER_NANOS = 500 * MS;
+
+  /** A claim or commit this late, longer than an election, costs the key if another wants it. */
+  public static final long STUCK_STORE_NANOS = 2000 * MS;
+
+  /** How long a member asks for no keys after a slow claim or commit. */
+  public static final long UNHEALTHY_NANOS = 5000 * MS;
+
+  /** How long a key that nobody is waiting for is still pursued. It outlasts a recall. */
+  public static final long ABANDON_NANOS = 10_000 * MS;
+
+  // Placement.
+
+  /**
+   * Keys that move or are taken with no call waiting do so together, at these multiples of the wall
+   * clock. Their grants then share the directory's log entries.
+   */
+  public static final long ROUND_MILLIS = 50;
+
+  /** A lease that has gone this long without a renewal shows that the coordinator is away. */
+  public static final long STALE_LEASE_NANOS = 1200 * MS;
+
+  /** A key with no value is given up once it has not been used for this long. */
+  public static final long ABSENT_IDLE_NANOS = 10_000 * MS;
+
+  /** How long eviction takes to go round the keys unpressed. An idle key goes within four. */
+  public static final long IDLE_ROUND_NANOS = 600_000 * MS;
+
+  // The member.
+
+  /** Code that has run for this long, or an engine that is this late, is taken to hang. */
+  public static final long HUNG_NANOS = 4000 * MS;
+
+  /** How long a closing member goes on with other members' calls. */
+  public static final long LEAVING_NANOS = 1000 * MS;
+
+  static {
+    ascending(PING_NANOS, QUIET_BORROWER_NANOS, SILENT_NANOS, RESEND_NANOS, Timing.LEASE_NANOS);
+    ascending(Timing.SHOW_OLD_VALUE_MILLIS * MS, DIRECT_READ_NANOS, SILENT_NANOS);
+    ascending(HOLDERS_TURN_NANOS, SHORTEST_RESERVATION_NANOS, LONGEST_RESERVATION_NANOS);
+    ascending(NEXT_KEY_NANOS, ALL_KEYS_NANOS, LONGEST_LOAN_NANOS, STUCK_STORE_NANOS);
+    ascending(SLOW_SERVER_NANOS, STUCK_STORE_NANOS, UNHEALTHY_NANOS, ABANDON_NANOS);
+    ascending(2 * LeaseKeeper.RENEWAL_NANOS, STALE_LEASE_NANOS, Timing.LEASE_NANOS, HUNG_NANOS);
+    ascending(FIRST_PAUSE_NANOS, LONGEST_PAUSE_NANOS, STANDING_QUEUE_NANOS, ADMISSION_ROUND_NANOS);
+  }
+
+  private Tuning() {}
+
+  private static void ascending(long... nanos) {
+    for (int i = 1; i < nanos.length; i++) {
+      Invariant.check(nanos[i - 1] < nanos[i], "the engine's times are in order");
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.leasehold.internal.owner;
+
+import dev.leasehold.internal.key.Batch;
+import dev.leasehold.internal.key.Committer;
+import dev.leasehold.internal.key.Draft;
+import dev.leasehold.internal.key.Job;
+import dev.leasehold.internal.key.Jobs;
+import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.receipt.ArchiveCache;
+import dev.leasehold.internal.receipt.Receipts;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Store;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a request that has run before from its receipt, in a key's row or the store's archive.
+ */
+final class Repeats {
+  private final Context context;
+  private final Jobs jobs;
+  private final Committer committer;
+
+  Repeats(Context context, Jobs jobs, Committer committer) {
+    this.context = context;
+    this.jobs = jobs;
+    this.committer = committer;
+  }
+
+  /**
+   * Returns true if the request has certainly never run. Otherwise it deals with the job itself.
+   */
+  boolean isFirstRun(Job job, Stamp stamp, List<Draft> drafts, @Nullable KeyState state) {
+    if (job.archived != null) {
+      // The commit that stored it may be so new that its owner still shows the value from before.
+      // A commit of our own lands only once no owner does.
+      committer.add(job, Receipts.replay(stamp, job.archived, drafts.get(0).value), 0, state);
+      return false;
+    }
+    for (int i = 0; i < drafts.size(); i++) {
+      Receipt receipt = drafts.get(i).ledger.find(stamp.id());
+      if (receipt != null) {
+        replay(job, Receipts.replay(stamp, receipt, drafts.get(i).value), state);
+        return false;
+      }
+    }
+    long wallMillis = context.env.clock().wallMillis();
+    for (int i = 0; i < drafts.size(); i++) {
+      if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
+        lookUp(job, stamp, drafts.get(i), state);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The receipt may be as uncommitted as the state that it came with. */
+  private void replay(Job job, Result result, @Nullable KeyState state) {
+    Batch newest = state == null ? null : state.open() != null ? state.open() : state.sent();
+    if (newest == null) {
+      jobs.answer(job, result);
+    } else {
+      jobs.answerAfter(newest, job, result);
+    }
+  }
+
+  private void lookUp(Job job, Stamp stamp, Draft draft, @Nullable KeyState state) {
+    if (state != null) {
+      // A loan or a rest would replace the ledger, and void the look-up.
+      jobs.hold(job, state);
+    }
+    ArchiveCache archive = draft.ledger.archive();
+    long mark = archive.mark();
+    Consumer<Store.Lookup> then =
+        found -> {
+          if (context.isAbandoned()) {
+            return;
+          }
+          job.onAnswer = null;
+          job.archived = found.receipt();
+          long wallMillis = context.env.clock().wallMillis();
+          if (job.archived != null) {
+            jobs.resume(job);
+          } else if (Receipts.isTooLate(stamp, found, wallMillis, context.retentionMillis())) {
+            jobs.answer(job, Result.Plain.FORGOTTEN);
+          } else {
+            archive.noteAbsent(stamp.id(), mark);
+            jobs.resume(job);
+          }
+        };
+    job.onAnswer = context.store().findReceipt(draft.key, stamp.id(), then)::cancel;
+  }
+}

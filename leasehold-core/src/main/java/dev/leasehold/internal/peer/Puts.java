@@ -1,0 +1,88 @@
+package dev.leasehold.internal.peer;
+
+import dev.leasehold.Codec;
+import dev.leasehold.internal.value.Logic;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's {@code put} and {@code compareAndSet}, as procedures that every member has. Their names
+ * hold the codec's model, so only an owner that keeps the same fields as the caller runs them. Any
+ * other owner lacks the procedure, and the caller then runs it.
+ */
+public final class Puts {
+  private static final Value YES = Value.of(new byte[] {1});
+  private static final Value NO = Value.of(new byte[] {0});
+
+  /** Null if the codec's model cannot be told. */
+  public final @Nullable Signature put;
+
+  public final @Nullable Signature compareAndSet;
+  private final Codec<?> codec;
+
+  public Puts(Codec<?> codec) {
+    this.codec = codec;
+    long model = Value.model(codec);
+    put = signature("=set ", model);
+    compareAndSet = signature("=compareAndSet ", model);
+  }
+
+  private static @Nullable Signature signature(String name, long model) {
+    return model == 0
+        ? null
+        : new Signature(name + Long.toHexString(model), 0, Signature.Kind.UNSTATED);
+  }
+
+  /** Whether a signature is one of this table's. */
+  public boolean has(Signature signature) {
+    return signature.kind() == Signature.Kind.UNSTATED
+        && (is(put, signature) || is(compareAndSet, signature));
+  }
+
+  private static boolean is(@Nullable Signature own, Signature other) {
+    return own != null && own.name().equals(other.name());
+  }
+
+  /** Returns the code for a signature that this table {@linkplain #has has}. */
+  public Logic logic(Signature signature, Value argument) {
+    return is(put, signature) ? putting(argument) : comparing(argument);
+  }
+
+  public static Logic putting(Value value) {
+    return cells -> {
+      cells.put(0, value);
+      return Value.ABSENT;
+    };
+  }
+
+  /** Returns the argument of a {@code compareAndSet}. */
+  public static Value pair(Value expected, Value value) {
+    return Value.of(
+        Wire.toBytes(
+            out -> {
+              Value.put(out, expected);
+              Value.put(out, value);
+            }));
+  }
+
+  public Logic comparing(Value pair) {
+    return cells -> {
+      ByteBuf in = Unpooled.wrappedBuffer(Objects.requireNonNull(pair.bytes()));
+      if (!cells.value(0).matches(codec, Value.get(in))) {
+        return NO;
+      }
+      cells.put(0, Value.get(in));
+      return YES;
+    };
+  }
+
+  /** Reads the result of a {@code compareAndSet}. */
+  public static boolean wasSet(Value result) {
+    return Arrays.equals(result.bytes(), YES.bytes());
+  }
+}

@@ -1,0 +1,89 @@
+package dev.leasehold.internal.placement;
+
+import dev.leasehold.internal.cluster.Hints;
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.key.Ownership;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides which keys that were read from the store are worth taking. A key is taken, behind the
+ * call, on its second read; or on its first if the table's keys tend to be used again. So a key
+ * that is read once, or has no value, costs the directory nothing and the store no write.
+ */
+public final class ColdKeys {
+  /** One key in this many always waits for its second use, to show how often that comes. */
+  private static final int SAMPLED = 16;
+
+  /** A small table is not worth learning, and all its keys are taken at once. */
+  private static final int UNSAMPLED_READS = 1024;
+
+  private static final int MOST_PER_ROUND = 4096;
+
+  private final Context context;
+  private final OwnedKeys keys;
+  private final Ownership ownership;
+  private final Hints hints;
+  private final Rounds rounds;
+  private final List<Key> wanted = new ArrayList<>();
+  private long firstReads;
+
+  public ColdKeys(Context context, OwnedKeys keys, Ownership ownership, Hints hints) {
+    this.context = context;
+    this.keys = keys;
+    this.ownership = ownership;
+    this.hints = hints;
+    rounds = new Rounds(context, this::takeWanted);
+  }
+
+  /** Hears that a key with no known owner was read from the store. */
+  public void read(Key key, OwnedTable table, boolean present) {
+    if (usedAgain(key, table)) {
+      want(key);
+      return;
+    }
+    boolean sampled = present && ++firstReads > UNSAMPLED_READS && isSample(key);
+    if (present && !sampled && table.reused.isLikely()) {
+      want(key);
+      return;
+    }
+    hints.markRead(key, sampled);
+    if (sampled) {
+      table.reused.tried();
+    }
+  }
+
+  /** Hears of another call on a key with no known owner, and returns whether it was read before. */
+  public boolean usedAgain(Key key, OwnedTable table) {
+    Hints.Mark mark = hints.takeMark(key);
+    if (mark == Hints.Mark.SAMPLED) {
+      table.reused.succeeded();
+    }
+    return mark != Hints.Mark.NONE;
+  }
+
+  private static boolean isSample(Key key) {
+    return Math.floorMod((key.hashCode() * 0x9E3779B9) >> 16, SAMPLED) == 0;
+  }
+
+  private void want(Key key) {
+    if (wanted.size() < MOST_PER_ROUND) {
+      wanted.add(key);
+      rounds.joinNext();
+    }
+  }
+
+  private void takeWanted() {
+    if (context.hearsCoordinator(context.now())) {
+      for (Key key : wanted) {
+        if (keys.get(key) == null && hints.uses(key) < 0) {
+          ownership.take(key, null);
+        }
+      }
+    }
+    wanted.clear();
+  }
+}

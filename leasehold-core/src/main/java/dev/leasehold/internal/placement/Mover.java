@@ -1,0 +1,211 @@
+package dev.leasehold.internal.placement;
+
+import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.inspect.Departure.Reason;
+import dev.leasehold.internal.key.Agenda;
+import dev.leasehold.internal.key.Batch;
+import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.Ownership;
+import dev.leasehold.internal.key.Taking;
+import dev.leasehold.internal.key.Traffic;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.Key;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a key is better off with another member: for its traffic, for load, or for health.
+ * No key moves while either member is out of touch with the coordinator.
+ */
+public final class Mover {
+  /** Below this many calls a second, a member's load is not worth evening out. */
+  private static final int BUSY_LOAD = 1000;
+
+  private static final int BACKLOG_JOBS = 500;
+  private static final int QUEUED_LOANS = 3;
+  private static final int MAX_SHED_KEYS_PER_SECOND = 200;
+
+  private final Context context;
+  private final OwnedKeys keys;
+  private final Agenda agenda;
+  private final Ownership ownership;
+  private final Rounds rounds;
+
+  /** The keys that leave in the next round, and for whom. */
+  private final Map<Key, Member> earned = new LinkedHashMap<>();
+
+  private long secondNanos;
+
+  /** Others' calls, counted as each key's traffic counts them. It may wrap. */
+  private int served;
+
+  private int servedBefore;
+  private int load;
+  private int shedLoad;
+  private int shedKeys;
+  private long unhealthyUntilNanos;
+
+  public Mover(Context context, OwnedKeys keys, Agenda agenda, Ownership ownership) {
+    this.context = context;
+    this.keys = keys;
+    this.agenda = agenda;
+    this.ownership = ownership;
+    rounds = new Rounds(context, this::handOverEarned);
+  }
+
+  /** Returns the calls a second that this member serves for others. */
+  public int load(long nowNanos) {
+    if (nowNanos - secondNanos >= Timing.SECOND_NANOS) {
+      load = (int) ((served - servedBefore) * Timing.SECOND_NANOS / (nowNanos - secondNanos));
+      servedBefore = served;
+      secondNanos = nowNanos;
+      shedLoad = 0;
+      shedKeys = 0;
+    }
+    return load;
+  }
+
+  /** Whether this member could take a key now: it hears the coordinator, and the store is quick. */
+  public boolean canTakeKeys(long nowNanos) {
+    return nowNanos >= unhealthyUntilNanos && context.hearsCoordinator(nowNanos);
+  }
+
+  /** Counts another member's call, and arranges to hand it the key if it should have it. */
+  public void called(Entry entry, Address from, PeerMessage.Forward forward, long nowNanos) {
+    Reason reason = reasonToMove(entry, forward, nowNanos);
+    if (reason == null || entry.standsIn() || !context.hearsCoordinator(nowNanos)) {
+      return;
+    }
+    Key key = forward.key();
+    Member caller = new Member(forward.fromMember(), from);
+    // One that is earned again before its round is too busy to wait for it.
+    if (reason == Reason.TRAFFIC && earned.putIfAbsent(key, caller) == null) {
+      rounds.joinNext();
+      return;
+    }
+    earned.remove(key);
+    bequeath(key, entry, caller, reason);
+  }
+
+  private void bequeath(Key key, Entry entry, Member heir, Reason reason) {
+    agenda.open(key, keys.table(key.table()), entry).bequeath(heir, reason);
+  }
+
+  private @Nullable Reason reasonToMove(Entry entry, PeerMessage.Forward forward, long nowNanos) {
+    Traffic traffic = entry.traffic;
+    if (traffic == null) {
+      traffic = new Traffic(0, nowNanos);
+      entry.traffic = traffic;
+    }
+    entry.addCredit(1);
+    entry.takeUses();
+    boolean won = traffic.remote(forward.fromMember(), nowNanos);
+    // A rate of its own would be over another stretch than the load, and after a pause far lower.
+    int rate = (int) (load(nowNanos) * traffic.closeWindow(nowNanos, ++served));
+    boolean behind = isBehind(entry);
+    if (behind) {
+      traffic.startAgain(nowNanos);
+    }
+    if (!forward.wantsKey()) {
+      return null;
+    }
+    return switch (context.settings.movePolicy()) {
+      case ALWAYS_MOVE -> Reason.ALWAYS_MOVE;
+      case NEVER_MOVE -> null;
+      case ADAPTIVE ->
+          behind
+              ? null
+              : won ? Reason.TRAFFIC : rate > 0 && sheds(rate, forward.load()) ? Reason.LOAD : null;
+    };
+  }
+
+  /**
+   * Calls that have been held up come in long runs from one member, and a busy owner makes few of
+   * its own, so they say nothing about where a key belongs. A move would also send them all again.
+   */
+  private static boolean isBehind(Entry entry) {
+    KeyState state = entry.state();
+    return !entry.loaded() || (state != null && state.queue.size() > BACKLOG_JOBS);
+  }
+
+  /**
+   * A transaction that the owner lacks borrows the key for a commit of its own. Once such loans
+   * queue, the key goes to a member that has the procedure, where they share commits again.
+   */
+  public void lacksProcedure(
+      Entry entry, Address from, PeerMessage.Forward forward, long nowNanos) {
+    KeyState state = entry.state();
+    if (forward.wantsKey()
+        && state != null
+        && state.queue.borrowers() >= QUEUED_LOANS
+        && context.settings.movePolicy() != MovePolicy.NEVER_MOVE) {
+      state.bequeath(new Member(forward.fromMember(), from), Reason.NO_PROCEDURE);
+    } else if (forward.ask() instanceof Ask.Run run && run.keys().size() > 1) {
+      // One thread's transactions queue at their caller, and loans are not counted as traffic.
+      called(entry, from, forward, nowNanos);
+    }
+  }
+
+  /** A key is shed only if the caller would still be the less busy, so it does not come back. */
+  private boolean sheds(int rate, int callerLoad) {
+    long remaining = (long) load - shedLoad - rate;
+    boolean sheds =
+        load > BUSY_LOAD
+            && shedKeys < MAX_SHED_KEYS_PER_SECOND
+            && shedLoad < load / 4
+            && remaining > callerLoad * 3L / 2 + rate;
+    if (sheds) {
+      shedLoad += rate;
+      shedKeys++;
+    }
+    return sheds;
+  }
+
+  private void handOverEarned() {
+    earned.forEach(
+        (key, heir) -> {
+          Entry entry = keys.get(key);
+          if (entry != null && entry.loaded()) {
+            bequeath(key, entry, heir, Reason.TRAFFIC);
+          }
+        });
+    earned.clear();
+  }
+
+  /**
+   * Hands over a key whose claim or commit is stuck, since only this member's link may be at fault.
+   * If the shard itself is down, the heir gets stuck too, and soon nobody wants the key.
+   */
+  public void timeOut(KeyState state, long nowNanos) {
+    Batch sent = state.sent();
+    Taking taking = state.taking();
+    long waitedNanos =
+        sent != null
+            ? nowNanos - sent.sentNanos()
+            : taking == null ? 0 : taking.claimAgeNanos(nowNanos);
+    if (waitedNanos < Tuning.SLOW_SERVER_NANOS) {
+      if (sent != null) {
+        agenda.lookBy(state, sent.sentNanos() + Tuning.SLOW_SERVER_NANOS);
+      }
+      return;
+    }
+    unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
+    agenda.lookBy(state, nowNanos + Tuning.SLOW_SERVER_NANOS / 2);
+    if (waitedNanos > Tuning.STUCK_STORE_NANOS) {
+      state
+          .jobs()
+          .filter(job -> job.forward.wantsKey() && !context.isSelf(job.from))
+          .findFirst()
+          .ifPresent(job -> ownership.handOver(state, job.caller(), Reason.STUCK_STORE));
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.leasehold.internal.runtime;
+
+import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.api.CallsInFlight;
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.owner.Host;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Store;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a member's {@link Engine} through its life: it keeps it in line with the newest lease,
+ * replaces it after a turn has thrown, and drains it when the member closes.
+ */
+final class Supervisor implements Actor {
+  private record Joined(Lease lease, Layout layout) {}
+
+  /** One step of closing: what it waits for, for how long at most, and what comes next. */
+  private record Drain(BooleanSupplier drained, long limitNanos, Runnable then) {}
+
+  private final Env env;
+  private final MemberSettings settings;
+  private final Counters counters;
+  private final OwnedKeys keys;
+  private final CallsInFlight calls;
+  private volatile Engine engine;
+  private volatile @Nullable Joined joined;
+  private @Nullable Supplier<Store> store;
+  private @Nullable Runnable closed;
+  private @Nullable Drain drain;
+  private boolean broken;
+
+  Supervisor(
+      Env env, MemberSettings settings, Counters counters, OwnedKeys keys, CallsInFlight calls) {
+    this.env = env;
+    this.settings = settings;
+    this.counters = counters;
+    this.keys = keys;
+    this.calls = calls;
+    engine = newEngine();
+  }
+
+  private Engine newEngine() {
+    return new Engine(new Context(env, settings, counters), keys, calls::callersKeepUp);
+  }
+
+  /** Hears that a turn has thrown. It allocates nothing, since memory may be what was lacking. */
+  void failed() {
+    broken = true;
+    engine.context.abandon();
+  }
+
+  /** Returns the engine, after replacing one that has failed. If that throws, it is tried again. */
+  Engine engine() {
+    if (broken) {
+      keys.clear();
+      calls.abandon(Long.MAX_VALUE, "An internal error ended the call");
+      engine = newEngine();
+      if (store != null) {
+        engine.context.use(store.get());
+      }
+      broken = false;
+      if (closed != null) {
+        close(closed);
+      }
+      enter();
+    }
+    return engine;
+  }
+
+  Store bundledStore(Layout layout) {
+    return engine.bundledStore(layout);
+  }
+
+  void use(Supplier<Store> opened) {
+    store = opened;
+    engine().context.use(opened.get());
+    enter();
+  }
+
+  /** Any thread may call it. */
+  void joined(Lease lease, Layout layout) {
+    joined = new Joined(lease, layout);
+    leaseChanged();
+  }
+
+  /** Any thread may call it. */
+  void leaseChanged() {
+    env.execute(this::enter);
+  }
+
+  private void enter() {
+    Joined current = joined;
+    Context context = engine().context;
+    if (current == null || current.lease.ended() || !context.hasStore()) {
+      engine.left();
+    } else if (!context.joined() || context.incarnation().lease() != current.lease) {
+      engine.joined(current.lease, current.layout);
+    }
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    engine().receive(from, message);
+  }
+
+  @Override
+  public void disconnected(Address peer) {
+    engine().disconnected(peer);
+  }
+
+  @Override
+  public long endTurn() {
+    long nextNanos = engine().endTurn();
+    if (drain == null) {
+      return nextNanos;
+    }
+    long nowNanos = engine.context.now();
+    if (nowNanos < drain.limitNanos && !drain.drained.getAsBoolean()) {
+      // A caller that gives up tells the engine nothing.
+      return Math.min(nextNanos, nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS);
+    }
+    Runnable then = drain.then;
+    drain = null;
+    then.run();
+    return nowNanos;
+  }
+
+  /**
+   * Finishes this process's calls while still serving others, then the others' calls while taking
+   * no more, and then drops every key.
+   */
+  void close(Runnable done) {
+    closed = done;
+    Host host = engine().router.host;
+    Runnable dropKeys =
+        () -> {
+          engine.left();
+          drain(() -> true, 0, done);
+        };
+    drain(
+        calls::areAllAnswered,
+        settings.timeoutNanos(),
+        () -> {
+          host.leave();
+          drain(() -> !host.hasJobs(), Tuning.LEAVING_NANOS, dropKeys);
+        });
+  }
+
+  private void drain(BooleanSupplier drained, long limitNanos, Runnable then) {
+    drain = new Drain(drained, engine.context.now() + limitNanos, then);
+  }
+
+  /**
+   * Says what keeps the member from working, or returns null if nothing does. Any thread may ask.
+   */
+  @Nullable String hang() {
+    Engine current = engine;
+    if (current.router.sideThread.isExhausted()) {
+      return "too many of its functions have never returned";
+    }
+    if (env.clock().nanos() - current.context.stepDueNanos() < Tuning.HUNG_NANOS) {
+      return null;
+    }
+    Object running = current.context.running;
+    return running == null
+        ? "its engine has done nothing for seconds; it may have no CPU, or a callback may block it"
+        : running + " has not returned for seconds";
+  }
+}

@@ -1,0 +1,125 @@
+package dev.leasehold.internal.txn;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.cluster.Peers;
+import dev.leasehold.internal.key.Agenda;
+import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.Job;
+import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.Ownership;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Loan;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
+import org.jspecify.annotations.Nullable;
+
+/** Lends owned keys to transactions, holding their reads and writes back until each loan ends. */
+public final class Lender {
+  /** A larger value is not lent ahead, since it is sent again with each redirect. */
+  private static final int MAX_LENT_AHEAD_BYTES = 64 << 10;
+
+  private static final int BACKED_UP_BORROWERS = 16;
+
+  private final Context context;
+  private final OwnedKeys keys;
+  private final Agenda agenda;
+  private final Ownership ownership;
+  private final Peers peers;
+
+  public Lender(Context context, OwnedKeys keys, Agenda agenda, Ownership ownership, Peers peers) {
+    this.context = context;
+    this.keys = keys;
+    this.agenda = agenda;
+    this.ownership = ownership;
+    this.peers = peers;
+  }
+
+  /** Whether nothing that is under way keeps a key from being lent. */
+  public static boolean canLend(KeyState state) {
+    return state.isClean() && !state.queue.hasJobsAway();
+  }
+
+  /** A key is lent once for each commit, so its queue can grow while all else is idle. */
+  public static boolean refuses(KeyState state, long nowNanos) {
+    Job first = state.queue.first();
+    return state.entry.standsIn()
+        || (state.queue.borrowers() > BACKED_UP_BORROWERS
+            && first != null
+            && nowNanos - first.queuedNanos > Tuning.BACKED_UP_NANOS);
+  }
+
+  public Loan lend(KeyState state, Address borrower) {
+    Entry entry = state.entry;
+    KeyState.Lent lent = new KeyState.Lent(context.nextNumber(), borrower, context.now());
+    state.lend(lent);
+    agenda.lookBy(state, lent.sinceNanos() + Tuning.PING_NANOS);
+    context.count(Counters.Counter.LOANS);
+    Row row = state.draft().ledger.row(entry.version(), entry.committed());
+    return new Loan(state.key, entry.epoch(), lent.loan(), row);
+  }
+
+  /** Lends a key to a transaction that is about to be forwarded, if that needs no waiting. */
+  public @Nullable Loan lendAhead(Key key, Address borrower) {
+    Entry entry = keys.get(key);
+    if (entry == null || !entry.loaded()) {
+      return null;
+    }
+    entry.used();
+    KeyState state = entry.state();
+    return (state != null && !state.isIdle()) || entry.committed().size() > MAX_LENT_AHEAD_BYTES
+        ? null
+        : lend(agenda.open(key, keys.table(key.table()), entry), borrower);
+  }
+
+  public void ended(PeerMessage.LoanEnd end) {
+    Entry entry = keys.get(end.key());
+    KeyState state = entry == null ? null : entry.state();
+    KeyState.Lent lent = state == null ? null : state.lent();
+    if (state == null
+        || lent == null
+        || state.entry.epoch() != end.epoch()
+        || lent.loan() != end.loan()) {
+      return;
+    }
+    if (end.inDoubt()) {
+      ownership.fence(state);
+      return;
+    }
+    Row row = end.committed();
+    state.endLoan(row != null, context.now());
+    if (row == null) {
+      state.entry.publish(state.entry.committed());
+    } else {
+      keys.publish(state, row);
+    }
+    agenda.wake(state);
+  }
+
+  /**
+   * Takes back a key whose borrower has gone quiet. Its commit may land yet, so the key is fenced.
+   * That voids all that shares the commit, so a borrower gets longer while all peers are slow.
+   */
+  public void timeOut(KeyState state, long nowNanos) {
+    KeyState.Lent lent = state.lent();
+    if (lent == null) {
+      return;
+    }
+    long quietNanos =
+        context.isSelf(lent.borrower())
+            ? 0
+            : peers.probe(peers.at(lent.borrower()), lent.sinceNanos(), nowNanos);
+    long leftNanos =
+        Math.min(
+            Tuning.QUIET_BORROWER_NANOS + peers.slownessNanos(nowNanos) - quietNanos,
+            lent.sinceNanos() + Tuning.LONGEST_LOAN_NANOS - nowNanos);
+    if (leftNanos <= 0) {
+      ownership.fence(state);
+    } else {
+      agenda.lookBy(state, nowNanos + Math.min(leftNanos, Tuning.PING_NANOS / 2));
+    }
+  }
+}
