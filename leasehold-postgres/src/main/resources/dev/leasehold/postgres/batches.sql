@@ -22,6 +22,36 @@ CREATE FUNCTION leasehold.erased(request bytea, receipt bytea) RETURNS bytea LAN
 AS $$ SELECT request || '\x808080808020'::bytea
   || substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 1) || '\x00'::bytea $$;
 
+-- Raises a key's epoch and returns its row, which it makes if there is none. It returns no row if the
+-- epoch is no higher than a purged one. The caller shares the lock that a purge takes.
+CREATE FUNCTION leasehold.claim(wanted bytea, new_epoch bigint, purged leasehold.store)
+RETURNS leasehold.rows LANGUAGE plpgsql
+AS $$
+DECLARE
+  stored leasehold.rows;
+BEGIN
+  LOOP
+    UPDATE leasehold.rows r SET
+      epoch = greatest(epoch, new_epoch),
+      empty_since_millis = CASE WHEN value IS NULL
+        THEN greatest(leasehold.now_millis(), empty_since_millis) END
+    WHERE key = wanted
+      AND r.era >= (SELECT n.era FROM leasehold.rows n WHERE key = wanted ORDER BY n.era DESC LIMIT 1)
+    RETURNING * INTO stored;
+    EXIT WHEN FOUND OR new_epoch <= purged.purged_epoch;
+    INSERT INTO leasehold.rows (key, epoch, version, empty_since_millis)
+      VALUES (wanted, new_epoch, purged.purged_version, leasehold.now_millis())
+      ON CONFLICT DO NOTHING RETURNING * INTO stored;
+    CONTINUE WHEN NOT FOUND;
+    -- Another process may have made the row, and written it into its next era, since the update.
+    IF EXISTS (SELECT FROM leasehold.rows r WHERE key = wanted AND r.era > stored.version >> 7) THEN
+      RAISE serialization_failure USING MESSAGE = 'Two processes made a row at the same time.';
+    END IF;
+    EXIT;
+  END LOOP;
+  RETURN stored;
+END $$;
+
 -- Runs steps in the order given, and answers for each commit L (landed now), E (landed earlier)
 -- or F (failed). A step with no ledger only locks and checks its row: a commit of several keys
 -- does that to all of them before it writes any. Every batch takes its locks in the order of its
@@ -49,7 +79,7 @@ BEGIN
   LOOP
     IF step.ledger IS NOT NULL THEN
       CONTINUE WHEN outcomes[step.n] <> 'L';
-      UPDATE leasehold.rows SET
+      UPDATE leasehold.rows r SET
         version = step.version,
         newest_request_millis = step.newest_request,
         commit_member = members[step.n],
@@ -59,11 +89,12 @@ BEGIN
         show_old_millis = show_olds[step.n],
         ledger = step.ledger,
         value = step.value
-      WHERE key = step.key AND epoch = step.epoch AND version = step.version - 1;
+      WHERE key = step.key AND r.era = (step.version - 1) >> 7
+        AND epoch = step.epoch AND version = step.version - 1;
       CONTINUE WHEN FOUND;
     END IF;
     SELECT epoch, version, commit_member, commit_sequence INTO stored
-      FROM leasehold.rows WHERE key = step.key FOR NO KEY UPDATE;
+      FROM leasehold.rows r WHERE key = step.key ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE;
     IF stored.commit_member = members[step.n] AND stored.commit_sequence = sequences[step.n] THEN
       outcomes[step.n] := 'E';
     ELSIF outcomes[step.n] = 'L' AND (step.ledger IS NOT NULL OR NOT FOUND
@@ -126,18 +157,9 @@ BEGIN
       IF NOT ask.is_claim THEN
         SELECT *, pg_visible_in_snapshot(
             greatest(0, pg_current_xact_id()::text::bigint - age(xmin))::text::xid8, earlier) AS is_old
-          INTO stored FROM leasehold.rows WHERE key = ask.key;
-      ELSIF ask.number > purged.purged_epoch THEN
-        INSERT INTO leasehold.rows AS r (key, epoch, version, empty_since_millis)
-          VALUES (ask.key, ask.number, purged.purged_version, leasehold.now_millis())
-          ON CONFLICT (key) DO UPDATE SET
-            epoch = greatest(r.epoch, ask.number),
-            empty_since_millis = CASE WHEN r.value IS NULL
-              THEN greatest(leasehold.now_millis(), r.empty_since_millis) END
-          RETURNING *, false AS is_old INTO stored;
+          INTO stored FROM leasehold.rows r WHERE key = ask.key ORDER BY r.era DESC LIMIT 1;
       ELSE
-        UPDATE leasehold.rows SET epoch = greatest(epoch, ask.number)
-          WHERE key = ask.key RETURNING *, false AS is_old INTO stored;
+        SELECT *, false AS is_old INTO stored FROM leasehold.claim(ask.key, ask.number, purged);
       END IF;
       IF ask.is_claim AND stored.epoch IS DISTINCT FROM ask.number THEN
         part := boolsend(false) || int8send(coalesce(stored.epoch, purged.purged_epoch));

@@ -81,6 +81,8 @@ BEGIN
     || set_config('enable_seqscan', 'off', true)
     || set_config('enable_bitmapscan', 'off', true)
     || set_config('plan_cache_mode', 'force_generic_plan', true)
+    -- In a table of format 1, era is a function that is called as if it were a column.
+    || set_config('search_path', 'leasehold', true)
     || set_config('jit', 'off', true)
     || set_config('lock_timeout', '2s', true)
     -- A server process that waits for its standby does not notice that its caller has hung up.

@@ -2,6 +2,26 @@
 -- has marks that they cannot read. So their procedure "load" gets one more step: it takes the marks
 -- off, or hides the receipt behind the horizon if its result is gone, which means "unknown".
 IF (SELECT format FROM leasehold.store) = 1 THEN
+  -- Stands in for the column, which cannot be added while those processes run.
+  CREATE FUNCTION leasehold.era(r leasehold.rows) RETURNS bigint LANGUAGE sql IMMUTABLE
+  AS $$ SELECT r.version >> 7 $$;
+
+  -- For an operator, once no process of format 1 will run again. It rewrites the table of rows, and
+  -- every call waits meanwhile.
+  CREATE PROCEDURE leasehold.finish_upgrade() LANGUAGE plpgsql SET lock_timeout = '1s'
+  AS $$
+  BEGIN
+    DROP FUNCTION leasehold.era, leasehold.unmarked, leasehold.enter, leasehold.is_behind;
+    DROP PROCEDURE leasehold.open, leasehold.commit, leasehold.load, leasehold.purge,
+      leasehold.finish_upgrade;
+    ALTER TABLE leasehold.rows
+      ADD COLUMN era bigint GENERATED ALWAYS AS (version >> 7) STORED,
+      DROP CONSTRAINT rows_pkey,
+      ADD PRIMARY KEY (key, era);
+    DROP TABLE leasehold.lanes;
+    UPDATE leasehold.store SET format = 2;
+  END $$;
+
   CREATE FUNCTION leasehold.unmarked(request bytea, receipt bytea) RETURNS bytea
   LANGUAGE plpgsql IMMUTABLE STRICT
   AS $$

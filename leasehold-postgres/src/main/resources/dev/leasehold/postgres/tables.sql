@@ -1,4 +1,4 @@
--- The tables of a new database. Format 1 has the same, so a migration leaves them as they are.
+-- The tables of a new database. Format 1 has the same, but for the column era.
 
 -- IF NOT EXISTS would ask for the right to create a schema even where one has been prepared.
 IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'leasehold') THEN
@@ -32,9 +32,14 @@ CREATE TABLE leasehold.rows (
   empty_since_millis    bigint,
   show_old_millis       integer NOT NULL DEFAULT 0,
   -- The table's name in UTF-8, the byte FF, and the key in UTF-8.
-  key                   bytea   PRIMARY KEY,
+  key                   bytea   NOT NULL,
   ledger                bytea   NOT NULL DEFAULT '',
-  value                 bytea
+  value                 bytea,
+  -- While a snapshot stays open, every old version of a row stays in the index, and each look-up
+  -- and each check of uniqueness steps over all that have the same index key. So that key changes
+  -- every 128 versions. The function claim keeps a key from getting a second row.
+  era                   bigint  GENERATED ALWAYS AS (version >> 7) STORED,
+  PRIMARY KEY (key, era)
 ) WITH (fillfactor = 70);
 CREATE INDEX rows_empty ON leasehold.rows (empty_since_millis) WHERE empty_since_millis IS NOT NULL;
 

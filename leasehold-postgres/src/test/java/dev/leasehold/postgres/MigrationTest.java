@@ -142,4 +142,20 @@ class MigrationTest {
 
     assertThat(new TestMember(SERVER.connect(guest)).read("ada").get()).isEqualTo("sword");
   }
+
+  @Test
+  void finishingTheUpgradeUnderARunningMemberKeepsItsRowsAndShutsOutFormatOne() throws Exception {
+    TestMember member = SERVER.member("member");
+    for (long version = 2; version < 300; version++) {
+      if (version == 150) {
+        SERVER.sql("call leasehold.finish_upgrade()");
+      }
+      assertThat(member.commit(write("ada", 7, version, "" + version)).get()).isTrue();
+      assertThat(member.claim("ada", 7).get().row().version()).isEqualTo(version);
+      assertThat(member.read("ada").get()).isEqualTo("" + version);
+    }
+    assertThat(SERVER.sql("select format from leasehold.store")).containsExactly("2");
+    assertThatThrownBy(() -> oldCommit(300, "axe")).hasMessageContaining("does not exist");
+    assertThat(SERVER.member("later").read("ada").get()).isEqualTo("299");
+  }
 }

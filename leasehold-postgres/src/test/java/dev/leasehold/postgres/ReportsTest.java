@@ -1,5 +1,9 @@
 package dev.leasehold.postgres;
 
+import java.util.List;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Commit;
+import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,25 +45,34 @@ class ReportsTest {
   }
 
   @Test
-  void aCallReadsNoMorePagesBecauseASnapshotHasBeenOpenForLong() throws Exception {
-    SERVER.member("first").client().store().close();
+  void callsOnAHotKeyReadNoMorePagesBecauseASnapshotHasBeenOpenForLong() throws Exception {
     try (Connection report = DriverManager.getConnection(SERVER.postgres.url());
         Session session = SERVER.session()) {
+      Schema.install(session);
       report.createStatement().execute("begin isolation level repeatable read; select 1");
 
-      long early = pagesReadByCalls(session, 200);
-      pagesReadByCalls(session, 2000);
+      pagesReadByCalls(session, 1, 256);
+      long early = pagesReadByCalls(session, 257, 384);
+      pagesReadByCalls(session, 385, 1536);
 
-      assertThat(pagesReadByCalls(session, 200)).isLessThan(early * 2);
+      assertThat(pagesReadByCalls(session, 1537, 1664)).isLessThan(early * 3 / 2);
     }
   }
 
-  private static long pagesReadByCalls(Session session, int calls) throws Exception {
+  private static long pagesReadByCalls(Session session, int firstVersion, int lastVersion)
+      throws Exception {
     String pages = "select sum(heap_blks_hit + idx_blks_hit)::bigint from pg_statio_user_tables";
+    Loads loads = new Loads(new RowAges(() -> 0), TestServer.RETENTION);
     long before = session.query(Long.class, pages);
-    for (int i = 0; i < calls; i++) {
-      Upkeep.purge(session, TestServer.RETENTION, 0);
+    for (int version = firstVersion; version <= lastVersion; version++) {
+      Key key = TestMember.key("bank");
+      loads.send(session, List.of(Loads.claim(key, 1, claim -> {}), Loads.read(key, read -> {})));
+      Commit commit = TestMember.commitOf(write("bank", 1, version, "x".repeat(500)));
+      Commits.Pending pending = new Commits.Pending(commit, landed -> assertThat(landed).isTrue());
+      new Commits().send(session, List.of(pending));
+      pending.deliver();
     }
+    Upkeep.purge(session, TestServer.RETENTION, 0);
     session.execute("select pg_stat_force_next_flush()");
     return session.query(Long.class, pages) - before;
   }
