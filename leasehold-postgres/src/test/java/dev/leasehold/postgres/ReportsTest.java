@@ -1,14 +1,14 @@
 package dev.leasehold.postgres;
 
-import java.util.List;
-import dev.leasehold.store.Key;
-import dev.leasehold.store.Commit;
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
