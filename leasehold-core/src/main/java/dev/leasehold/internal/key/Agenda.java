@@ -18,6 +18,7 @@ public final class Agenda {
   private final OwnedKeys keys;
   private final Queue<KeyState> due = new ArrayDeque<>();
   private ObjLongConsumer<KeyState> onTimeout = (state, nowNanos) -> {};
+  private Consumer<KeyState> onRest = state -> {};
   private int size;
 
   public Agenda(Context context, OwnedKeys keys) {
@@ -29,6 +30,11 @@ public final class Agenda {
   /** Sets what looks at a key when a time that {@link #lookBy} was given has come. */
   public void onTimeout(ObjLongConsumer<KeyState> action) {
     onTimeout = action;
+  }
+
+  /** Sets what hears of each key that becomes idle. */
+  public void onRest(Consumer<KeyState> action) {
+    onRest = action;
   }
 
   /** Returns an entry's state, which will get a look in this turn. */
@@ -100,6 +106,7 @@ public final class Agenda {
       keys.setLedger(state, state.draft().ledger.encode(state.entry.committed()));
     }
     end(state);
+    onRest.accept(state);
   }
 
   void drop(KeyState state) {

@@ -53,6 +53,7 @@ public final class KeyState extends Timer {
   private @Nullable Lent lent;
   private @Nullable Reservation reservation;
   private @Nullable Heir heir;
+  private boolean justLoaded;
 
   /** Makes the state of an idle key if there is no {@code taking}, and else of a new one. */
   KeyState(Agenda agenda, Key key, OwnedTable table, Entry entry, @Nullable Taking taking) {
@@ -112,6 +113,7 @@ public final class KeyState extends Timer {
     if (granted) {
       taking = null;
     }
+    justLoaded = true;
     make(Transition.CLAIMED);
   }
 
@@ -140,7 +142,7 @@ public final class KeyState extends Timer {
 
   /** Ends the loan. If the borrower has changed the key, what was known of it is void. */
   public void endLoan(boolean changed, long nowNanos) {
-    long sinceNanos = Objects.requireNonNull(lent).sinceNanos;
+    long sinceNanos = lent == null ? 0 : lent.sinceNanos;
     lent = null;
     if (changed) {
       draft = null;
@@ -166,17 +168,18 @@ public final class KeyState extends Timer {
   public Batch openBatch() {
     if (open == null) {
       open = new Batch();
+      justLoaded = false;
       make(Transition.OPEN_BATCH);
     }
     return open;
   }
 
   public Batch sendBatch() {
-    Invariant.check(sent == null, "a key has one commit out at a time");
-    sent = Objects.requireNonNull(open);
+    Invariant.check(sent == null && open != null, "a key has one commit out at a time");
+    sent = open;
     open = null;
     make(Transition.SEND_BATCH);
-    return sent;
+    return Objects.requireNonNull(sent);
   }
 
   public void batchLanded() {
@@ -253,6 +256,11 @@ public final class KeyState extends Timer {
       draft.name = (entry.epoch * 0x9E3779B97F4A7C15L + entry.version) | Long.MIN_VALUE;
     }
     return draft;
+  }
+
+  /** Whether nothing has been written since its claim. */
+  public boolean wasJustLoaded() {
+    return justLoaded;
   }
 
   boolean hasDraft() {

@@ -12,7 +12,6 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that this member owns or is taking, by table, and the heap that they use. */
@@ -25,16 +24,10 @@ public final class OwnedKeys {
   private final Map<String, OwnedTable> tables = new ConcurrentHashMap<>();
   private final Counters counters;
   private final Observer observer;
-  private Consumer<KeyState> onAbsent = state -> {};
 
   public OwnedKeys(Counters counters, Observer observer) {
     this.counters = counters;
     this.observer = observer;
-  }
-
-  /** Sets what hears of each key that is loaded with no value, or is left with none. */
-  public void onAbsent(Consumer<KeyState> listener) {
-    onAbsent = listener;
   }
 
   /** Forgets every key without a word to anyone. The lease must have ended. */
@@ -101,9 +94,7 @@ public final class OwnedKeys {
     state.entry.version = version;
     state.entry.publish(value);
     weigh(state);
-    if (value.bytes() == null) {
-      onAbsent.accept(state);
-    } else if (!state.table.hasSeenValue()) {
+    if (value.bytes() != null && !state.table.hasSeenValue()) {
       state.table.saw(value);
     }
   }

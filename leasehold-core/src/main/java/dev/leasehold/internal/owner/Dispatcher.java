@@ -151,13 +151,13 @@ final class Dispatcher {
 
   /** Looks at every job and key that is due, and returns whether there was any. */
   boolean advance() {
-    boolean any = budgets.startWaiting() || submitResumed();
+    boolean any = submitResumed();
     for (KeyState state = agenda.next(); state != null; state = agenda.next()) {
       any = true;
       advance(state);
       submitResumed();
     }
-    return any;
+    return budgets.startWaiting() || any;
   }
 
   private boolean submitResumed() {
@@ -262,7 +262,11 @@ final class Dispatcher {
         || (job.ask() == Ask.Plain.TAKE && context.isSelf(job.from));
   }
 
+  /** A key that has just been loaded keeps the room that its claim had, so that it can go again. */
   private boolean hasRoomToCommit(KeyState state) {
+    if (state.wasJustLoaded()) {
+      return true;
+    }
     ByteBudget budget = budgets.forSize(state.entry.committed().size());
     if (!budget.hasRoom()) {
       agenda.wakeWithin(state, budget, this::advance);

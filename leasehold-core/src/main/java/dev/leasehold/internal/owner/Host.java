@@ -93,7 +93,7 @@ public final class Host implements Directory.Listener {
             new Borrower(jobs, loans),
             writer,
             committer);
-    keys.onAbsent(evictor::absent);
+    agenda.onRest(evictor::rested);
     agenda.onTimeout(this::timeOut);
   }
 

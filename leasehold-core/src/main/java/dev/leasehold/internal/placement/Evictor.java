@@ -30,7 +30,7 @@ public final class Evictor {
 
   private static final int ABSENT_BYTES = 300;
 
-  private record Absent(Key key, Entry entry, long sinceNanos) {}
+  private record Absent(Key key, long epoch, long sinceNanos) {}
 
   private final Context context;
   private final OwnedKeys keys;
@@ -110,9 +110,9 @@ public final class Evictor {
     context.count(Counters.Counter.EVICTIONS);
   }
 
-  /** Hears that a key has no value. */
-  public void absent(KeyState state) {
-    if (!state.entry.listedAbsent) {
+  /** Hears that a key has become idle, and lists it if it has no value. */
+  public void rested(KeyState state) {
+    if (state.entry.committed().bytes() == null && !state.entry.listedAbsent) {
       long nowNanos = context.now();
       list(state.key, state.entry, nowNanos);
       context.timers.setBy(
@@ -122,7 +122,7 @@ public final class Evictor {
 
   private void list(Key key, Entry entry, long nowNanos) {
     entry.listedAbsent = true;
-    absent.add(new Absent(key, entry, nowNanos));
+    absent.add(new Absent(key, entry.epoch(), nowNanos));
     absentBytes += ABSENT_BYTES + key.name().length();
   }
 
@@ -139,9 +139,12 @@ public final class Evictor {
       }
       absent.remove();
       absentBytes -= ABSENT_BYTES + oldest.key.name().length();
-      Entry entry = oldest.entry;
+      Entry entry = keys.get(oldest.key);
+      if (entry == null || entry.epoch() != oldest.epoch) {
+        continue;
+      }
       entry.listedAbsent = false;
-      if (keys.get(oldest.key) != entry || entry.committed().bytes() != null) {
+      if (entry.committed().bytes() != null) {
         continue;
       }
       // The call that took or deleted it is one use.

@@ -75,7 +75,7 @@ class MovesTest {
     // The hottest key alone is more than a fair share.
     long fairShare = Arrays.stream(served).sum() / MEMBERS;
     assertThat(Arrays.stream(served))
-        .allMatch(calls -> calls > fairShare / 2 && calls < fairShare * 2);
+        .allMatch(calls -> calls > fairShare / 2 && calls < fairShare * 3 / 2);
     assertThat(moves() - movesBefore).isLessThan(3);
   }
 

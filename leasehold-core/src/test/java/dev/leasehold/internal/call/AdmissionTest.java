@@ -1,0 +1,141 @@
+package dev.leasehold.internal.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Observer;
+import dev.leasehold.internal.member.TestEnv;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.Key;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+/** Puts admission in front of a server that ends so many calls each millisecond, in their order. */
+class AdmissionTest {
+  private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
+  private static final long TIMEOUT = 3 * Timing.SECOND_NANOS;
+
+  private final TestEnv env = new TestEnv();
+  private final Context context = env.newContext();
+  private final Router router =
+      new Router(context, new OwnedKeys(context.counters, Observer.NONE), () -> true);
+  private final Queue<Sent> server = new ArrayDeque<>();
+  private final List<Sent> lost = new ArrayList<>();
+  private final Admission admission = new Admission(context, this::send, () -> true);
+  private long delayNanos;
+  private long answeredInTime;
+  private long longestWaitNanos;
+
+  private final class Sent extends PendingCall {
+    final long size;
+    final boolean reachesServer;
+
+    Sent(long size, boolean reachesServer) {
+      super(AdmissionTest.this.router, new Key("t", "k"));
+      this.size = size;
+      this.reachesServer = reachesServer;
+      startNanos = env.nanos;
+      deadlineNanos = env.nanos + TIMEOUT;
+    }
+
+    @Override
+    long bytes() {
+      return size;
+    }
+
+    @Override
+    Ask ask(Member owner) {
+      return Ask.Plain.READ;
+    }
+
+    @Override
+    void answered(Result result) {}
+
+    @Override
+    void giveUp(String reason) {}
+  }
+
+  private void send(PendingCall call) {
+    Sent sent = (Sent) call;
+    longestWaitNanos = Math.max(longestWaitNanos, env.nanos - sent.startNanos);
+    (sent.reachesServer ? server : lost).add(sent);
+  }
+
+  /** Returns the calls a millisecond that were answered in time. */
+  private double run(int millis, int offered, int offeredInVain, int capacity) {
+    answeredInTime = 0;
+    longestWaitNanos = 0;
+    for (int left = millis; left > 0; left--) {
+      env.nanos += MILLISECOND;
+      for (int i = 0; i < offered + offeredInVain; i++) {
+        admission.offer(new Sent(0, i < offered));
+      }
+      for (int i = 0; i < capacity && isReady(server.peek()); i++) {
+        Sent call = server.remove();
+        answeredInTime += env.nanos < call.deadlineNanos ? 1 : 0;
+        admission.ended(call);
+      }
+      while (!lost.isEmpty() && lost.get(0).deadlineNanos <= env.nanos) {
+        admission.ended(lost.remove(0));
+      }
+      admission.startHeld();
+    }
+    return answeredInTime / (double) millis;
+  }
+
+  private boolean isReady(Sent call) {
+    return call != null && env.nanos - call.admittedNanos >= delayNanos;
+  }
+
+  @Test
+  void atTenTimesCapacityNearlyAllOfItIsUsedForCallsThatEndInTime() {
+    run(15_000, 100, 0, 10);
+
+    assertThat(run(20_000, 100, 0, 10)).isGreaterThan(9);
+  }
+
+  @Test
+  void onceAnOverloadHasPassedNoCallIsHeld() {
+    run(10_000, 100, 0, 10);
+    run(5_000, 5, 0, 10);
+
+    run(2_000, 9, 0, 10);
+
+    assertThat(longestWaitNanos).isZero();
+  }
+
+  @Test
+  void callsToADeadShardHoldNoOthersUp() {
+    assertThat(run(10_000, 5, 5, 10)).isEqualTo(5);
+    assertThat(longestWaitNanos).isZero();
+  }
+
+  @Test
+  void aWayThatIsSlowButNotFullCarriesTheWholeRate() {
+    delayNanos = 400 * MILLISECOND;
+    run(15_000, 5, 0, 100);
+
+    assertThat(run(5_000, 5, 0, 100)).isEqualTo(5);
+    assertThat(longestWaitNanos).isZero();
+  }
+
+  @Test
+  void largeCallsStartOnlyAsTheirBytesFit() {
+    for (int i = 0; i < 100; i++) {
+      admission.offer(new Sent(4 << 20, true));
+    }
+    assertThat(server).hasSize(4);
+
+    admission.ended(server.remove());
+    admission.startHeld();
+
+    assertThat(server).hasSize(4);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.leasehold.internal.member;
+
+import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Message;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** A world with no network, whose time a test sets. */
+public final class TestEnv implements Env, Clock {
+  public long nanos = 1;
+  public long wallAheadMillis;
+  private final RandomGenerator random = new SplittableRandom(1);
+
+  /** Returns a member's context in this world, with the builder's defaults on a heap of 3 GiB. */
+  public Context newContext() {
+    MemberSettings settings =
+        new MemberSettings(
+            3 * Timing.SECOND_NANOS,
+            1 << 30,
+            32_768,
+            MovePolicy.ADAPTIVE,
+            List.of(),
+            Runnable::run,
+            Runnable::run,
+            Observer.NONE);
+    return new Context(this, settings, new Counters());
+  }
+
+  @Override
+  public Address self() {
+    return new Address("self", 1);
+  }
+
+  @Override
+  public Clock clock() {
+    return this;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void send(Address to, Message message) {}
+
+  @Override
+  public void execute(Runnable task) {}
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return nanos / Timing.MILLISECOND_NANOS + wallAheadMillis;
+  }
+}

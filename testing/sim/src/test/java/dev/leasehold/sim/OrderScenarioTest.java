@@ -1,0 +1,102 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.sim.game.Answer;
+import dev.leasehold.sim.game.Answer.Outcome;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules.Temper;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Promise P9: one thread's writes to a key never take effect in another order. */
+class OrderScenarioTest extends Stage {
+  private static final List<Kind> KINDS =
+      List.of(Kind.COMMAND, Kind.LAMBDA, Kind.TRANSFER, Kind.COMMAND, Kind.COMMAND);
+
+  private Request extending(Kind kind) {
+    return kind == Kind.TRANSFER
+        ? cluster.request(kind, Temper.WILLING, 1, 0)
+        : cluster.request(kind, Temper.WILLING, 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "LAMBDA", "TRANSFER"})
+  void aWriteThatIsDelayedIsNotPassedByTheNext(Kind kind) {
+    int warm = write(b);
+    delay(b, PeerMessage.Forward.class, 30 * MILLISECOND, MILLISECOND);
+    Request slow = extending(kind);
+    start(b, slow, null);
+    world.runFor(2 * MILLISECOND);
+
+    int next = write(b);
+
+    assertThat(stored()).containsExactly(first, warm, slow.number(), next);
+  }
+
+  @Test
+  void aBurstOfMixedWritesKeepsItsOrderThroughMoves() {
+    List<Integer> expected = new ArrayList<>(List.of(first));
+    for (int i = 0; i < 40; i++) {
+      Request request = extending(KINDS.get(i % KINDS.size()));
+      expected.add(request.number());
+      start(b, request, i % 7 == 0 ? order("order-" + i) : null);
+      if (i % 10 == 0) {
+        start(i % 20 == 0 ? c : a, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+      }
+      world.runFor(MILLISECOND / 2);
+    }
+    world.runFor(2 * SECOND);
+
+    assertThat(Arrays.stream(stored()).boxed().toList()).isEqualTo(expected);
+  }
+
+  @Test
+  void oneThreadsCommandsStillShareCommits() {
+    write(b);
+    long commits = a.leasehold().stats().commits();
+    List<List<Answer>> answers =
+        Stream.generate(() -> start(b, purchase(), null)).limit(40).toList();
+    world.runFor(100 * MILLISECOND);
+
+    assertThat(answers).allMatch(each -> each.get(0).outcome() == Outcome.APPLIED);
+    assertThat(a.leasehold().stats().commits() - commits).isLessThan(5);
+  }
+
+  @Test
+  void aCopyThatArrivesAfterItsCallHasEndedNeverRuns() {
+    int warm = write(b);
+    cluster.network.delay(
+        p -> p.from().equals(b.machine()) && p.body() instanceof PeerMessage.Forward,
+        6 * SECOND,
+        3 * SECOND);
+    assertThat(cluster.await(b, purchase(), null).outcome()).isEqualTo(Outcome.UNKNOWN);
+    world.runFor(100 * MILLISECOND);
+
+    int next = write(b);
+    world.runFor(10 * SECOND);
+
+    assertThat(stored()).containsExactly(first, warm, next);
+  }
+
+  @Test
+  void aSuspendedOwnerDoesNotRunAWriteThatTimedOutMeanwhile() {
+    int warm = write(b);
+    cutOff(a, cluster.servers.coordinatorMachines, SECOND);
+    cluster.network.separate(cluster.servers.coordinatorMachines, List.of(b.machine()), 5 * SECOND);
+    a.machine().suspend(3200 * MILLISECOND);
+    assertThat(cluster.await(b, purchase(), null).outcome()).isEqualTo(Outcome.UNKNOWN);
+    world.runFor(SECOND);
+
+    assertThat(stored()).containsExactly(first, warm);
+  }
+}
