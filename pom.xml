@@ -17,6 +17,8 @@
     <module>testing/local-postgres</module>
     <module>leasehold-postgres</module>
     <module>leasehold-spring</module>
+    <module>leasehold-protobuf</module>
+    <module>testing/compatibility</module>
     <module>testing/sim</module>
     <module>testing/audit</module>
     <module>testing/lab</module>

@@ -27,6 +27,14 @@ public interface Codec<V> {
   }
 
   /**
+   * Whether a decoded value holds fields that this build does not know. An owner that is sent such
+   * an argument leaves the call to its caller.
+   */
+  default boolean hasUnknownFields(V decoded) {
+    return false;
+  }
+
+  /**
    * Whether a value that {@link #decode} returned is deeply immutable. Such a value is decoded once
    * and shared by all readers. Any other is decoded for each read.
    */

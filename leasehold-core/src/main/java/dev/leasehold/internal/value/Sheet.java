@@ -3,7 +3,9 @@ package dev.leasehold.internal.value;
 import dev.leasehold.Cell;
 import dev.leasehold.Cells;
 import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.Procedure;
+import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.Inheritance;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.util.List;
@@ -38,7 +40,7 @@ public final class Sheet implements Cells {
       if (meetsUnknownFields()) {
         encodeKeeping(new Inheritance());
       } else {
-        cells[index].encode();
+        cells[index].encode(isMoved(cells[index]));
       }
     }
     return cells[index].stored;
@@ -52,7 +54,13 @@ public final class Sheet implements Cells {
   /** Runs a procedure on these keys, and returns its encoded result. */
   @SuppressWarnings("NullAway") // An argument is null only if the caller passed null.
   public <A, R> Value call(Procedure<A, R> procedure, Value argument) {
-    R result = procedure.run(this, argument.decode(procedure.argument()));
+    A decoded = argument.decode(procedure.argument());
+    if (!argument.encodedHere
+        && decoded != null
+        && procedure.argument().hasUnknownFields(decoded)) {
+      throw new CodecException("The argument has fields that only a newer build knows", null);
+    }
+    R result = procedure.run(this, decoded);
     boolean unknownArgument = argument.hasUnknownFields(procedure.argument());
     if (!unknownArgument && !meetsUnknownFields()) {
       return Value.encode(procedure.result(), result);
@@ -100,15 +108,30 @@ public final class Sheet implements Cells {
       if (outputs[i] != null) {
         cells[i].take(outputs[i].bytes());
       } else if (cells[i].replaced) {
-        cells[i].encode();
+        cells[i].encode(isMoved(cells[i]));
       }
     }
   }
 
-  private Inheritance.Origin originOf(Scratch<?> cell) {
+  /** Whether a key has been given the very value that another key had. */
+  private boolean isMoved(Scratch<?> cell) {
     for (Scratch<?> other : cells) {
-      if (other != cell && other.read == cell.replacement) {
-        return Inheritance.Origin.MOVED;
+      if (other != cell && other.read == cell.replacement && cell.read != cell.replacement) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Inheritance.Origin originOf(Scratch<?> cell) {
+    if (isMoved(cell)) {
+      return Inheritance.Origin.MOVED;
+    }
+    for (Scratch<?> other : cells) {
+      if (other != cell
+          && Structure.partsInCommon(cell.replacement, other.read)
+              > Structure.partsInCommon(cell.replacement, cell.read)) {
+        return Inheritance.Origin.MIXED;
       }
     }
     return cell.read == null ? Inheritance.Origin.BLIND : Inheritance.Origin.COMPUTED;
@@ -161,9 +184,9 @@ public final class Sheet implements Cells {
       }
     }
 
-    void encode() {
+    void encode(boolean moved) {
       become(
-          replacement == null || codec instanceof JsonCodec
+          replacement == null || codec instanceof JsonCodec || moved
               ? Value.encode(codec, replacement)
               : stored.replacedBy(codec, replacement));
     }
@@ -174,7 +197,6 @@ public final class Sheet implements Cells {
 
     private void become(Value value) {
       stored = value;
-      read = null;
       replacement = null;
       replaced = false;
     }

@@ -184,7 +184,8 @@ public final class Value {
       byte[] sorted = JsonForms.canonical(json, bytes);
       return Arrays.equals(sorted, bytes) ? this : of(sorted);
     }
-    Object value = decode(codec);
+    // A shared decoding may have filled caches since, such as that of a hash code.
+    Object value = of(bytes).decode(codec);
     OptionalLong digest = value == null ? OptionalLong.empty() : Digest.ifUnordered(value);
     return digest.isEmpty()
         ? this

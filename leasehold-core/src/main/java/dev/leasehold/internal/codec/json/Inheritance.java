@@ -36,7 +36,9 @@ public final class Inheritance {
     /** The writer read the key. */
     COMPUTED,
     /** It is the very value that was read from another key. */
-    MOVED
+    MOVED,
+    /** It is built more from another key's value than from its own, and so may be either. */
+    MIXED
   }
 
   /** A value to be encoded. */
@@ -190,6 +192,12 @@ public final class Inheritance {
         throw doubt(model);
       }
       succeed(model, output);
+    } else if (origins.get(output.cell) == Origin.MIXED && output.identity() == null) {
+      for (Spot root : roots.values()) {
+        if (root.unknown != null && root.type() == output.type()) {
+          throw doubt(root);
+        }
+      }
     } else if (own != null
         && own.type() == output.type()
         && Objects.equals(own.identity(), output.identity())) {

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -82,6 +83,9 @@ final class TypeSurvey {
           Arrays.stream(raw.getEnumConstants()).map(c -> ((Enum<?>) c).name()).toList().toString());
     } else if (Structure.isOfJdk(raw) || raw.getName().startsWith("com.fasterxml.")) {
       note(raw.getName());
+      if (raw == Optional.class || raw == Map.Entry.class) {
+        type.getBindings().getTypeParameters().forEach(part -> visit(part, explained));
+      }
     } else {
       Integer earlier = visited.putIfAbsent(type, visited.size());
       note(String.valueOf(earlier));

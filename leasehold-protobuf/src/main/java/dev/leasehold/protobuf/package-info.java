@@ -1,0 +1,2 @@
+/** Stores Protocol Buffers messages. Start at {@link dev.leasehold.protobuf.ProtobufCodec}. */
+package dev.leasehold.protobuf;

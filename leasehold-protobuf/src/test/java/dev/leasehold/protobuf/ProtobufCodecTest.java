@@ -1,0 +1,162 @@
+package dev.leasehold.protobuf;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.Struct;
+import com.google.protobuf.TextFormat;
+import com.google.protobuf.Value;
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
+import dev.leasehold.Table;
+import dev.leasehold.Transfer;
+import dev.leasehold.UpdateFailedException;
+import dev.leasehold.testkit.EmbeddedCluster;
+import java.time.Instant;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ProtobufCodecTest {
+  private static final String GOLD = "field { name: 'gold' number: 1 type: TYPE_INT64 }";
+  private static final String TITLE = "field { name: 'title' number: 3 type: TYPE_STRING }";
+  private static final Build OLD = Build.of("", GOLD);
+  private static final Build NEW =
+      Build.of("field { name: 'enchant' number: 2 type: TYPE_INT32 }", GOLD + TITLE);
+  private static final String ADA = "gold: 1 title: 'Countess' bag { name: 'sword' enchant: 9 }";
+
+  @AutoClose private final EmbeddedCluster cluster = EmbeddedCluster.start();
+
+  /** One version of a schema of players who have a bag of items. */
+  private record Build(FileDescriptor file) {
+    static Build of(String itemFields, String playerFields) {
+      String schema =
+          """
+          syntax: 'proto3'
+          message_type { name: 'Item' field { name: 'name' number: 1 type: TYPE_STRING } %s }
+          message_type { name: 'Player' %s
+            field { name: 'bag' number: 2 label: LABEL_REPEATED type_name: 'Item' } }
+          """
+              .formatted(itemFields, playerFields);
+      try {
+        return new Build(
+            FileDescriptor.buildFrom(
+                TextFormat.parse(schema, FileDescriptorProto.class), new FileDescriptor[0]));
+      } catch (Exception e) {
+        throw new AssertionError(e);
+      }
+    }
+
+    DynamicMessage make(String type, String text) {
+      DynamicMessage.Builder builder = DynamicMessage.newBuilder(file.findMessageTypeByName(type));
+      try {
+        TextFormat.merge(text, builder);
+      } catch (TextFormat.ParseException e) {
+        throw new AssertionError(e);
+      }
+      return builder.build();
+    }
+
+    DynamicMessage player(String text) {
+      return make("Player", text);
+    }
+
+    Codec<DynamicMessage> codec(String type) {
+      return ProtobufCodec.of(make(type, ""));
+    }
+
+    DynamicMessage withBag(DynamicMessage player, Object bag) {
+      return player.toBuilder()
+          .setField(player.getDescriptorForType().findFieldByName("bag"), bag)
+          .build();
+    }
+
+    Object bag(DynamicMessage player) {
+      return player.getField(player.getDescriptorForType().findFieldByName("bag"));
+    }
+  }
+
+  private Table<DynamicMessage> players(Build build) {
+    return cluster.member().table("players", build.codec("Player"));
+  }
+
+  private static Struct struct(String... keys) {
+    Struct.Builder struct = Struct.newBuilder();
+    for (String key : keys) {
+      struct.putFields(key, Value.newBuilder().setStringValue(key).build());
+    }
+    return struct.build();
+  }
+
+  @Test
+  void generatedMessagesAreSharedAndEqualOnesAreTheSameRequest() {
+    Table<Struct> table =
+        cluster.member().table("t", ProtobufCodec.of(Struct.getDefaultInstance()));
+    RequestId id = RequestId.of("order", Instant.now());
+    table.put("k", struct("a", "b"), id);
+    table.put("k", struct("b", "a"), id);
+    assertThat(table.get("k")).isEqualTo(struct("a", "b")).isSameAs(table.get("k"));
+    assertThat(table.compareAndSet("k", struct("b", "a"), struct("c"))).isTrue();
+    assertThatThrownBy(() -> table.put("k", struct("half \ud83d")))
+        .isInstanceOf(CodecException.class);
+    assertThat(table.get("k")).isEqualTo(struct("c"));
+  }
+
+  @Test
+  void anOldBuildKeepsNewFieldsThroughATrade() {
+    Table<DynamicMessage> newer = players(NEW);
+    newer.put("ada", NEW.player(ADA));
+    newer.put("bob", NEW.player("gold: 2"));
+    Leasehold member = cluster.member();
+    Table<DynamicMessage> older = member.table("players", OLD.codec("Player"));
+    member.transact(
+        new Transfer<DynamicMessage, DynamicMessage, Void, Void>(
+            "trade",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (from, to, unused) -> {
+              to.set(OLD.withBag(to.get(), OLD.bag(from.get())));
+              from.set(OLD.player("gold: 5"));
+              return null;
+            }),
+        older.key("ada"),
+        older.key("bob"),
+        null);
+    assertThat(newer.get("ada")).isEqualTo(NEW.player("gold: 5 title: 'Countess'"));
+    assertThat(newer.get("bob")).isEqualTo(NEW.player("gold: 2 bag { name: 'sword' enchant: 9 }"));
+  }
+
+  @Test
+  void aNestedMessageThatIsRebuiltWithoutItsNewFieldsFailsTheWrite() {
+    Table<DynamicMessage> newer = players(NEW);
+    newer.put("ada", NEW.player(ADA));
+    assertThatThrownBy(() -> players(OLD).put("ada", OLD.player("bag { name: 'sword' }")))
+        .isInstanceOf(UpdateFailedException.class)
+        .hasMessageContaining("toBuilder()");
+    assertThat(newer.get("ada")).isEqualTo(NEW.player(ADA));
+  }
+
+  @Test
+  void aReservedFieldIsDroppedAndOneOfAnotherTypeIsAnError() {
+    Table<DynamicMessage> newer = players(NEW);
+    newer.put("ada", NEW.player(ADA));
+    Table<DynamicMessage> retyped = players(Build.of("", GOLD.replace("INT64", "STRING")));
+    assertThatThrownBy(() -> retyped.get("ada")).isInstanceOf(CodecException.class);
+    players(Build.of("", GOLD + "reserved_range { start: 3 end: 4 }")).update("ada", p -> p);
+    assertThat(newer.get("ada")).isEqualTo(NEW.player(ADA.replace("title: 'Countess'", "")));
+  }
+
+  @Test
+  void anArgumentsNewFieldsAreNoticed() {
+    byte[] enchanted = NEW.codec("Player").encode(NEW.player("bag { enchant: 1 }"));
+    Codec<DynamicMessage> older = OLD.codec("Player");
+    assertThat(older.hasUnknownFields(older.decode(enchanted))).isTrue();
+    assertThat(older.hasUnknownFields(OLD.player("bag { name: 'stick' }"))).isFalse();
+  }
+}

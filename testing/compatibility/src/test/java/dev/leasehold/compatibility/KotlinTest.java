@@ -1,0 +1,137 @@
+package dev.leasehold.compatibility;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.Value;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import kotlin.Unit;
+import org.jetbrains.kotlin.cli.common.ExitCode;
+import org.jetbrains.kotlin.cli.jvm.K2JVMCompiler;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compiles models.kt with the real compiler, and stores what it makes. */
+class KotlinTest {
+  private static URLClassLoader loader;
+
+  @BeforeAll
+  static void compile(@TempDir Path classes) throws Exception {
+    ByteArrayOutputStream messages = new ByteArrayOutputStream();
+    ExitCode exit =
+        new K2JVMCompiler()
+            .exec(
+                new PrintStream(messages, true, UTF_8),
+                "-no-stdlib",
+                "-no-reflect",
+                "-jvm-target",
+                "17",
+                "-cp",
+                jarOf(Unit.class) + File.pathSeparator + jarOf(JsonAlias.class),
+                "-d",
+                classes.toString(),
+                Path.of(KotlinTest.class.getResource("/models.kt").toURI()).toString());
+    assertThat(exit).as(messages.toString(UTF_8)).isEqualTo(ExitCode.OK);
+    loader =
+        new URLClassLoader(new URL[] {classes.toUri().toURL()}, KotlinTest.class.getClassLoader());
+  }
+
+  @AfterAll
+  static void close() throws IOException {
+    loader.close();
+  }
+
+  private static Path jarOf(Class<?> type) throws Exception {
+    return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+  }
+
+  private static Object call(String function, Object... arguments) {
+    try {
+      Class<?>[] types = Stream.of(arguments).map(Object::getClass).toArray(Class<?>[]::new);
+      return loader.loadClass("ModelsKt").getMethod(function, types).invoke(null, arguments);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(function, e);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Codec<Object> codecOf(Object value) {
+    return Codecs.json((Class<Object>) value.getClass());
+  }
+
+  private static Value json(String text) {
+    return Value.of(text.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"player", "account", "settings", "wallet", "quest", "wrapped", "wide"})
+  void dataClassesReadBack(String sample) {
+    Object value = call(sample);
+    Codec<Object> codec = codecOf(value);
+    assertThat(Value.of(Value.encode(codec, value).bytes()).decode(codec)).isEqualTo(value);
+  }
+
+  @Test
+  void oneWithOnlyValsIsShared() {
+    Object account = call("account");
+    assertThat(Value.encode(codecOf(account), account).isShared()).isTrue();
+    Object settings = call("settings");
+    assertThat(Value.encode(codecOf(settings), settings).isShared()).isFalse();
+  }
+
+  @Test
+  void aMissingFieldTakesItsDefaultAndAMissingRequiredOneIsAnError() {
+    Codec<Object> codec = codecOf(call("account"));
+    assertThat(json("{'name':'ada','coins':5}").decode(codec))
+        .hasToString("Account(name=ada, isBanned=false, level=1, gold=5)");
+    assertThatThrownBy(() -> json("{}").decode(codec)).isInstanceOf(CodecException.class);
+  }
+
+  @Test
+  void namesAreThoseThatRelease030Stored() {
+    Object settings = call("settings");
+    assertThat(json("{'muted':true,'xpos':3,'tags':['a']}").decode(codecOf(settings)))
+        .isEqualTo(settings);
+  }
+
+  @Test
+  void aCopyKeepsTheFieldsThatANewerBuildStored() {
+    String item = "{'name':'sword','count':%d,'enchant':9}";
+    String player = "{'name':'ada','bag':[%s],'hand':%s,'slots':{},'banned':true,'title':'Dr'}";
+    Effect effect =
+        Effect.of(
+            cells -> {
+              cells.at(0).set(call("equipAndWear", cells.at(0).get()));
+              return Value.ABSENT;
+            },
+            List.of(codecOf(call("player"))),
+            List.of(json(player.formatted(item.formatted(2), "null"))));
+    assertThat(effect.cause()).isNull();
+    assertThat(new String(effect.values().get(0).bytes(), UTF_8).replace('"', '\''))
+        .isEqualTo(player.formatted("", item.formatted(1)));
+  }
+
+  @Test
+  void stateOutsideTheConstructorThatIsNotStoredFailsTheWrite() {
+    Object counter = call("counter");
+    assertThatThrownBy(() -> Value.encode(codecOf(counter), counter)).hasMessageContaining(".hits");
+  }
+}

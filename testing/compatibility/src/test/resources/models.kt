@@ -1,0 +1,70 @@
+import com.fasterxml.jackson.annotation.JsonAlias
+import java.time.Instant
+
+data class Item(val name: String, val count: Int)
+
+data class Player(
+    val name: String,
+    val bag: List<Item>,
+    val hand: Item?,
+    val slots: Map<String, Item>,
+    val isBanned: Boolean,
+)
+
+data class Account(
+    val name: String,
+    val isBanned: Boolean = false,
+    val level: Int = 1,
+    @JsonAlias("coins") val gold: Long = 0,
+)
+
+data class Settings(
+    var isMuted: Boolean = false,
+    var xPos: Int = 0,
+    val tags: MutableList<String> = mutableListOf(),
+)
+
+@JvmInline value class Gold(val amount: Long)
+
+data class Wallet(val gold: Gold, private val pin: Int, internal val bank: String = "none") {
+    val isEmpty: Boolean get() = gold.amount == 0L
+    val summary: String by lazy { "$gold at $bank" }
+}
+
+sealed interface Reward {
+    data class Coins(val amount: Long) : Reward
+
+    data object Nothing : Reward
+}
+
+data class Quest(val rewards: List<Reward>, val due: Instant, val where: Pair<Int, String>)
+
+data class Box<T>(val content: T)
+
+data class Wrapped(val box: Box<Set<Item>>)
+
+data class Wide(val isOpen: Boolean?, val isbn: String, val url: String, val aB: Int, val Big: Int)
+
+class Counter(val name: String) {
+    private var hits = 0
+
+    fun hit() = apply { hits++ }
+}
+
+fun player() = Player("ada", listOf(Item("sword", 1)), null, mapOf("a" to Item("stick", 2)), true)
+
+fun account() = Account("ada", true, 0, 500)
+
+fun settings() = Settings(true, 3, mutableListOf("a"))
+
+fun wallet() = Wallet(Gold(500), 1234, "north").also { it.summary }
+
+fun quest() = Quest(listOf(Reward.Coins(5), Reward.Nothing), Instant.EPOCH, 1 to "cave")
+
+fun wrapped() = Wrapped(Box(setOf(Item("sword", 1))))
+
+fun wide() = Wide(true, "1", "2", 3, 4)
+
+fun counter() = Counter("ada").hit()
+
+fun equipAndWear(p: Player) = p.copy(bag = emptyList(), hand = p.bag[0].copy(count = 1))
