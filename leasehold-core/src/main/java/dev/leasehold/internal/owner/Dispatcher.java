@@ -20,6 +20,7 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.placement.Evictor;
 import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
@@ -37,6 +38,7 @@ final class Dispatcher {
   private final Lender lender;
   private final Borrower borrower;
   private final Writer writer;
+  private final Evictor evictor;
   private final Committer committer;
   private final List<KeyState> toCommit = new ArrayList<>();
 
@@ -50,7 +52,9 @@ final class Dispatcher {
       Lender lender,
       Borrower borrower,
       Writer writer,
-      Committer committer) {
+      Committer committer,
+      Evictor evictor) {
+    this.evictor = evictor;
     this.context = context;
     this.hints = hints;
     this.agenda = agenda;
@@ -300,10 +304,7 @@ final class Dispatcher {
                   : new Result.Lent(lender.lend(state, job.from)));
       case TAKE -> take(job, state);
       case RELEASE -> {
-        // It is only a hint, and nobody could take the key while the coordinator is away.
-        if (context.hearsCoordinator(context.now())) {
-          ownership.release(state.key, state.entry, Reason.RELEASED);
-        }
+        evictor.releaseUnwanted(state);
         jobs.answer(job, Result.Plain.OK);
       }
       case READ -> throw new IllegalStateException("A read is never queued");

@@ -92,7 +92,8 @@ public final class Host implements Directory.Listener {
             lender,
             new Borrower(jobs, loans),
             writer,
-            committer);
+            committer,
+            evictor);
     agenda.onRest(evictor::rested);
     agenda.onTimeout(this::timeOut);
   }

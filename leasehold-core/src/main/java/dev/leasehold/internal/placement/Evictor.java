@@ -14,7 +14,9 @@ import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Releases keys when memory is over its cap, and keys that have long been idle. A hand goes round
@@ -39,6 +41,8 @@ public final class Evictor {
   private final Timer absentTimer = Timer.of(this::releaseAbsent);
   private final Timer pressureTimer = Timer.of(unused -> {});
   private final Queue<Absent> absent = new ArrayDeque<>();
+  private final Timer unwantedTimer = Timer.of(this::releaseUnwanted);
+  private final Set<Key> unwanted = new LinkedHashSet<>();
   private Iterator<Key> hand = Collections.emptyIterator();
   private long absentBytes;
   private long steppedNanos;
@@ -76,6 +80,31 @@ public final class Evictor {
     for (long left = Math.min(4L * count, keys.size()); left > 0 && keys.size() > target; left--) {
       step(Reason.IDLE);
     }
+  }
+
+  /** Releases a key that a caller no longer wants, as soon as another member could take it. */
+  public void releaseUnwanted(KeyState state) {
+    long nowNanos = context.now();
+    if (context.hearsCoordinator(nowNanos)) {
+      ownership.release(state.key, state.entry, Reason.RELEASED);
+    } else {
+      unwanted.add(state.key);
+      context.timers.setBy(unwantedTimer, nowNanos + Tuning.LONGEST_PAUSE_NANOS);
+    }
+  }
+
+  private void releaseUnwanted(long nowNanos) {
+    if (!context.hearsCoordinator(nowNanos)) {
+      context.timers.set(unwantedTimer, nowNanos + Tuning.SLOW_SERVER_NANOS);
+      return;
+    }
+    for (Key key : unwanted) {
+      Entry entry = keys.get(key);
+      if (entry != null && entry.state() == null) {
+        ownership.release(key, entry, Reason.RELEASED);
+      }
+    }
+    unwanted.clear();
   }
 
   private void stepIdly(long nowNanos) {
