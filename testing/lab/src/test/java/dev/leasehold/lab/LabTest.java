@@ -121,7 +121,12 @@ class LabTest {
       Process up = startCluster(processes);
       List<ProcessHandle> started = up.descendants().toList();
       String config = " --config ~/cluster/data/cluster.properties";
-      String host = "lab host trades --seconds 3 --hosts 2" + SMALL + config + " --host-index ";
+      String host =
+          "lab host trades --seconds 3 --hosts 2 --clock 127.0.0.1:"
+              + Ports.reserve()
+              + SMALL
+              + config
+              + " --host-index ";
       String address = "127.0.0.1:" + Ports.reserve();
 
       CompletableFuture<Integer> second = inThread(host + "1 --out ~/there");

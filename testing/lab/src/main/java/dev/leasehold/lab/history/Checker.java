@@ -23,13 +23,19 @@ public final class Checker {
    *     arguments
    */
   public static Verdict check(Path folder, int keys, Duration skew) {
+    return check(folder, keys, Clocks.within(skew));
+  }
+
+  /** Checks the records of several hosts, whose clocks have been measured. */
+  public static Verdict check(Path folder, int keys, Clocks clocks) {
     List<Tape> tapes = Tape.openAll(folder, Row.WRITES, Row.WRITE_COLUMNS);
     tapes.addAll(Tape.openAll(folder, Row.READS, Row.READ_COLUMNS));
     if (tapes.isEmpty()) {
       throw new IllegalArgumentException("There are no records in " + folder);
     }
     List<Tape> tenureTapes = Tape.openAll(folder, TenureRecorder.SUFFIX, TenureRecorder.COLUMNS);
-    var timeline = new Timeline(Stream.concat(tapes.stream(), tenureTapes.stream()).toList(), skew);
+    var timeline =
+        new Timeline(Stream.concat(tapes.stream(), tenureTapes.stream()).toList(), clocks);
     var calls = new CallsByKey(tapes, keys);
     var findings = new Findings(timeline);
     var transfers = new Transfers(timeline);

@@ -18,11 +18,14 @@ final class Timeline {
   private static final long SAME_HOST_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final long skewNanos;
+  private final long serverSkewNanos;
   private final long originNanos;
   private final long wallOffsetNanos;
   private final IdentityHashMap<Tape, Long> hostOffsets = new IdentityHashMap<>();
 
-  Timeline(List<Tape> tapes, Duration skew) {
+  Timeline(List<Tape> tapes, Clocks clocks) {
+    Duration skew = clocks.skew();
+    serverSkewNanos = clocks.serverSkew().toNanos();
     if (skew.isNegative()) {
       throw new IllegalArgumentException("The clock skew cannot be negative: " + skew);
     }
@@ -39,10 +42,11 @@ final class Timeline {
       hostOffsets.put(
           tape,
           tapes.stream()
-              .filter(other -> sameHost(tape, other))
-              .mapToLong(Tape::wallOffsetNanos)
-              .max()
-              .orElseThrow());
+                  .filter(other -> sameHost(tape, other))
+                  .mapToLong(Tape::wallOffsetNanos)
+                  .max()
+                  .orElseThrow()
+              + clocks.corrections().getOrDefault(tape.folder(), 0L));
     }
     originNanos = tapes.stream().mapToLong(t -> shared(t, t.createdNanos())).min().orElse(0);
   }
@@ -62,7 +66,7 @@ final class Timeline {
     return TimeUnit.MILLISECONDS.toNanos(wallMillis + 1)
         - wallOffsetNanos
         - originNanos
-        + skewNanos;
+        + serverSkewNanos;
   }
 
   long start(Call call) {

@@ -1,5 +1,6 @@
 package dev.leasehold.lab.run;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.lab.fault.FaultOptions;
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
@@ -13,6 +14,7 @@ import dev.leasehold.lab.member.Connector;
 import dev.leasehold.lab.process.Build;
 import dev.leasehold.lab.process.Processes;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +34,7 @@ import picocli.CommandLine.Option;
     description =
         "Runs one host's share of the members against a new cluster that is up. Give every host the"
             + " same workload and numbers, which are the whole fleet's.")
-@SuppressWarnings("NullAway.Init") // picocli sets the options
+@SuppressWarnings({"NullAway.Init", "try"}) // picocli sets the options; a thread uses the socket
 public final class HostCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
@@ -49,6 +52,13 @@ public final class HostCommand implements Callable<Integer> {
   int index;
 
   @Option(
+      names = "--clock",
+      paramLabel = "HOST:PORT",
+      description =
+          "The UDP address at which host 0 tells the others its time. Several hosts need it.")
+  @Nullable Address clock;
+
+  @Option(
       names = "--out",
       required = true,
       paramLabel = "FOLDER",
@@ -60,14 +70,20 @@ public final class HostCommand implements Callable<Integer> {
     World world = load.world(load.operations());
     Host host = new Host(index, hosts);
     faults.check(world.members(), host, false);
+    if (hosts > 1 && clock == null) {
+      throw new IllegalArgumentException(
+          "Several hosts need --clock, such as host0:7501, to compare their clocks");
+    }
     Connector connector = load.connector(reach.access());
     Path folder = Files.createDirectories(out.toAbsolutePath()).resolve("host-" + index);
     Path records = Files.createDirectory(Files.createDirectory(folder).resolve("records"));
     Path result = folder.resolve(HostResult.FILE);
-    Json.write(
-        result, new HostResult(HostResult.FORMAT, world, host, load.values, load.tuned, null));
+    HostResult begun =
+        new HostResult(HostResult.FORMAT, world, host, load.values, load.tuned, null, null);
+    Json.write(result, begun);
     Progress say = new Progress();
-    try (Processes processes = new Processes(folder, List.of(folder.resolve("data")))) {
+    try (Processes processes = new Processes(folder, List.of(folder.resolve("data")));
+        DatagramSocket unused = index == 0 && clock != null ? ClockOffset.serve(clock) : null) {
       Owners owners = new Owners(records, world.keys());
       Setup setup = new Setup(connector, Build.OWN, load.tuned, faults.any(), load.jvmOptions);
       Launcher launcher = new Launcher(processes, world, host, setup, records);
@@ -76,13 +92,14 @@ public final class HostCommand implements Callable<Integer> {
       // Now, so that no host is late for the start.
       fleet.prepare((double) load.operations());
       long beginMillis = fleet.meetHosts(PATIENCE) + MARGIN_MILLIS;
+      ClockOffset before = measureClock(say);
+      Json.write(result, begun.with(before, null));
       say.accept("every host is ready; the load begins at " + Instant.ofEpochMilli(beginMillis));
       fleet.begin(
           System.nanoTime()
               + TimeUnit.MILLISECONDS.toNanos(beginMillis - System.currentTimeMillis()));
       Span span = driver.offer(load.rate, load.warmUp(), load.seconds, faults);
-      Json.write(
-          result, new HostResult(HostResult.FORMAT, world, host, load.values, load.tuned, span));
+      Json.write(result, begun.with(before.covering(measureClock(say)), span));
       // To a host that is behind, the end of this one's members would be a fault.
       fleet.meetHosts(PATIENCE);
       Thread.sleep(MARGIN_MILLIS);
@@ -90,5 +107,12 @@ public final class HostCommand implements Callable<Integer> {
       System.out.println("\nThis host alone, and not yet checked:\n" + new Figures(span).summary());
     }
     return 0;
+  }
+
+  private ClockOffset measureClock(Progress say) throws IOException {
+    ClockOffset offset =
+        index == 0 || clock == null ? ClockOffset.NONE : ClockOffset.measure(clock);
+    say.accept("host 0's clock is ahead by " + offset);
+    return offset;
   }
 }

@@ -5,6 +5,7 @@ import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.fleet.Launcher;
 import dev.leasehold.lab.fleet.Setup;
 import dev.leasehold.lab.history.Checker;
+import dev.leasehold.lab.history.Clocks;
 import dev.leasehold.lab.history.Verdict;
 import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.measure.Figures;
@@ -19,6 +20,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,16 +42,18 @@ import picocli.CommandLine.Parameters;
             + " the whole fleet's figures.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class MergeCommand implements Callable<Integer> {
+  /** Each process ties its monotonic clock to the wall clock by two readings in a row. */
+  private static final Duration READING_ERROR = Duration.ofNanos(100_000);
+
+  /**
+   * The lab does not run on the servers' hosts. Only a coordinator's audit file has their times.
+   */
+  private static final Duration SERVER_SKEW = Duration.ofMillis(100);
+
   @Parameters(paramLabel = "FOLDER", description = "Holds every host's folder host-N.")
   Path folder;
 
   @Mixin HostOptions reach = new HostOptions();
-
-  @Option(
-      names = "--skew-ms",
-      paramLabel = "N",
-      description = "The most that two hosts' clocks differed. Default: 100.")
-  int skewMillis = 100;
 
   @Option(names = "--json", paramLabel = "FILE", description = "Writes all figures to this file.")
   @Nullable Path json;
@@ -68,21 +74,37 @@ public final class MergeCommand implements Callable<Integer> {
       readBack = new Launcher(processes, world, Host.ONLY, setup, own).readBack();
     }
     say.accept("checking");
-    Verdict verdict = Checker.check(folder, world.keys(), Duration.ofMillis(skewMillis));
+    Clocks clocks = clocks(results);
+    Verdict verdict = Checker.check(folder, world.keys(), clocks);
     Findings findings = new Findings(verdict, readBack.unserved());
     List<Span> spans = results.stream().map(HostResult::span).filter(Objects::nonNull).toList();
     Optional<Figures> figures = spans.stream().reduce(Span::plus).map(Figures::new);
     System.out.printf("%n%d of %d hosts finished.%n", spans.size(), results.size());
     figures.map(Figures::summary).ifPresent(System.out::println);
+    double allowanceMillis = clocks.skew().toNanos() / 1e6;
+    System.out.printf(
+        "After their correction, clocks were allowed to differ by %.2f ms.%n", allowanceMillis);
     System.out.println(findings.report());
-    Json.writeResult(
-        json,
-        world,
-        LocalOptions.LEASEHOLD,
-        first.tuned(),
-        findings,
-        figures.map(Figures::fields).orElse(Map.of()));
+    Map<String, Object> fields = new LinkedHashMap<>(figures.map(Figures::fields).orElse(Map.of()));
+    fields.put("clock_allowance_ms", allowanceMillis);
+    fields.put("clock_offsets", results.stream().map(HostResult::clock).toList());
+    Json.writeResult(json, world, LocalOptions.LEASEHOLD, first.tuned(), findings, fields);
     return findings.passed() ? 0 : 1;
+  }
+
+  /** Two hosts' corrected clocks differ by at most the two largest errors. */
+  private Clocks clocks(List<HostResult> results) {
+    Map<Path, Long> corrections = new HashMap<>();
+    List<Long> errors = new ArrayList<>();
+    for (HostResult result : results) {
+      ClockOffset offset = Objects.requireNonNullElse(result.clock(), ClockOffset.NONE);
+      corrections.put(
+          folder.resolve("host-" + result.host().index()).resolve("records"), offset.middleNanos());
+      errors.add(offset.errorNanos());
+    }
+    long skewNanos =
+        errors.stream().sorted(Comparator.reverseOrder()).limit(2).mapToLong(nanos -> nanos).sum();
+    return new Clocks(corrections, READING_ERROR.plusNanos(skewNanos), SERVER_SKEW);
   }
 
   /** Reads every host's result. Without one host's writes, the others' answers would look wrong. */

@@ -11,6 +11,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,17 @@ class HostClocksTest {
     handOver(1040, 1020);
     setOffsets("east", "owner", -50);
     assertThat(check()).containsExactly(Kind.TWO_OWNERS);
+  }
+
+  @Test
+  void aMeasuredOffsetShowsAStaleReadThatTheClocksHid() throws IOException {
+    writeAndRead(recorder("east", "ada"), 1000, 1001, recorder("west", "bo"), 980);
+    setOffsets("west", "bo", 0);
+    Duration error = Duration.ofMillis(1);
+    var clocks = new Clocks(Map.of(folder.resolve("west"), at(30)), error, error);
+
+    assertThat(check()).isEmpty();
+    assertThat(Checker.check(folder, 1, clocks).violations()).isOne();
   }
 
   private Recorder recorder(String host, String process) {
