@@ -26,6 +26,7 @@ final class Faults {
     SUSPEND_MEMBER,
     HANG_ENGINE,
     STALL_THREAD,
+    THROW,
     CUT_MEMBER,
     DELAY_MEMBER,
     SPLIT,
@@ -72,6 +73,7 @@ final class Faults {
       case SUSPEND_MEMBER -> member.machine().suspend(nanos);
       case HANG_ENGINE -> member.hangEngine(nanos);
       case STALL_THREAD -> member.machine().stallInClock(world.random().nextInt(8), nanos);
+      case THROW -> member.throwSoon();
       case CUT_MEMBER -> {
         for (List<Machine> others :
             List.of(

@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import dev.leasehold.sim.world.AllocationLoader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +46,21 @@ public final class Main implements Callable<Integer> {
       description = "With --trace: only faults, and lines about these keys, such as k2.")
   private List<String> keys = List.of();
 
-  public static void main(String[] args) {
+  @Option(
+      names = "--fault",
+      description = "Make half of every seed's faults this one: ${COMPLETION-CANDIDATES}.")
+  private Faults.@Nullable Kind fault;
+
+  public static void main(String[] args) throws ReflectiveOperationException {
     // The warnings of members and servers are all about faults that the simulation made.
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
-    System.exit(new CommandLine(new Main()).execute(args));
+    System.exit(run(args));
+  }
+
+  /** Runs the command on classes in which any allocation can fail, and returns its exit code. */
+  static int run(String... args) throws ReflectiveOperationException {
+    Class<?> command = new AllocationLoader().loadClass(Main.class.getName());
+    return new CommandLine(command.getConstructor().newInstance()).execute(args);
   }
 
   @Override
@@ -63,6 +75,7 @@ public final class Main implements Callable<Integer> {
     Simulation.Result result =
         Simulation.run(
             seed,
+            fault,
             line -> {
               if (keys.isEmpty() || wanted.matcher(line).find()) {
                 System.out.println(line);
@@ -82,12 +95,12 @@ public final class Main implements Callable<Integer> {
         () -> {
           for (long seed;
               failed.get() < failures && (seed = next.getAndIncrement()) < first + seeds; ) {
-            Simulation.Result result = Simulation.run(seed, null);
+            Simulation.Result result = Simulation.run(seed, fault, null);
             totals.merge("seeds", 1L, Long::sum);
             result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
             if (result.failure() != null) {
               failed.incrementAndGet();
-              System.out.println(result.report());
+              System.out.println(result.report() + (fault == null ? "" : " --fault " + fault));
             }
           }
         };

@@ -1,5 +1,7 @@
 package dev.leasehold.sim;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
@@ -23,6 +25,7 @@ import java.util.SplittableRandom;
  * @param bulky whether some values are hundreds of kilobytes
  * @param drift whether clocks run as far apart as {@link Timing} allows
  * @param oldBuilds the share of members that lack the game's procedures
+ * @param oldReleases the share of members that speak as release 0.3.0, drawn anew at each start
  * @param smallMembers the share of members with room for about two keys and three calls
  * @param calls what sessions draw from; a kind that is listed twice is twice as likely
  * @param callerIds the share of writes that bring their own id
@@ -40,6 +43,7 @@ record Mix(
     boolean bulky,
     boolean drift,
     double oldBuilds,
+    double oldReleases,
     double smallMembers,
     Network.Weather weather,
     List<Request.Kind> calls,
@@ -50,7 +54,7 @@ record Mix(
 
   private static final long TIMEOUT_NANOS = 3 * SECOND;
 
-  static Mix draw(World world) {
+  static Mix draw(World world, Faults.@Nullable Kind favourite) {
     SplittableRandom random = world.random();
     List<Request.Kind> calls = some(world, Request.Kind.values(), 0.5);
     calls.addAll(
@@ -62,6 +66,9 @@ record Mix(
             world,
             Faults.Kind.values(),
             world.pick(List.of(0.0, 0.1, 0.2, 0.2, 0.4, 0.4, 0.4, 1.0)));
+    if (favourite != null) {
+      faults.addAll(Collections.nCopies(Math.max(1, faults.size()), favourite));
+    }
     if (faults.contains(Faults.Kind.SUSPEND_MEMBER)) {
       // With one clock stopped and the other set back, nothing can tell that time has passed.
       faults.removeAll(
@@ -80,6 +87,7 @@ record Mix(
         world.chance(0.2) ? world.between(200 * MILLISECOND, 8 * SECOND) : TIMEOUT_NANOS,
         world.chance(0.01),
         world.chance(0.7),
+        world.chance(0.2) ? 0.5 : 0,
         world.chance(0.2) ? 0.5 : 0,
         world.chance(0.2) ? 0.7 : 0,
         world.chance(0.2) ? Network.Weather.CALM : drawWeather(world),
@@ -108,6 +116,7 @@ record Mix(
         false,
         0,
         0,
+        0,
         Network.Weather.CALM,
         List.of(),
         0,
@@ -121,6 +130,7 @@ record Mix(
         && faults.isEmpty()
         && weather.equals(Network.Weather.CALM)
         && smallMembers == 0
+        && (oldReleases == 0 || !(bulky || calls.contains(Request.Kind.ERASE)))
         && timeoutNanos >= TIMEOUT_NANOS
         && retention.equals(DAY)
         && policy != MovePolicy.ALWAYS_MOVE;

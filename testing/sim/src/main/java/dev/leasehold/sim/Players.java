@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import java.util.Objects;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
@@ -82,6 +83,9 @@ final class Players {
             if (world.chance(0.2)) {
               retrySoon(request, 0);
             }
+            if (world.chance(0.2)) {
+              askSoon(request);
+            }
           }
           call(session.member, request, 3, () -> play(session, left - 1));
         });
@@ -104,6 +108,10 @@ final class Players {
           if (answer != null && answer.settled() && world.chance(mix.echoes())) {
             echo(request);
           }
+          RequestId id = ids.get(request);
+          if (id != null && world.chance(0.3)) {
+            world.pick(cluster.services).askAbout(request, id);
+          }
           boolean open = answer == null || !answer.settled();
           if (retries > 0 && ids.containsKey(request) && world.chance(open ? 0.8 : 0.2)) {
             retrySoon(request, retries - 1);
@@ -119,6 +127,17 @@ final class Players {
       sessions++;
       server.call(cluster.request(Kind.GET, Temper.WILLING, key), null, answer -> sessions--);
     }
+  }
+
+  /** Asks about a request while it is under way. */
+  private void askSoon(Request request) {
+    world.after(
+        world.between(MILLISECOND, 100 * MILLISECOND),
+        () -> {
+          if (!stopped) {
+            world.pick(cluster.services).askAbout(request, Objects.requireNonNull(ids.get(request)));
+          }
+        });
   }
 
   private void retrySoon(Request request, int retries) {
@@ -162,7 +181,7 @@ final class Players {
     return switch (kind) {
       case GET, PREFER, RELEASE, OWNER -> Effect.KEEP;
       case PUT, PUT_IF_ABSENT -> Effect.EXTEND;
-      case DELETE -> Effect.DELETE;
+      case DELETE, ERASE -> Effect.DELETE;
       case COMPARE_AND_SET, LAMBDA -> deletes ? Effect.DELETE : Effect.EXTEND;
       case COMMAND, TRANSFER, TRANSACTION ->
           deletes ? Effect.DELETE : world.chance(0.15) ? Effect.KEEP : Effect.EXTEND;

@@ -1,5 +1,9 @@
 package dev.leasehold.sim;
 
+import dev.leasehold.internal.lease.LeaseKeeper;
+import dev.leasehold.sim.world.Mishaps;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.RequestOutcome;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 
 import dev.leasehold.Leasehold;
@@ -48,9 +52,10 @@ final class Service implements Observer {
     this.world = cluster.world;
     this.machine = machine;
     machine.stallInClock(0, 0);
+    machine.install(world.chance(cluster.mix.oldReleases()) ? Level.V0_3 : Level.CURRENT);
     boolean small = world.chance(cluster.mix.smallMembers());
     world.trace(
-        () -> "START " + machine + (oldBuild ? ", an old build" : "") + (small ? ", small" : ""));
+        () -> "START " + machine + (oldBuild ? ", an old build" : "") + (small ? ", small" : "") + ", at " + machine.level());
     engine = new Node(world, cluster.network, machine, new Address(machine.name(), 7000));
     keeper = new Node(world, cluster.network, machine, new Address(machine.name(), 0));
     MemberSettings settings =
@@ -60,7 +65,7 @@ final class Service implements Observer {
             small ? world.random().nextInt(2, 10) : 1000,
             cluster.mix.policy(),
             oldBuild ? List.of() : List.copyOf(Rules.ALL),
-            Runnable::run,
+            Mishaps::spare,
             run -> world.after(world.between(1, 30 * MILLISECOND), run),
             this);
     assembly =
@@ -82,6 +87,7 @@ final class Service implements Observer {
           assembly.useStore(() -> assembly.bundledStore(layout));
           admitted = true;
         });
+    engine.onFailure(assembly::failed);
     engine.start(assembly.engine());
     keeper.start(assembly.keeper());
   }
@@ -124,6 +130,10 @@ final class Service implements Observer {
    * @param then gets the answer, or null if the process is not there to hear one
    */
   void call(Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
+    if (request.kind() == Request.Kind.ERASE && engine.ownLevel() == Level.V0_3) {
+      then.accept(new Answer(Answer.Outcome.NOT_APPLIED, "That release has no such call", null));
+      return;
+    }
     if (!admitted || engine.dead()) {
       then.accept(null);
       return;
@@ -154,6 +164,38 @@ final class Service implements Observer {
     engine.pause(nanos);
   }
 
+  /** Makes the engine, or now and then the lease keeper, throw in one of its next turns. */
+  void throwSoon() {
+    Node node = world.chance(0.1) ? keeper : engine;
+    Mishaps.Point point =
+        world.chance(0.5) ? Mishaps.Point.ALLOCATION : world.pick(List.of(Mishaps.Point.values()));
+    node.mishaps().arrange(point, world.chance(0.7) ? 1 : world.random().nextInt(2, 6));
+  }
+
+  void stopThrowing() {
+    engine.mishaps().cancel();
+    keeper.mishaps().cancel();
+  }
+
+  /** Asks what became of a request, and checks the answer against all else that is known. */
+  void askAbout(Request request, RequestId id) {
+    if (!up() || machine.paused() || !cluster.history.knows(request)) {
+      return;
+    }
+    boolean hadRun = cluster.history.settled(request);
+    when(
+        request.outcome(leasehold(), id).exceptionally(failure -> RequestOutcome.UNKNOWN),
+        outcome -> {
+          world.trace(() -> "CALL " + request + " is " + outcome + ", says " + machine);
+          cluster.count("outcomes asked", 1);
+          world.require(
+              !hadRun || outcome != RequestOutcome.NOT_SO_FAR,
+              "outcome",
+              () -> request + " has been answered, yet is said not to have run");
+          Answer.told(outcome).ifPresent(answer -> cluster.history.answered(request, answer));
+        });
+  }
+
   /** Closes the member cleanly, and then ends the process. */
   void close(Runnable then) {
     if (up() && !machine.paused()) {
@@ -181,6 +223,7 @@ final class Service implements Observer {
       engine.kill();
       keeper.kill();
       count(leasehold().stats());
+      cluster.count("throws", engine.mishaps().thrown() + keeper.mishaps().thrown());
       List<Waiting> orphans = List.copyOf(waiting);
       waiting.clear();
       orphans.forEach(call -> world.after(0, () -> call.then.accept(null)));
@@ -219,7 +262,11 @@ final class Service implements Observer {
   }
 
   private long disturbedUntil() {
-    return Math.max(engine.pausedUntil(), machine.disturbedUntil());
+    // A call that a throw has lost is ended by the lease keeper's next look at the deadlines.
+    long thrownNanos = Math.max(engine.mishaps().lastNanos(), keeper.mishaps().lastNanos());
+    return Math.max(
+        Math.max(engine.pausedUntil(), machine.disturbedUntil()),
+        thrownNanos + Timing.surelyAfter(cluster.mix.timeoutNanos() + LeaseKeeper.RENEWAL_NANOS));
   }
 
   private void count(Stats stats) {
@@ -260,6 +307,9 @@ final class Service implements Observer {
             answer.settled() || !cluster.mix.gentle(),
             "availability",
             () -> request + " ended in " + answer + " with no fault");
+        if (answer.untold() && answer.outcome() == Answer.Outcome.APPLIED) {
+          cluster.history.requireCauseForNoResult(request);
+        }
         cluster.history.answered(request, answer);
         world.after(0, () -> then.accept(answer));
       }

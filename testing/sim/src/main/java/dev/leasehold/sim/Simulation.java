@@ -72,8 +72,13 @@ public final class Simulation {
 
   /** Runs one seed. It tells {@code trace}, if there is one, of all that happens. */
   public static Result run(long seed, @Nullable Consumer<String> trace) {
+    return run(seed, null, trace);
+  }
+
+  /** Runs one seed, in which half of the faults are {@code favourite} if there is one. */
+  static Result run(long seed, Faults.@Nullable Kind favourite, @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
-    Mix mix = Mix.draw(world);
+    Mix mix = Mix.draw(world, favourite);
     world.trace(() -> "MIX " + mix);
     try (Cluster cluster = new Cluster(world, mix)) {
       Simulation simulation = new Simulation(cluster);
@@ -124,6 +129,7 @@ public final class Simulation {
     players.stop();
     cluster.network.setWeather(Network.Weather.CALM);
     cluster.memberMachines().forEach(machine -> machine.stallInClock(0, 0));
+    cluster.services.forEach(Service::stopThrowing);
     boolean over =
         world.runUntil(
             () -> players.idle() && cluster.services.stream().allMatch(Service::steady),
@@ -163,7 +169,9 @@ public final class Simulation {
   /** Within the stated times a retry must settle; after them it may only not run twice. */
   private void retryLongAfterwards() {
     boolean remembered =
-        mix.retention().equals(Mix.DAY) && !mix.faults().contains(Faults.Kind.BREAK_WALL_CLOCK);
+        mix.retention().equals(Mix.DAY) && !mix.faults().contains(Faults.Kind.BREAK_WALL_CLOCK)
+ // Release 0.3.0 cannot be told of a receipt without its result, and hears "unknown".
+ && !(mix.oldReleases() > 0 && (mix.bulky() || mix.calls().contains(Kind.ERASE)));
     if (world.chance(0.2)) {
       long millis =
           world

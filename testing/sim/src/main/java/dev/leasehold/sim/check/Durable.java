@@ -1,5 +1,6 @@
 package dev.leasehold.sim.check;
 
+import dev.leasehold.Limits;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Trails;
 import dev.leasehold.sim.world.World;
@@ -75,6 +76,7 @@ public final class Durable {
                 .margins()
                 .fill(Objects.requireNonNull(row.value()), Objects.requireNonNull(past.value))
             : row.value();
+    past.heldLargeValue |= past.value != null && past.value.length > Limits.MAX_REMEMBERED_UPDATE_BYTES;
     int[] trail = Request.holdsTrail(key) ? Trails.decode(past.value) : null;
     world.trace(
         () ->
@@ -137,6 +139,10 @@ public final class Durable {
     return predecessor(key, request) != Step.NONE || past(key).replacedNanos >= sinceNanos;
   }
 
+  boolean hasHeldLargeValue(int key) {
+    return past(key).heldLargeValue;
+  }
+
   /** Numbers a call or an answer, in one order with the commits. */
   long nextPosition() {
     return ++position;
@@ -168,5 +174,6 @@ public final class Durable {
     long epoch;
     long version;
     long replacedNanos = -1;
+    boolean heldLargeValue;
   }
 }

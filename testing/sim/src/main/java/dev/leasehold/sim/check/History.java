@@ -42,20 +42,46 @@ public final class History {
     Answer first = story.answer;
     if (answer.outcome() == Outcome.NOT_APPLIED) {
       story.open--;
-    } else if (answer.settled() && first != null) {
+      return;
+    }
+    if (!answer.settled()) {
+      return;
+    }
+    if (first == null) {
+      story.end = durable.nextPosition();
+    } else {
       world.require(
-          first.equals(answer),
+          first.untold() || answer.untold() ? first.outcome() == answer.outcome() : first.equals(answer),
           "P6",
           () -> request + " ended in " + first + ", and then in " + answer);
-    } else if (answer.settled()) {
+    }
+    if (first == null || first.untold()) {
       world.require(
-          answer.outcome() != Outcome.FAILED || !Rules.seenIn(answer.text()).isEmpty(),
+          answer.outcome() != Outcome.FAILED || answer.untold() || !Rules.seenIn(answer.text()).isEmpty(),
           "outcome",
           () -> request + " was blamed for a fault that is not its own: " + answer);
       story.answer = answer;
-      story.end = durable.nextPosition();
-      requireDurable(story, answer);
+      if (!hidesItsEffect(request, answer)) {
+        requireDurable(story, answer);
+      }
     }
+  }
+
+  /** Checks that a call which was told only "applied" had one of the stated causes. */
+  public void requireCauseForNoResult(Request request) {
+    boolean erased =
+        stories.values().stream()
+            .map(story -> story.request)
+            .anyMatch(
+                other ->
+                    other.kind() == Request.Kind.ERASE && request.keys().containsAll(other.keys()));
+    boolean large = request.kind() == Request.Kind.LAMBDA && (request.number() >= Trails.FIRST_BULKY_REQUEST || durable.hasHeldLargeValue(request.keys().get(0)));
+    world.require(erased || large, "P6", () -> request + " lost its result for no reason");
+  }
+
+  /** Whether the request has been called at all. */
+  public boolean knows(Request request) {
+    return stories.containsKey(request.number());
   }
 
   /** Whether some call of the request has told how it ended. */
@@ -76,7 +102,7 @@ public final class History {
       // Nobody may see a write before it is durable, and knowing so shortens the search.
       long start = Math.max(story.start, landing);
       Answer answer = story.answer;
-      if (answer != null) {
+      if (answer != null && !hidesItsEffect(request, answer)) {
         world.require(
             !landed || changed(answer), "P6", () -> request + " landed, yet ended in " + answer);
         steps.add(
@@ -130,6 +156,14 @@ public final class History {
     }
   }
 
+  /** A compare-and-set that is known only to have returned may have changed nothing. */
+  private static boolean hidesItsEffect(Request request, Answer answer) {
+    return answer.untold()
+        && answer.outcome() == Outcome.APPLIED
+        && (request.kind() == Request.Kind.COMPARE_AND_SET
+            || request.kind() == Request.Kind.PUT_IF_ABSENT);
+  }
+
   private static boolean changed(Answer answer) {
     return answer.outcome() == Outcome.APPLIED && !answer.text().equals("false");
   }
@@ -146,10 +180,10 @@ public final class History {
       switch (request.kind()) {
         case PUT_IF_ABSENT, COMPARE_AND_SET -> {
           saw = changed ? Trails.head(request.expected()) : Step.NONE;
-          sawNot = changed ? Step.NONE : Trails.head(request.expected());
+          sawNot = changed || (answer != null && answer.untold()) ? Step.NONE : Trails.head(request.expected());
         }
         case LAMBDA, COMMAND, TRANSFER, TRANSACTION -> {
-          if (answer == null) {
+          if (answer == null || answer.untold()) {
             saw = durable.predecessor(key, request.number());
           } else if (changed && request.kind() == Request.Kind.LAMBDA) {
             saw = beforeLambda(seen.get(0));

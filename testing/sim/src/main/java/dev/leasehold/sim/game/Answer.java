@@ -1,5 +1,9 @@
 package dev.leasehold.sim.game;
 
+import dev.leasehold.sim.world.Mishaps;
+import java.util.Optional;
+import dev.leasehold.RequestOutcome;
+import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
@@ -15,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param retryId the id to retry under, if the outcome is unknown
  */
 public record Answer(Outcome outcome, String text, @Nullable RequestId retryId) {
+  /** The text of an answer that tells how a request ended, but not what it saw or returned. */
+  private static final String UNTOLD = "(untold)";
+
   /** The ways in which the API lets a call end. */
   public enum Outcome {
     APPLIED,
@@ -34,17 +41,37 @@ public record Answer(Outcome outcome, String text, @Nullable RequestId retryId) 
             ? failure.getCause()
             : failure;
     String reason = String.valueOf(cause.getMessage());
-    if (cause instanceof OutcomeUnknownException unknown) {
+    if (cause instanceof AlreadyAppliedException && cause.getCause() == null) {
+      return new Answer(Outcome.APPLIED, UNTOLD, null);
+    } else if (cause instanceof OutcomeUnknownException unknown) {
       return new Answer(Outcome.UNKNOWN, reason, unknown.requestId());
     } else if (cause instanceof RefusedException) {
-      return new Answer(Outcome.REFUSED, reason, null);
+      return new Answer(Outcome.REFUSED, orUntold(reason), null);
     } else if (cause instanceof UpdateFailedException) {
       // The reason starts with whichever of its keys the call was sent to.
-      return new Answer(Outcome.FAILED, reason.substring(reason.indexOf(':') + 1).strip(), null);
+      return new Answer(Outcome.FAILED, orUntold(reason.substring(reason.indexOf(':') + 1).strip()), null);
     } else if (cause instanceof NotAppliedException) {
       return new Answer(Outcome.NOT_APPLIED, reason, null);
     }
     throw new IllegalStateException("An exception that the API does not name: " + cause, cause);
+  }
+
+  /** Returns what {@code outcomeOf} has said, if it said that the request has run. */
+  public static Optional<Answer> told(RequestOutcome outcome) {
+    return switch (outcome) {
+      case APPLIED, REFUSED, FAILED ->
+          Optional.of(new Answer(Outcome.valueOf(outcome.name()), UNTOLD, null));
+      case NOT_SO_FAR, UNKNOWN -> Optional.empty();
+    };
+  }
+
+  private static String orUntold(String reason) {
+    return reason.contains("was erased") || reason.contains(Mishaps.MESSAGE) ? UNTOLD : reason;
+  }
+
+  /** Whether it says only how the request ended. */
+  public boolean untold() {
+    return text.equals(UNTOLD);
   }
 
   /** Whether the request has run, so that every retry must end the same way. */

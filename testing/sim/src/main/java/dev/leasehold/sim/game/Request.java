@@ -1,5 +1,6 @@
 package dev.leasehold.sim.game;
 
+import dev.leasehold.RequestOutcome;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codec;
 import dev.leasehold.Leasehold;
@@ -31,6 +32,7 @@ public record Request(
     PUT,
     PUT_IF_ABSENT,
     DELETE,
+    ERASE,
     COMPARE_AND_SET,
     LAMBDA,
     COMMAND,
@@ -68,6 +70,7 @@ public record Request(
       case PUT -> table.put(key, fresh, id).thenApply(done -> "done");
       case PUT_IF_ABSENT -> table.putIfAbsent(key, fresh, id).thenApply(String::valueOf);
       case DELETE -> table.delete(key, id).thenApply(done -> "done");
+      case ERASE -> table.erase(key, id).thenApply(done -> "done");
       case COMPARE_AND_SET ->
           table
               .compareAndSet(
@@ -82,6 +85,12 @@ public record Request(
       case RELEASE -> table.release(key).thenApply(done -> "done");
       case OWNER -> table.owner(key).thenApply(String::valueOf);
     };
+  }
+
+  /** Asks what became of it. */
+  public CompletableFuture<RequestOutcome> outcome(Leasehold member, RequestId id) {
+    return member.outcomeOfAsync(
+        id, keys.stream().map(index -> open(member, index)).toArray(TableKey<?>[]::new));
   }
 
   /** Opens the table of the key with this index. */

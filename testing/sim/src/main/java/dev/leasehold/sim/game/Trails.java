@@ -1,5 +1,6 @@
 package dev.leasehold.sim.game;
 
+import dev.leasehold.sim.world.Mishaps;
 import dev.leasehold.Codec;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -69,6 +70,7 @@ public final class Trails {
 
     @Override
     public byte[] encode(int[] trail) {
+      Mishaps.reach(Mishaps.Point.CODEC);
       int padding =
           head(trail) < FIRST_BULKY_REQUEST ? 0 : PADDING_BYTES[head(trail) % PADDING_BYTES.length];
       return (print(trail) + " ".repeat(padding)).getBytes(StandardCharsets.US_ASCII);
@@ -76,6 +78,7 @@ public final class Trails {
 
     @Override
     public int[] decode(byte[] bytes) {
+      Mishaps.reach(Mishaps.Point.CODEC);
       return Objects.requireNonNull(Trails.decode(bytes));
     }
   }

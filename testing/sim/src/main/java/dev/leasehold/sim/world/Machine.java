@@ -100,6 +100,7 @@ public final class Machine implements Clock {
   }
 
   private long read(LongSupplier clock) {
+    Mishaps.reach(Mishaps.Point.CLOCK);
     long before = clock.getAsLong();
     if (stallNanos == 0 || world.stalling() || readsBeforeStall-- > 0) {
       return before;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The shell of one actor: its thread, its inbox and its timer. */
 public final class Node implements Env {
   private static final long NEVER = Long.MAX_VALUE;
+  private static final long AFTER_FAILURE_NANOS = 100 * World.MILLISECOND;
 
   /** When the last message to each address arrives, so that the next can stay behind it. */
   final Map<Address, Long> lastArrivals = new HashMap<>();
@@ -33,6 +34,8 @@ public final class Node implements Env {
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
   private final List<Runnable> outbox = new ArrayList<>();
+  private final Mishaps mishaps;
+  private Consumer<Throwable> onFailure = failure -> {};
   private @Nullable Actor actor;
   private long wantedNanos = NEVER;
   private long timerNanos = NEVER;
@@ -51,6 +54,7 @@ public final class Node implements Env {
     this.address = address;
     this.ownLevel = machine.level();
     this.random = world.random().split();
+    mishaps = new Mishaps(world);
     network.attach(this);
   }
 
@@ -63,6 +67,15 @@ public final class Node implements Env {
   public void kill() {
     dead = true;
     inbox.clear();
+  }
+
+  /** Sets who hears that a turn has thrown, as a real shell tells its owner. */
+  public void onFailure(Consumer<Throwable> listener) {
+    onFailure = listener;
+  }
+
+  public Mishaps mishaps() {
+    return mishaps;
   }
 
   /** Stops this thread alone. */
@@ -131,6 +144,7 @@ public final class Node implements Env {
 
   @Override
   public void send(Address to, Message message) {
+    Mishaps.reach(Mishaps.Point.SEND);
     outbox.add(() -> network.send(this, to, message));
   }
 
@@ -169,13 +183,15 @@ public final class Node implements Env {
     // A real shell reads only so much in a turn, so timers may run before all waiting mail is read.
     int count = world.chance(0.1) ? world.random().nextInt(inbox.size() + 1) : inbox.size();
     for (int i = 0; i < count && !dead; i++) {
-      inbox.remove().run();
+      step(inbox.remove());
     }
     if (dead) {
       return;
     }
     turns++;
-    wantedNanos = actor.endTurn();
+    Actor running = actor;
+    wantedNanos = machine.peekNanos() + AFTER_FAILURE_NANOS;
+    step(() -> wantedNanos = running.endTurn());
     if (!dead) {
       outbox.forEach(Runnable::run);
     }
@@ -185,6 +201,27 @@ public final class Node implements Env {
       setTimer();
     } else {
       wake();
+    }
+  }
+
+  /** Goes on after an injected exception, as a real shell does. Any other fails the run. */
+  private void step(Runnable step) {
+    Throwable failure = injectedFailureOf(step);
+    if (failure != null) {
+      injectedFailureOf(() -> onFailure.accept(failure));
+    }
+  }
+
+  private @Nullable Throwable injectedFailureOf(Runnable step) {
+    int before = mishaps.thrown();
+    try {
+      mishaps.expose(step);
+      return null;
+    } catch (RuntimeException | OutOfMemoryError e) {
+      if (mishaps.thrown() == before) {
+        throw e;
+      }
+      return e;
     }
   }
 

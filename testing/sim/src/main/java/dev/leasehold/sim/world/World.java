@@ -96,7 +96,7 @@ public final class World {
    */
   void stall(long nanos) {
     stalling = true;
-    runFor(nanos);
+    Mishaps.spare(() -> runFor(nanos));
     stalling = false;
   }
 
