@@ -2,7 +2,10 @@ package dev.leasehold;
 
 /** What became of a request id; see {@link Leasehold#outcomeOf}. */
 public enum RequestOutcome {
-  /** It took effect, once. A retry changes nothing more. */
+  /**
+   * It took effect, once, and a retry changes nothing more. For {@code compareAndSet} and {@code
+   * putIfAbsent} that includes returning false; a retry tells which.
+   */
   APPLIED,
 
   /** Its function threw {@link RefusedException}. It changed nothing, and no retry will. */

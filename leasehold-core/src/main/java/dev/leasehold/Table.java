@@ -78,7 +78,7 @@ public interface Table<V> {
    * run twice; one that was applied throws {@link AlreadyAppliedException}. What a transaction
    * returned is kept with each of its keys, until all are erased.
    *
-   * @throws UpdateFailedException if the store cannot erase, as while its servers run 0.3.0
+   * @throws NotAppliedException also if the store cannot erase, as while its servers run 0.3.0
    */
   void erase(String key, @Nullable RequestId id);
 

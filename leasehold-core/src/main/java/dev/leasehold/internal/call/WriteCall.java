@@ -253,7 +253,7 @@ public final class WriteCall extends PendingCall {
       runsHere = true;
       attempt();
     } else if (result == Result.Plain.NO_PROCEDURE) {
-      reject("This store cannot erase " + key + ". If it is being upgraded, finish that first");
+      router.giveUp(this, "The store cannot erase " + key + ". If it is being upgraded, retry after that");
     } else if (result == Result.Plain.FORGOTTEN) {
       inDoubt = true;
       router.giveUp(

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Players {
   private static final int MAX_SESSIONS = 30;
+  private static final int THREADS = 6;
 
   private final World world;
   private final Cluster cluster;
@@ -50,7 +51,7 @@ final class Players {
       int length = world.random().nextInt(1, world.chance(0.1) ? 30 : 8);
       long thinkNanos = world.between(MILLISECOND / 10, 100 * MILLISECOND);
       sessions++;
-      play(new Session(member, hotKey, thinkNanos, world.chance(0.25)), length);
+      play(new Session(member, drawThread(), hotKey, thinkNanos, world.chance(0.25), world.chance(0.2)), length);
     }
   }
 
@@ -72,7 +73,7 @@ final class Players {
       return;
     }
     world.after(
-        world.random().nextLong(session.thinkNanos),
+        world.random().nextLong(session.hasty ? session.thinkNanos / 50 : session.thinkNanos),
         () -> {
           Request request =
               draw(session.onlyReads ? Kind.GET : world.pick(mix.calls()), session.hotKey);
@@ -87,7 +88,14 @@ final class Players {
               askSoon(request);
             }
           }
-          call(session.member, request, 3, () -> play(session, left - 1));
+          Service caller = session.member.onThread(session.thread);
+          if (session.hasty && sessions < MAX_SESSIONS) {
+            sessions++;
+            call(caller, request, 3, () -> sessions--);
+            play(session, left - 1);
+          } else {
+            call(caller, request, 3, () -> play(session, left - 1));
+          }
         });
   }
 
@@ -146,7 +154,7 @@ final class Players {
         () -> {
           if (!stopped) {
             sessions++;
-            call(world.pick(cluster.services), request, retries, () -> sessions--);
+            call(world.pick(cluster.services).onThread(drawThread()), request, retries, () -> sessions--);
           }
         });
   }
@@ -188,5 +196,11 @@ final class Players {
     };
   }
 
-  private record Session(Service member, int hotKey, long thinkNanos, boolean onlyReads) {}
+  /** Sessions share a few threads, so that one thread has calls of all kinds under way. */
+  private long drawThread() {
+    return world.random().nextInt(THREADS);
+  }
+
+  /** A hasty session makes each call without waiting for the one before. */
+  private record Session(Service member, long thread, int hotKey, long thinkNanos, boolean onlyReads, boolean hasty) {}
 }

@@ -130,6 +130,10 @@ final class Service implements Observer {
    * @param then gets the answer, or null if the process is not there to hear one
    */
   void call(Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
+    call(engine.callingThread(), request, id, then);
+  }
+
+  private void call(long thread, Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
     if (request.kind() == Request.Kind.ERASE && engine.ownLevel() == Level.V0_3) {
       then.accept(new Answer(Answer.Outcome.NOT_APPLIED, "That release has no such call", null));
       return;
@@ -141,13 +145,15 @@ final class Service implements Observer {
     if (machine.paused()) {
       world.after(
           machine.pausedUntil() - world.now() + world.between(1, MILLISECOND),
-          () -> call(request, id, then));
+          () -> call(thread, request, id, then));
       return;
     }
     world.trace(() -> "CALL " + request + " at " + machine + (id == null ? "" : " as " + id));
     Waiting call = new Waiting(request, then);
     waiting.add(call);
-    cluster.history.called(request);
+    engine.callFrom(thread);
+    // An owner of 0.3.0 may run a late copy of a write after the write that followed it.
+    cluster.history.called(request, cluster.mix.oldReleases() > 0 ? null : List.of(this, thread));
     try {
       when(request.call(leasehold(), id).handle(Answer::of), call::end);
     } catch (IllegalArgumentException e) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class History {
   private final World world;
   private final Durable durable;
+  private final ThreadOrder order = new ThreadOrder();
   private final Map<Integer, Story> stories = new LinkedHashMap<>();
 
   /** The requests that appear in some value that a caller saw. */
@@ -30,11 +31,21 @@ public final class History {
     this.durable = durable;
   }
 
-  /** Notes a first call or a retry, before it is made. */
-  public void called(Request request) {
-    stories.computeIfAbsent(
-            request.number(), n -> new Story(request, durable.nextPosition(), world.now()))
-        .open++;
+  /**
+   * Notes a first call or a retry, before it is made.
+   *
+   * @param thread names the thread that makes it, or is null if its order is not promised
+   */
+  public void called(Request request, @Nullable Object thread) {
+    Story story = stories.get(request.number());
+    if (story == null) {
+      story = new Story(request, durable.nextPosition(), world.now());
+      stories.put(request.number(), story);
+      order.started(request, thread);
+    } else if (story.answer == null) {
+      order.retried(request);
+    }
+    story.open++;
   }
 
   public void answered(Request request, Answer answer) {
@@ -131,7 +142,12 @@ public final class History {
     if (verdict.objection() != null) {
       throw world.fail("P2/P7", verdict.objection());
     }
-    return verdict.finished();
+    List<Step> ordered = order.imposeOn(steps);
+    Serializer.Verdict inOrder = ordered.equals(steps) ? verdict : Serializer.judge(ordered, keys);
+    if (inOrder.objection() != null) {
+      throw world.fail("P9", inOrder.objection());
+    }
+    return verdict.finished() && inOrder.finished();
   }
 
   private void requireDurable(Story story, Answer answer) {

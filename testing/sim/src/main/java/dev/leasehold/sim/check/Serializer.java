@@ -32,6 +32,7 @@ public final class Serializer {
   private final Map<Long, BitSet> witnesses = new HashMap<>();
   private final Set<Position> visited = new HashSet<>();
   private final Map<Integer, Integer> indexes = new HashMap<>();
+  private final Map<Integer, List<Step>> followers = new HashMap<>();
   private final Width width;
   private Position farthest;
 
@@ -47,6 +48,9 @@ public final class Serializer {
           witnesses.computeIfAbsent(name(access.key(), access.saw()), k -> new BitSet()).set(i);
         }
       }
+    }
+    for (Step step : steps) {
+      step.follows().forEach(at -> followers.computeIfAbsent(at, k -> new ArrayList<>()).add(step));
     }
     farthest = new Position(new BitSet(), new BitSet(), new int[keys]);
   }
@@ -103,7 +107,7 @@ public final class Serializer {
           BitSet placed = with(position.placed, index);
           if (step.fits(position.states)
               && hidesNothing(step, position.states, placed)
-              && step.follows().stream().map(indexes::get).allMatch(placed::get)) {
+              && followsAll(step, placed)) {
             open.push(new Position(placed, position.used, step.after(position.states)));
           }
         }
@@ -128,7 +132,7 @@ public final class Serializer {
 
   private void pushUncertain(Position position, List<Integer> ready, ArrayDeque<Position> open) {
     long firstEnd = ready.stream().mapToLong(i -> certain.get(i).end()).min().orElseThrow();
-    Set<List<Step.Access>> tried = new HashSet<>();
+    Set<List<?>> tried = new HashSet<>();
     for (int i = position.used.nextClearBit(0);
         i < uncertain.size();
         i = position.used.nextClearBit(i + 1)) {
@@ -136,7 +140,9 @@ public final class Serializer {
       if (step.start() < firstEnd
           && step.fits(position.states)
           && hidesNothing(step, position.states, position.placed)
-          && tried.add(step.accesses())) {
+          && followsAll(step, position.placed)
+          && !isOvertaken(step, position)
+          && tried.add(List.of(step.accesses(), followers(step)))) {
         int[] next = step.after(position.states);
         if (width == Width.ALL
             || (width == Width.SEVERAL_KEYS && step.accesses().size() > 1)
@@ -160,6 +166,24 @@ public final class Serializer {
       firstEnd = Math.min(firstEnd, certain.get(i).end());
     }
     return ready;
+  }
+
+  private boolean followsAll(Step step, BitSet placed) {
+    return step.follows().stream().map(indexes::get).allMatch(at -> at == null || placed.get(at));
+  }
+
+  /** Whether a step that must follow this uncertain one is in the order already. */
+  private boolean isOvertaken(Step step, Position position) {
+    return followers(step).stream()
+        .anyMatch(
+            follower ->
+                follower.certain()
+                    ? position.placed.get(Objects.requireNonNull(indexes.get(follower.request())))
+                    : position.used.get(uncertain.indexOf(follower)));
+  }
+
+  private List<Step> followers(Step step) {
+    return followers.getOrDefault(step.request(), List.of());
   }
 
   private boolean hidesNothing(Step step, int[] states, BitSet placed) {

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param start with {@code end}, positions in the order of all calls and answers
  * @param certain false if the request may have had no effect
- * @param follows the requests that the store shows just before it on its keys
+ * @param follows the requests that come before it, if they took effect at all
  */
 public record Step(
     int request,

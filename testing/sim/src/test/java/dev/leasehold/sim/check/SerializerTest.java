@@ -54,6 +54,17 @@ class SerializerTest {
     assertThat(objection(both, first, transfer)).isPresent();
   }
 
+  @Test
+  void writesOfOneThreadMayNotSwapEvenIfTheFirstWasNeverAnswered() {
+    Step second = new Step(3, 4, 5, true, List.of(new Step.Access(0, NONE, NONE, 3)), List.of(2));
+    Step delete = unanswered(2, new Step.Access(0, NONE, NONE, ABSENT));
+    assertThat(objection(put(2, 3, 6), second, read(7, 8, 3))).isEmpty();
+    assertThat(objection(put(2, 3, 6), second, read(7, 8, 2))).isPresent();
+    assertThat(objection(delete, second, read(7, 8, 3))).isEmpty();
+    assertThat(objection(delete, second, read(7, 8, ABSENT))).isPresent();
+    assertThat(objection(delete, put(3, 4, 5), read(7, 8, ABSENT))).isEmpty();
+  }
+
   private static Step unanswered(int request, Step.Access access) {
     return new Step(request, 3, NEVER, false, List.of(access), List.of());
   }
