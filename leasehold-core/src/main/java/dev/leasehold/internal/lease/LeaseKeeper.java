@@ -47,6 +47,7 @@ public final class LeaseKeeper implements Actor {
   private @Nullable Call waiting;
   private long dueNanos;
   private boolean leaving;
+  private boolean midStep;
   private @Nullable Runnable left;
 
   private record Held(Lease lease, Identity identity) {}
@@ -78,16 +79,21 @@ public final class LeaseKeeper implements Actor {
 
   @Override
   public void receive(Address from, Message message) {
+    beginStep();
     rpc.receive(from, message);
+    midStep = false;
   }
 
   @Override
   public void disconnected(Address peer) {
+    beginStep();
     rpc.disconnected(peer);
+    midStep = false;
   }
 
   @Override
   public long endTurn() {
+    beginStep();
     long now = env.clock().nanos();
     if (now >= dueNanos) {
       dueNanos = now + RENEWAL_NANOS;
@@ -105,7 +111,24 @@ public final class LeaseKeeper implements Actor {
         ask(now, env.clock().wallMillis());
       }
     }
-    return Math.min(dueNanos, rpc.endTurn());
+    long nextNanos = Math.min(dueNanos, rpc.endTurn());
+    midStep = false;
+    return nextNanos;
+  }
+
+  /**
+   * Starts afresh if the last step threw. It may have left a request with no timer, or a lease that
+   * the engine has not heard of.
+   */
+  private void beginStep() {
+    if (midStep) {
+      cancel();
+      dueNanos = 0;
+      if (held != null) {
+        held.lease.end();
+      }
+    }
+    midStep = true;
   }
 
   private void ask(long sentNanos, long sentWallMillis) {
@@ -164,6 +187,7 @@ public final class LeaseKeeper implements Actor {
   }
 
   private void startLeaving(Runnable done) {
+    beginStep();
     Runnable earlier = left;
     left =
         earlier == null
@@ -182,6 +206,7 @@ public final class LeaseKeeper implements Actor {
     } else if (earlier == null) {
       finishLeaving();
     }
+    midStep = false;
   }
 
   private void finishLeaving() {

@@ -203,14 +203,12 @@ public final class Assembly {
       Clock clock = env.clock();
       // Ending calls can run their callbacks, which no renewal may wait for.
       if (calls.hasOverdue(clock.nanos()) && abandoning.compareAndSet(false, true)) {
-        spareThread.execute(
-            () -> {
-              try {
-                calls.abandon(clock.nanos(), "The member's engine did not answer in time");
-              } finally {
-                abandoning.set(false);
-              }
-            });
+        try {
+          spareThread.execute(this::abandonOverdue);
+        } catch (RuntimeException | Error e) {
+          abandoning.set(false);
+          throw e;
+        }
       }
       String hang = supervisor.hang();
       if (hang != null && !reportedHang) {
@@ -218,6 +216,14 @@ public final class Assembly {
       }
       reportedHang = hang != null;
       return hang == null;
+    }
+
+    private void abandonOverdue() {
+      try {
+        calls.abandon(env.clock().nanos(), "The member's engine did not answer in time");
+      } finally {
+        abandoning.set(false);
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import java.util.HashSet;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.sim.world.Mishaps;
 import dev.leasehold.internal.wire.Level;
@@ -46,6 +47,10 @@ final class Service implements Observer {
   private boolean admitted;
   private boolean closing;
   private long member;
+  private long nextThread;
+
+  /** The threads that are inside a call, where one can stall while the world goes on. */
+  private final Set<Long> callingThreads = new HashSet<>();
 
   Service(Cluster cluster, Machine machine, boolean oldBuild) {
     this.cluster = cluster;
@@ -106,7 +111,7 @@ final class Service implements Observer {
 
   /** Sets which thread makes the next calls. Those of one thread keep their order on each key. */
   Service onThread(long thread) {
-    engine.callFrom(thread);
+    nextThread = thread;
     return this;
   }
 
@@ -130,7 +135,7 @@ final class Service implements Observer {
    * @param then gets the answer, or null if the process is not there to hear one
    */
   void call(Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
-    call(engine.callingThread(), request, id, then);
+    call(nextThread, request, id, then);
   }
 
   private void call(long thread, Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
@@ -148,6 +153,11 @@ final class Service implements Observer {
           () -> call(thread, request, id, then));
       return;
     }
+    if (!callingThreads.add(thread)) {
+      call(thread + 1, request, id, then);
+      return;
+    }
+    long interrupted = engine.callingThread();
     world.trace(() -> "CALL " + request + " at " + machine + (id == null ? "" : " as " + id));
     Waiting call = new Waiting(request, then);
     waiting.add(call);
@@ -161,6 +171,8 @@ final class Service implements Observer {
           cluster.mix.faults().contains(Faults.Kind.BREAK_WALL_CLOCK), "outcome", e::toString);
       call.end(new Answer(Answer.Outcome.NOT_APPLIED, e.toString(), null));
     }
+    engine.callFrom(interrupted);
+    callingThreads.remove(thread);
     if (waiting.contains(call)) {
       call.watchDeadline();
     }

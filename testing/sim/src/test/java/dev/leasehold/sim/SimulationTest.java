@@ -8,12 +8,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-  /** These include the seeds that show each bug found so far: 620, 1281 and 1375. */
-  private static final int SEEDS = 2000;
+  @Test
+  void everyPromiseHoldsInTheFirstSeeds() throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", "2000")).as("the exit code; the seed is printed").isZero();
+  }
 
   @Test
-  void everyPromiseHoldsInTheFirstSeeds() {
-    assertThat(failures(LongStream.rangeClosed(1, SEEDS))).isEmpty();
+  void noOutcomeLiesWhereverATurnThrows() throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", "500", "--fault", "THROW")).isZero();
   }
 
   @Test
@@ -27,14 +29,5 @@ class SimulationTest {
       assertThat(second).isEqualTo(first);
       assertThat(Simulation.run(-seed, null).digest()).isNotEqualTo(digest);
     }
-  }
-
-  private static List<String> failures(LongStream seeds) {
-    return seeds
-        .parallel()
-        .mapToObj(seed -> Simulation.run(seed, null))
-        .filter(result -> result.failure() != null)
-        .map(Simulation.Result::report)
-        .toList();
   }
 }
