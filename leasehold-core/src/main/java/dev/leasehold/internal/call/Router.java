@@ -211,6 +211,8 @@ public final class Router {
     if (result instanceof Result.Redirect redirect && call.followsKey()) {
       follow(call, redirect);
     } else if (result == Result.Plain.GONE) {
+      // The network may repeat a message, and the member that is gone may have run the first copy.
+      call.inDoubt |= call.peer != null;
       waitOut(call);
     } else if (result == Result.Plain.OVERLOADED) {
       call.overloaded();

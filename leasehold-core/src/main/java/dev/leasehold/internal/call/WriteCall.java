@@ -253,7 +253,8 @@ public final class WriteCall extends PendingCall {
       runsHere = true;
       attempt();
     } else if (result == Result.Plain.NO_PROCEDURE) {
-      router.giveUp(this, "The store cannot erase " + key + ". If it is being upgraded, retry after that");
+      router.giveUp(
+          this, "The store cannot erase " + key + ". If it is being upgraded, retry after that");
     } else if (result == Result.Plain.FORGOTTEN) {
       inDoubt = true;
       router.giveUp(

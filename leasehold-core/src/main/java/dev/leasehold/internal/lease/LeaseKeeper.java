@@ -48,6 +48,7 @@ public final class LeaseKeeper implements Actor {
   private long dueNanos;
   private boolean leaving;
   private boolean midStep;
+  private int requests;
   private @Nullable Runnable left;
 
   private record Held(Lease lease, Identity identity) {}
@@ -133,6 +134,7 @@ public final class LeaseKeeper implements Actor {
 
   private void ask(long sentNanos, long sentWallMillis) {
     Held renewing = held;
+    int request = ++requests;
     long nonce = renewing == null ? env.random().nextLong() : renewing.identity.nonce();
     waiting =
         coordinators.call(
@@ -140,6 +142,10 @@ public final class LeaseKeeper implements Actor {
                 ? new Join(clusterId, nonce, memberAddress)
                 : new Renew(renewing.identity),
             reply -> {
+              if (request != requests) {
+                // Its sending threw, so it could not be cancelled.
+                return;
+              }
               waiting = null;
               dueNanos = sentNanos + RENEWAL_NANOS;
               if (renewing == null && reply instanceof Joined joined) {
@@ -220,6 +226,7 @@ public final class LeaseKeeper implements Actor {
   }
 
   private void cancel() {
+    requests++;
     if (waiting != null) {
       waiting.cancel();
       waiting = null;

@@ -128,7 +128,8 @@ public final class Host implements Directory.Listener {
       mover.lacksProcedure(entry, from, forward, nowNanos);
     }
     // A transaction becomes a job even so, which gives back the loans that came with it.
-    if (result != null && !(ask instanceof Ask.Run)) {
+    // Those sent to an earlier member are left to time out, since it may have used them.
+    if (result != null && !(ask instanceof Ask.Run && isFor(forward))) {
       context.respond(from, forward.call(), result);
       return;
     }
@@ -154,10 +155,14 @@ public final class Host implements Directory.Listener {
     return nowNanos + Math.max(0, leftMillis) * Timing.MILLISECOND_NANOS;
   }
 
+  private boolean isFor(PeerMessage.Forward forward) {
+    return context.joined() && forward.toMember() == context.self().id();
+  }
+
   /** Returns why a call cannot be taken here, or null if it can. */
   private @Nullable Result screen(
       PeerMessage.Forward forward, @Nullable Entry entry, boolean local, long nowNanos) {
-    if (!context.joined() || forward.toMember() != context.self().id() || (leaving && !local)) {
+    if (!isFor(forward) || (leaving && !local)) {
       return Result.Plain.GONE;
     }
     if (entry == null && forward.ask() == Ask.Plain.RELEASE) {

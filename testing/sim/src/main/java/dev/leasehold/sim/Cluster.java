@@ -100,7 +100,9 @@ final class Cluster implements AutoCloseable {
     Rules.Effect effect =
         !kind.writes()
             ? Rules.Effect.KEEP
-            : kind == Request.Kind.DELETE || kind == Request.Kind.ERASE ? Rules.Effect.DELETE : Rules.Effect.EXTEND;
+            : kind == Request.Kind.DELETE || kind == Request.Kind.ERASE
+                ? Rules.Effect.DELETE
+                : Rules.Effect.EXTEND;
     return new Request(
         nextRequestNumber(),
         kind,

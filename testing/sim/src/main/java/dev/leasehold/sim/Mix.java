@@ -1,7 +1,5 @@
 package dev.leasehold.sim;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
@@ -14,8 +12,10 @@ import dev.leasehold.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run's cluster, traffic and faults. Each seed draws its own, and leaves much out, since a run

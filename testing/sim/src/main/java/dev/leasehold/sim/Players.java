@@ -1,6 +1,5 @@
 package dev.leasehold.sim;
 
-import java.util.Objects;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,10 @@ final class Players {
       int length = world.random().nextInt(1, world.chance(0.1) ? 30 : 8);
       long thinkNanos = world.between(MILLISECOND / 10, 100 * MILLISECOND);
       sessions++;
-      play(new Session(member, drawThread(), hotKey, thinkNanos, world.chance(0.25), world.chance(0.2)), length);
+      play(
+          new Session(
+              member, drawThread(), hotKey, thinkNanos, world.chance(0.25), world.chance(0.2)),
+          length);
     }
   }
 
@@ -143,7 +146,9 @@ final class Players {
         world.between(MILLISECOND, 100 * MILLISECOND),
         () -> {
           if (!stopped) {
-            world.pick(cluster.services).askAbout(request, Objects.requireNonNull(ids.get(request)));
+            world
+                .pick(cluster.services)
+                .askAbout(request, Objects.requireNonNull(ids.get(request)));
           }
         });
   }
@@ -154,7 +159,11 @@ final class Players {
         () -> {
           if (!stopped) {
             sessions++;
-            call(world.pick(cluster.services).onThread(drawThread()), request, retries, () -> sessions--);
+            call(
+                world.pick(cluster.services).onThread(drawThread()),
+                request,
+                retries,
+                () -> sessions--);
           }
         });
   }
@@ -202,5 +211,6 @@ final class Players {
   }
 
   /** A hasty session makes each call without waiting for the one before. */
-  private record Session(Service member, long thread, int hotKey, long thinkNanos, boolean onlyReads, boolean hasty) {}
+  private record Session(
+      Service member, long thread, int hotKey, long thinkNanos, boolean onlyReads, boolean hasty) {}
 }

@@ -1,28 +1,28 @@
 package dev.leasehold.sim;
 
-import java.util.HashSet;
-import dev.leasehold.internal.lease.LeaseKeeper;
-import dev.leasehold.sim.world.Mishaps;
-import dev.leasehold.internal.wire.Level;
-import dev.leasehold.RequestOutcome;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
+import dev.leasehold.RequestOutcome;
 import dev.leasehold.Stats;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.runtime.Assembly;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
 import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Mishaps;
 import dev.leasehold.sim.world.Node;
 import dev.leasehold.sim.world.World;
 import dev.leasehold.store.Key;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -60,7 +60,13 @@ final class Service implements Observer {
     machine.install(world.chance(cluster.mix.oldReleases()) ? Level.V0_3 : Level.CURRENT);
     boolean small = world.chance(cluster.mix.smallMembers());
     world.trace(
-        () -> "START " + machine + (oldBuild ? ", an old build" : "") + (small ? ", small" : "") + ", at " + machine.level());
+        () ->
+            "START "
+                + machine
+                + (oldBuild ? ", an old build" : "")
+                + (small ? ", small" : "")
+                + ", at "
+                + machine.level());
     engine = new Node(world, cluster.network, machine, new Address(machine.name(), 7000));
     keeper = new Node(world, cluster.network, machine, new Address(machine.name(), 0));
     MemberSettings settings =
@@ -138,7 +144,8 @@ final class Service implements Observer {
     call(nextThread, request, id, then);
   }
 
-  private void call(long thread, Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
+  private void call(
+      long thread, Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
     if (request.kind() == Request.Kind.ERASE && engine.ownLevel() == Level.V0_3) {
       then.accept(new Answer(Answer.Outcome.NOT_APPLIED, "That release has no such call", null));
       return;

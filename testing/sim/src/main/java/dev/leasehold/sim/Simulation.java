@@ -169,9 +169,10 @@ public final class Simulation {
   /** Within the stated times a retry must settle; after them it may only not run twice. */
   private void retryLongAfterwards() {
     boolean remembered =
-        mix.retention().equals(Mix.DAY) && !mix.faults().contains(Faults.Kind.BREAK_WALL_CLOCK)
- // Release 0.3.0 cannot be told of a receipt without its result, and hears "unknown".
- && !(mix.oldReleases() > 0 && (mix.bulky() || mix.calls().contains(Kind.ERASE)));
+        mix.retention().equals(Mix.DAY)
+            && !mix.faults().contains(Faults.Kind.BREAK_WALL_CLOCK)
+            // Release 0.3.0 cannot be told of a receipt without its result, and hears "unknown".
+            && !(mix.oldReleases() > 0 && (mix.bulky() || mix.calls().contains(Kind.ERASE)));
     if (world.chance(0.2)) {
       long millis =
           world

@@ -76,7 +76,8 @@ public final class Durable {
                 .margins()
                 .fill(Objects.requireNonNull(row.value()), Objects.requireNonNull(past.value))
             : row.value();
-    past.heldLargeValue |= past.value != null && past.value.length > Limits.MAX_REMEMBERED_UPDATE_BYTES;
+    past.heldLargeValue |=
+        past.value != null && past.value.length > Limits.MAX_REMEMBERED_UPDATE_BYTES;
     int[] trail = Request.holdsTrail(key) ? Trails.decode(past.value) : null;
     world.trace(
         () ->

@@ -62,13 +62,17 @@ public final class History {
       story.end = durable.nextPosition();
     } else {
       world.require(
-          first.untold() || answer.untold() ? first.outcome() == answer.outcome() : first.equals(answer),
+          first.untold() || answer.untold()
+              ? first.outcome() == answer.outcome()
+              : first.equals(answer),
           "P6",
           () -> request + " ended in " + first + ", and then in " + answer);
     }
     if (first == null || first.untold()) {
       world.require(
-          answer.outcome() != Outcome.FAILED || answer.untold() || !Rules.seenIn(answer.text()).isEmpty(),
+          answer.outcome() != Outcome.FAILED
+              || answer.untold()
+              || !Rules.seenIn(answer.text()).isEmpty(),
           "outcome",
           () -> request + " was blamed for a fault that is not its own: " + answer);
       story.answer = answer;
@@ -86,7 +90,10 @@ public final class History {
             .anyMatch(
                 other ->
                     other.kind() == Request.Kind.ERASE && request.keys().containsAll(other.keys()));
-    boolean large = request.kind() == Request.Kind.LAMBDA && (request.number() >= Trails.FIRST_BULKY_REQUEST || durable.hasHeldLargeValue(request.keys().get(0)));
+    boolean large =
+        request.kind() == Request.Kind.LAMBDA
+            && (request.number() >= Trails.FIRST_BULKY_REQUEST
+                || durable.hasHeldLargeValue(request.keys().get(0)));
     world.require(erased || large, "P6", () -> request + " lost its result for no reason");
   }
 
@@ -196,7 +203,10 @@ public final class History {
       switch (request.kind()) {
         case PUT_IF_ABSENT, COMPARE_AND_SET -> {
           saw = changed ? Trails.head(request.expected()) : Step.NONE;
-          sawNot = changed || (answer != null && answer.untold()) ? Step.NONE : Trails.head(request.expected());
+          sawNot =
+              changed || (answer != null && answer.untold())
+                  ? Step.NONE
+                  : Trails.head(request.expected());
         }
         case LAMBDA, COMMAND, TRANSFER, TRANSACTION -> {
           if (answer == null || answer.untold()) {

@@ -1,14 +1,14 @@
 package dev.leasehold.sim.game;
 
-import dev.leasehold.sim.world.Mishaps;
-import java.util.Optional;
-import dev.leasehold.RequestOutcome;
 import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
+import dev.leasehold.RequestOutcome;
 import dev.leasehold.UpdateFailedException;
+import dev.leasehold.sim.world.Mishaps;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,8 @@ public record Answer(Outcome outcome, String text, @Nullable RequestId retryId) 
       return new Answer(Outcome.REFUSED, orUntold(reason), null);
     } else if (cause instanceof UpdateFailedException) {
       // The reason starts with whichever of its keys the call was sent to.
-      return new Answer(Outcome.FAILED, orUntold(reason.substring(reason.indexOf(':') + 1).strip()), null);
+      return new Answer(
+          Outcome.FAILED, orUntold(reason.substring(reason.indexOf(':') + 1).strip()), null);
     } else if (cause instanceof NotAppliedException) {
       return new Answer(Outcome.NOT_APPLIED, reason, null);
     }

@@ -1,10 +1,10 @@
 package dev.leasehold.sim.game;
 
-import dev.leasehold.RequestOutcome;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codec;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
+import dev.leasehold.RequestOutcome;
 import dev.leasehold.TableKey;
 import dev.leasehold.store.Key;
 import java.util.Arrays;

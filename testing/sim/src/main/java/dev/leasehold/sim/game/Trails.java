@@ -1,7 +1,7 @@
 package dev.leasehold.sim.game;
 
-import dev.leasehold.sim.world.Mishaps;
 import dev.leasehold.Codec;
+import dev.leasehold.sim.world.Mishaps;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;

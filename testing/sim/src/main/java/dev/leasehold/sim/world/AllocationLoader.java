@@ -49,7 +49,8 @@ public final class AllocationLoader extends ClassLoader {
         throw new ClassNotFoundException(name);
       }
       boolean allocations = name.startsWith(LIBRARY) && SPARED.stream().noneMatch(name::startsWith);
-      byte[] bytes = instrument(in.readAllBytes(), allocations, !name.startsWith(PROJECT + "sim.world."));
+      byte[] bytes =
+          instrument(in.readAllBytes(), allocations, !name.startsWith(PROJECT + "sim.world."));
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
@@ -98,9 +99,12 @@ public final class AllocationLoader extends ClassLoader {
       super.visitIntInsn(opcode, operand);
     }
 
-    /** A record's {@code equals} is linked this way too, and a lambda with no captures is shared. */
+    /**
+     * A record's {@code equals} is linked this way too, and a lambda with no captures is shared.
+     */
     @Override
-    public void visitInvokeDynamicInsn(String name, String descriptor, Handle link, Object... rest) {
+    public void visitInvokeDynamicInsn(
+        String name, String descriptor, Handle link, Object... rest) {
       markIf(!link.getOwner().endsWith("ObjectMethods") && !descriptor.startsWith("()"));
       super.visitInvokeDynamicInsn(name, descriptor, link, rest);
     }
