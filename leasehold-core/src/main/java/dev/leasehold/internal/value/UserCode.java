@@ -1,25 +1,24 @@
 package dev.leasehold.internal.value;
 
-import io.netty.util.concurrent.FastThreadLocal;
-import io.netty.util.concurrent.FastThreadLocalThread;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
  * Knows whether the calling thread is inside an update or a procedure, of any member in this JVM.
- * Every read asks. Such code mostly runs on Netty's kind of thread, so for the service's own
- * threads the answer is a type check and a counter, with no thread-local map to allocate.
+ * Every read asks, so a counter for each stripe of threads answers first. Only a thread that shares
+ * its stripe with such code looks at its thread-local, which a virtual thread would have to
+ * allocate.
  */
 public final class UserCode {
-  private static final FastThreadLocal<Boolean> RUNNING = new FastThreadLocal<>();
-
-  /** How many of the service's own threads are in such code, in a turn that they took. */
-  private static final AtomicInteger ON_CALLERS = new AtomicInteger();
+  private static final int STRIPES = 256;
+  private static final int INTS_IN_CACHE_LINE = 16;
+  private static final AtomicIntegerArray RUNS =
+      new AtomicIntegerArray(STRIPES * INTS_IN_CACHE_LINE);
+  private static final ThreadLocal<Boolean> RUNNING = new ThreadLocal<>();
 
   private UserCode() {}
 
   public static boolean isRunning() {
-    return (Thread.currentThread() instanceof FastThreadLocalThread || ON_CALLERS.get() > 0)
-        && Boolean.TRUE.equals(RUNNING.getIfExists());
+    return RUNS.getPlain(stripe()) != 0 && Boolean.TRUE.equals(RUNNING.get());
   }
 
   /** Throws if the thread is inside such code. */
@@ -32,9 +31,11 @@ public final class UserCode {
   }
 
   static void setRunning(boolean running) {
-    if (!(Thread.currentThread() instanceof FastThreadLocalThread)) {
-      ON_CALLERS.addAndGet(running ? 1 : -1);
-    }
     RUNNING.set(running);
+    RUNS.addAndGet(stripe(), running ? 1 : -1);
+  }
+
+  private static int stripe() {
+    return (int) (Thread.currentThread().getId() & (STRIPES - 1)) * INTS_IN_CACHE_LINE;
   }
 }

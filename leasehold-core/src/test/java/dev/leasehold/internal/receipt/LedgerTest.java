@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Store;
 import io.netty.buffer.ByteBufUtil;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -211,5 +214,76 @@ class LedgerTest {
     Ledger stored =
         Ledger.decode(ByteBufUtil.decodeHexDump("016400010064050900000101" + "07"), VALUE);
     assertThat(stored.find(new RequestId("", 5, 9, 100)).result()).containsExactly(7);
+  }
+
+  private RequestId addUpdate(long sequence) {
+    RequestId id = generated(sequence, NOW).id();
+    ledger.add(new Receipt(id, 0, Receipt.Outcome.APPLIED, VALUE.bytes()), false, VALUE);
+    return id;
+  }
+
+  @Test
+  void deletingAKeyLeavesOnlyDigestsOfItsLargeUpdates() {
+    RequestId id = addUpdate(1);
+    Value next = Value.of(new byte[1]);
+    byte[] stored = ledger.seal(KEY, 1, 1, null, next, NOW, true).row().ledger();
+    assertThat(Ledger.decode(stored, next).find(id).result()).isEqualTo(VALUE.bytes());
+
+    Commit.Write delete =
+        Ledger.decode(stored, next).seal(KEY, 1, 2, null, Value.ABSENT, NOW, true);
+    assertThat(delete.row().ledger()).hasSizeLessThan(20);
+    Value digest = Value.of(delete.archive().get(0).result());
+    assertThat(digest.size()).isLessThan(20);
+    assertThat(Receipts.isDigestOf(digest, VALUE)).isTrue();
+    assertThat(Receipts.isDigestOf(digest, Value.of(new byte[999]))).isFalse();
+  }
+
+  @Test
+  void aStoreThatWouldShowMarksToOldMembersGetsNone() {
+    RequestId id = supplied("order", NOW, 0).id();
+    ledger.add(
+        new Receipt(id, Fingerprints.of(5, 6), Receipt.Outcome.APPLIED, VALUE.bytes()),
+        true,
+        VALUE);
+    Receipt archived = ledger.seal(KEY, 1, 1, null, VALUE, NOW, false).archive().get(0);
+    assertThat(archived.fingerprint()).isEqualTo(Fingerprints.of(5, 5));
+    assertThat(archived.result()).isEqualTo(VALUE.bytes());
+  }
+
+  @Test
+  void anEraseTakesEveryEarlierResultOutOfTheRowAndTheCommit() {
+    addUpdate(1);
+    ledger.add(supplied("order", NOW, 5), true, VALUE);
+    ledger.erase();
+    Receipt later = supplied("later", NOW, 5);
+    ledger.add(later, true, VALUE);
+    Commit.Write write = commit(NOW);
+    assertThat(write.erases()).isTrue();
+    assertThat(write.row().ledger()).hasSizeLessThan(20);
+    assertThat(write.archive())
+        .hasSize(3)
+        .filteredOn(r -> r.result() != null)
+        .containsExactly(later);
+    assertThat(commit(NOW).erases()).isFalse();
+  }
+
+  @Test
+  void aRetryPastTheRetentionIsTooLateUnderEitherKindOfId() {
+    for (RequestId id : List.of(generated(1, NOW).id(), supplied("order", NOW, 0).id())) {
+      Stamp retry = new Stamp(id, true, 1);
+      Store.Lookup laggingHorizon = new Store.Lookup(null, 0);
+      ledger.archive().noteAbsent(id, ledger.archive().mark());
+      assertThat(ledger.needsLookup(retry, NOW + 10_001, 10_000)).isTrue();
+      assertThat(Receipts.isTooLate(retry, laggingHorizon, NOW + 10_001, 10_000)).isTrue();
+      assertThat(Receipts.isTooLate(retry, laggingHorizon, NOW + 10_000, 10_000)).isFalse();
+    }
+  }
+
+  @Test
+  void opensALedgerThatMarksALargeUpdate() {
+    byte[] stored = ByteBufUtil.decodeHexDump("016400010064050900000101" + "07" + "0000" + "0101");
+    Commit.Write delete =
+        Ledger.decode(stored, VALUE).seal(KEY, 1, 2, null, Value.ABSENT, 100, true);
+    assertThat(delete.archive()).singleElement().matches(Fingerprints::lacksResult);
   }
 }

@@ -62,7 +62,7 @@ public final class History {
       story.end = durable.nextPosition();
     } else {
       world.require(
-          first.untold() || answer.untold()
+          (first.untold() || answer.untold())
               ? first.outcome() == answer.outcome()
               : first.equals(answer),
           "P6",

@@ -57,7 +57,7 @@ public record Answer(Outcome outcome, String text, @Nullable RequestId retryId) 
     throw new IllegalStateException("An exception that the API does not name: " + cause, cause);
   }
 
-  /** Returns what {@code outcomeOf} has said, if it said that the request has run. */
+  /** Returns what a question about a request has shown, if it showed that it has run. */
   public static Optional<Answer> told(RequestOutcome outcome) {
     return switch (outcome) {
       case APPLIED, REFUSED, FAILED ->

@@ -1,0 +1,114 @@
+package dev.leasehold.api;
+
+import static dev.leasehold.api.Game.ADD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.AlreadyAppliedException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.Limits;
+import dev.leasehold.RefusedException;
+import dev.leasehold.RequestId;
+import dev.leasehold.RequestIdReusedException;
+import dev.leasehold.RequestOutcome;
+import dev.leasehold.Table;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What a retry is told, when its arguments are encoded otherwise or its result is not kept. */
+class RetryTest extends ClusterTest {
+  private static byte[] count(byte[] value) {
+    value[0]++;
+    return value;
+  }
+
+  private final RequestId order = RequestId.of("order", Instant.now());
+
+  record Basket(Map<String, Integer> counts, Set<String> coupons) {
+    static Basket of(String... items) {
+      Map<String, Integer> counts = new LinkedHashMap<>();
+      List.of(items).forEach(item -> counts.put(item, item.length()));
+      return new Basket(counts, new LinkedHashSet<>(List.of(items)));
+    }
+  }
+
+  @Test
+  void equalArgumentsInAnotherOrderAreTheSameRequest() {
+    Command<Long, Basket, Long> buy =
+        new Command<>(
+            "buy",
+            1,
+            Codecs.json(Basket.class),
+            Codecs.int64(),
+            (gold, basket) -> ADD.body().run(gold, 1L));
+    assertThat(a.banks().apply("k", buy, Basket.of("sword", "bow", "axe"), order)).isOne();
+    assertThat(b.banks().apply("k", buy, Basket.of("bow", "axe", "sword"), order)).isOne();
+    assertThat(b.banks().apply("k", buy, Basket.of("axe", "bow", "sword"), order)).isOne();
+    assertThatThrownBy(() -> b.banks().apply("k", buy, Basket.of("bow", "axe"), order))
+        .isInstanceOf(RequestIdReusedException.class);
+    assertThat(a.banks().get("k")).isOne();
+  }
+
+  @Test
+  void soAreEqualValuesOfAPutOrACompareAndSet() {
+    Table<Basket> first = a.leasehold().table("baskets", Codecs.json(Basket.class));
+    Table<Basket> second = b.leasehold().table("baskets", Codecs.json(Basket.class));
+    first.put("k", Basket.of("a", "b"), order);
+    second.put("k", Basket.of("b", "a"), order);
+    RequestId swap = RequestId.of("swap", Instant.now());
+    assertThat(first.compareAndSet("k", Basket.of("b", "a"), Basket.of("c", "d"), swap)).isTrue();
+    assertThat(second.compareAndSet("k", Basket.of("a", "b"), Basket.of("d", "c"), swap)).isTrue();
+  }
+
+  @Test
+  void aLargeUpdateReturnsItsResultWhileTheKeyHasItAndIsThenReportedAsApplied() {
+    a.blobs().put("k", new byte[Limits.MAX_REMEMBERED_UPDATE_BYTES + 1]);
+    byte[] first = a.blobs().update("k", RetryTest::count, order);
+    a.blobs().release("k");
+    assertThat(b.blobs().update("k", RetryTest::count, order)).isEqualTo(first);
+    b.blobs().update("k", RetryTest::count);
+    b.blobs().release("k");
+    assertThatThrownBy(() -> a.blobs().update("k", RetryTest::count, order))
+        .isInstanceOf(AlreadyAppliedException.class);
+    assertThat(a.blobs().get("k")[0]).isEqualTo((byte) 2);
+  }
+
+  @Test
+  void aSmallUpdateAlwaysReturnsItsFirstResult() {
+    a.blobs().put("k", new byte[Limits.MAX_REMEMBERED_UPDATE_BYTES]);
+    byte[] first = a.blobs().update("k", RetryTest::count, order);
+    a.blobs().delete("k");
+    a.blobs().release("k");
+    assertThat(b.blobs().update("k", RetryTest::count, order)).isEqualTo(first);
+  }
+
+  @Test
+  void afterAnEraseNoRetryRunsOrShowsData() {
+    RequestId refused = RequestId.of("refused", Instant.now());
+    RequestId erase = RequestId.of("erase", Instant.now());
+    a.banks().apply("k", ADD, 5L, order);
+    assertThatThrownBy(() -> a.banks().apply("k", ADD, -9L, refused)).hasMessage("no gold");
+    b.banks().async().erase("k", erase).join();
+    assertThat(a.banks().get("k")).isNull();
+
+    a.banks().put("k", 100L);
+    for (Game game : List.of(a, b)) {
+      assertThatThrownBy(() -> game.banks().apply("k", ADD, 5L, order))
+          .isInstanceOf(AlreadyAppliedException.class);
+      assertThatThrownBy(() -> game.banks().apply("k", ADD, -9L, refused))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("erased");
+      game.banks().erase("k", erase);
+      assertThat(game.leasehold().outcomeOf(order, game.banks().key("k")))
+          .isEqualTo(RequestOutcome.APPLIED);
+      a.banks().release("k");
+    }
+    assertThat(b.banks().get("k")).isEqualTo(100);
+  }
+}
