@@ -75,6 +75,9 @@ final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (shards.stream().map(Address::parseList).anyMatch(List::isEmpty)) {
+      throw new IllegalArgumentException("--shard has 0 replicas; list 3 or 5, or 1 for a trial");
+    }
     ClusterFile cluster =
         ClusterFile.create(
                 Address.parseList(coordinators),

@@ -31,6 +31,8 @@ import picocli.CommandLine;
       HotKeysCommand.class,
       EvictCommand.class,
       ReplaceCommand.class,
+      AddShardCommand.class,
+      RemoveShardCommand.class,
       TrustDiskCommand.class,
       RebuildCoordinatorCommand.class,
       BackupCommand.class,

@@ -25,7 +25,7 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
 
   private final Node node;
   private final Rpc rpc;
-  private final List<Rpc.Group> shards;
+  private final Map<Integer, Rpc.Group> shards = new HashMap<>();
   private final ClusterFile cluster;
 
   ShardCalls(ClusterFile cluster) {
@@ -37,24 +37,27 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
                 .clusterId(cluster.clusterId())
                 .security(cluster.protection().load()));
     this.rpc = new Rpc(node.env());
-    this.shards = cluster.shards().stream().map(rpc::group).toList();
+
     node.start(rpc.asActor());
   }
 
   Backups backups() throws IOException {
     requireSameShards();
-    return new Backups(cluster.clusterId(), shards.size(), this, Clock.SYSTEM);
+    return new Backups(cluster.clusterId(), cluster.layout().shardMap(), this, Clock.SYSTEM);
   }
 
   /** With a shard too few in the file, a backup would lack its keys and look whole. */
   private void requireSameShards() throws IOException {
-    for (int shard = 0; shard < shards.size(); shard++) {
+    for (int shard = 0; shard < cluster.shards().size(); shard++) {
+      if (cluster.shards().get(shard).isEmpty()) {
+        continue;
+      }
       Message answer = call(Map.of(shard, new StartedGroups(List.of()))).get(shard);
       if (answer instanceof StartedGroups heard
-          && ShardCount.differs(shards.size(), heard.names())) {
+          && ShardCount.differs(cluster.foundingShards(), heard.names())) {
         throw new IOException(
             "The cluster file lists %d shards, but the servers at %s have %s. Use the servers' own file"
-                .formatted(shards.size(), cluster.shards().get(shard), heard.names()));
+                .formatted(cluster.foundingShards(), cluster.shards().get(shard), heard.names()));
       }
     }
   }
@@ -66,7 +69,12 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
         (shard, request) -> {
           CompletableFuture<Message> reply = new CompletableFuture<>();
           replies.put(shard, reply.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS));
-          node.env().execute(() -> shards.get(shard).call(request, reply::complete));
+          node.env()
+              .execute(
+                  () ->
+                      shards
+                          .computeIfAbsent(shard, unused -> rpc.group(cluster.shards().get(shard)))
+                          .call(request, reply::complete));
         });
     Map<Integer, Message> answers = new HashMap<>();
     for (var reply : replies.entrySet()) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
-import dev.leasehold.LeaseholdException;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
@@ -86,11 +85,11 @@ class EditedShardsTest {
   }
 
   @Test
-  void reorderedShardsAnswerForNoKeyAndAreNotBackedUp() throws IOException {
+  void reorderedShardsRedirectAndAreNotBackedUp() throws IOException {
     ClusterFile swapped = edited(1, 0);
     start(swapped, coordinator, "own").ready().join();
-    try (Leasehold member = member(Duration.ofMillis(500))) {
-      assertThatThrownBy(() -> table(member).get("k0")).isInstanceOf(LeaseholdException.class);
+    try (Leasehold member = member(Duration.ofSeconds(30))) {
+      assertThat(table(member).get("k0")).isEqualTo(500L);
     }
     assertThat(backUp(swapped)).isOne();
     assertThatThrownBy(() -> start(swapped, shards.get(0), "own"))
@@ -115,6 +114,7 @@ class EditedShardsTest {
         cluster.coordinators(),
         cluster.directories(),
         IntStream.of(order).mapToObj(i -> List.of(shards.get(i))).toList(),
+        order.length,
         cluster.receiptRetention(),
         cluster.protection());
   }

@@ -152,7 +152,7 @@ public final class Engine implements Actor {
   }
 
   Store bundledStore(Layout layout) {
-    return new ShardedStore(lastingRpc, layout.shards());
+    return new ShardedStore(lastingRpc, layout);
   }
 
   void joined(Lease lease, Layout layout) {

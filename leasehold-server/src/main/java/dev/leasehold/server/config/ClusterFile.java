@@ -2,6 +2,7 @@ package dev.leasehold.server.config;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.disk.DiskFiles;
 import dev.leasehold.server.replication.Replica;
 import dev.leasehold.server.replication.ReplicaClient;
@@ -27,7 +28,9 @@ import java.util.stream.Stream;
  *
  * @param generation raised by each rebuild of the coordinator; epochs and member ids carry it
  * @param coordinators the coordinator processes; a directory partition listens on each next port
- * @param shards the processes of each shard of the bundled store; none if another store is used
+ * @param shards the processes of each shard of the bundled store; none if another store is used. A
+ *     shard that has been removed keeps its number, and has no process
+ * @param foundingShards how many of them the cluster began with
  */
 public record ClusterFile(
     String clusterId,
@@ -35,12 +38,18 @@ public record ClusterFile(
     List<Address> coordinators,
     int directories,
     List<List<Address>> shards,
+    int foundingShards,
     Duration receiptRetention,
     Protection protection) {
   /** The most directory partitions, so that a process stays within ten ports. */
   public static final int MAX_DIRECTORIES = Replica.RAFT_PORT_OFFSET - 1;
 
   private static final String FORMAT = "1";
+
+  /** The format once a shard has been added or removed, which 0.3.0 must not read. */
+  private static final String AMENDED_FORMAT = "2";
+
+  private static final String REMOVED = "removed";
   private static final Duration DEFAULT_RETENTION = Duration.ofHours(24);
 
   public ClusterFile {
@@ -52,6 +61,9 @@ public record ClusterFile(
         directories >= 1 && directories <= MAX_DIRECTORIES,
         "directories must be from 1 to " + MAX_DIRECTORIES);
     require(receiptRetention.toSeconds() >= 10, "receipt-retention must be at least 10s");
+    require(
+        foundingShards <= shards.size() && (foundingShards > 0 || shards.isEmpty()),
+        "founding-shards must be from 1 to the number of shard lines");
     Map<Address, String> users = new HashMap<>();
     for (Group group : groups(coordinators, directories, shards)) {
       int size = group.replicas().size();
@@ -88,6 +100,7 @@ public record ClusterFile(
         coordinators,
         directories,
         shards,
+        shards.size(),
         DEFAULT_RETENTION,
         Protection.LOOPBACK);
   }
@@ -95,17 +108,57 @@ public record ClusterFile(
   /** Returns these settings with another time for which callers' request ids are kept. */
   public ClusterFile withReceiptRetention(Duration retention) {
     return new ClusterFile(
-        clusterId, generation, coordinators, directories, shards, retention, protection);
+        clusterId,
+        generation,
+        coordinators,
+        directories,
+        shards,
+        foundingShards,
+        retention,
+        protection);
   }
 
   public ClusterFile withProtection(Protection other) {
     return new ClusterFile(
-        clusterId, generation, coordinators, directories, shards, receiptRetention, other);
+        clusterId,
+        generation,
+        coordinators,
+        directories,
+        shards,
+        foundingShards,
+        receiptRetention,
+        other);
   }
 
   public ClusterFile nextGeneration() {
     return new ClusterFile(
-        clusterId, generation + 1, coordinators, directories, shards, receiptRetention, protection);
+        clusterId,
+        generation + 1,
+        coordinators,
+        directories,
+        shards,
+        foundingShards,
+        receiptRetention,
+        protection);
+  }
+
+  /** Returns these settings with other processes for a shard, or with the next shard added. */
+  public ClusterFile withShard(int shard, List<Address> replicas) {
+    List<List<Address>> changed = new ArrayList<>(shards);
+    if (shard == changed.size()) {
+      changed.add(replicas);
+    } else {
+      changed.set(shard, replicas);
+    }
+    return new ClusterFile(
+        clusterId,
+        generation,
+        coordinators,
+        directories,
+        changed,
+        foundingShards,
+        receiptRetention,
+        protection);
   }
 
   public ClusterFile replacing(Address old, Address successor) {
@@ -117,6 +170,7 @@ public record ClusterFile(
         swap.apply(coordinators),
         directories,
         shards.stream().map(swap).toList(),
+        foundingShards,
         receiptRetention,
         protection);
   }
@@ -137,7 +191,9 @@ public record ClusterFile(
       groups.add(new Group(Group.Kind.DIRECTORY, i, replicas));
     }
     for (int i = 0; i < shards.size(); i++) {
-      groups.add(new Group(Group.Kind.SHARD, i, shards.get(i)));
+      if (!shards.get(i).isEmpty()) {
+        groups.add(new Group(Group.Kind.SHARD, i, shards.get(i)));
+      }
     }
     return groups;
   }
@@ -155,7 +211,12 @@ public record ClusterFile(
             .filter(g -> g.kind() == Group.Kind.DIRECTORY)
             .map(Group::replicas)
             .toList();
-    return new Layout(clusterId, coordinators, partitions, shards, receiptRetention);
+    return new Layout(
+        clusterId,
+        coordinators,
+        RangeMap.founding(partitions),
+        RangeMap.founding(shards, foundingShards),
+        receiptRetention);
   }
 
   /** Returns every server's address. */
@@ -181,7 +242,9 @@ public record ClusterFile(
     Map<String, String> old = read(file).settings();
     String text = Files.readString(file);
     for (Map.Entry<String, String> setting : settings().entrySet()) {
-      if (!setting.getValue().equals(old.get(setting.getKey()))) {
+      if (!old.containsKey(setting.getKey()) && !new SettingsText(text).has(setting.getKey())) {
+        text = SettingsText.append(text, setting.getKey(), setting.getValue());
+      } else if (!setting.getValue().equals(old.get(setting.getKey()))) {
         text = SettingsText.change(text, setting.getKey(), setting.getValue());
       }
     }
@@ -190,13 +253,17 @@ public record ClusterFile(
 
   private Map<String, String> settings() {
     Map<String, String> settings = new LinkedHashMap<>();
-    settings.put("format", FORMAT);
+    boolean amended = layout().shardMap().isAmended();
+    settings.put("format", amended ? AMENDED_FORMAT : FORMAT);
     settings.put("cluster-id", clusterId);
     settings.put("generation", Integer.toString(generation));
     settings.put("coordinators", join(coordinators));
     settings.put("directories", Integer.toString(directories));
     for (int i = 0; i < shards.size(); i++) {
-      settings.put("shard." + i, join(shards.get(i)));
+      settings.put("shard." + i, shards.get(i).isEmpty() ? REMOVED : join(shards.get(i)));
+    }
+    if (amended) {
+      settings.put("founding-shards", Integer.toString(foundingShards));
     }
     long seconds = receiptRetention.toSeconds();
     settings.put("receipt-retention", seconds % 3600 == 0 ? seconds / 3600 + "h" : seconds + "s");
@@ -216,10 +283,12 @@ public record ClusterFile(
     require(!Files.isDirectory(file), file + " is a folder, not a cluster file");
     try {
       SettingsText text = new SettingsText(Files.readString(file));
-      require(text.take("format", FORMAT::equals), "this build reads only format=" + FORMAT);
+      String format = text.take("format", value -> value);
+      boolean amended = format.equals(AMENDED_FORMAT);
+      require(amended || format.equals(FORMAT), "this build reads only format=1 and format=2");
       List<List<Address>> shards = new ArrayList<>();
       while (text.has("shard." + shards.size())) {
-        shards.add(text.take("shard." + shards.size(), Address::parseList));
+        shards.add(text.take("shard." + shards.size(), value -> readShard(value, amended)));
       }
       ClusterFile cluster =
           new ClusterFile(
@@ -228,6 +297,7 @@ public record ClusterFile(
               text.take("coordinators", Address::parseList),
               text.take("directories", SettingsText::number),
               shards,
+              amended ? text.take("founding-shards", SettingsText::number) : shards.size(),
               text.has("receipt-retention")
                   ? text.take("receipt-retention", SettingsText::time)
                   : DEFAULT_RETENTION,
@@ -239,6 +309,16 @@ public record ClusterFile(
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  private static List<Address> readShard(String value, boolean amended) {
+    if (value.equals(REMOVED)) {
+      require(amended, "only remove-shard may write that, once it has moved the shard's keys");
+      return List.of();
+    }
+    List<Address> replicas = Address.parseList(value);
+    require(!replicas.isEmpty(), "the shard has 0 replicas; list 3 or 5, or 1 for a trial");
+    return replicas;
   }
 
   private static String join(List<Address> group) {

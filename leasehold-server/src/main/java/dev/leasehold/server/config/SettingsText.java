@@ -67,6 +67,12 @@ final class SettingsText {
     return name + "=" + value.replace("\\", "\\\\");
   }
 
+  /** Adds a setting at the end, with the line ending that the text has. */
+  static String append(String text, String name, String value) {
+    String newline = text.contains("\r\n") ? "\r\n" : "\n";
+    return text + (text.endsWith("\n") ? "" : newline) + line(name, value) + newline;
+  }
+
   /** Gives a setting another value, in place of its line and any that continue it. */
   static String change(String text, String name, String value) {
     String start = "(?m)^([\\s\uFEFF]*)" + Pattern.quote(name) + "(?=[\\s=:])";

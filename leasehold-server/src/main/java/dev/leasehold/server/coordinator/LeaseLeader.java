@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * One term of leading the lease group: it admits, renews and expires members.
@@ -51,7 +52,7 @@ final class LeaseLeader {
 
   private final Env env;
   private final ReplicatedLog<Runnable> log;
-  private final Layout layout;
+  private final Supplier<Layout> layout;
   private final Generation generation;
   private final LeaseTable table;
   private final Runnable countRenewal;
@@ -79,7 +80,7 @@ final class LeaseLeader {
   LeaseLeader(
       Env env,
       ReplicatedLog<Runnable> log,
-      Layout layout,
+      Supplier<Layout> layout,
       Generation generation,
       LeaseTable table,
       Runnable countRenewal) {
@@ -122,7 +123,7 @@ final class LeaseLeader {
           Holder holder = table.joinedWith(join.nonce());
           if (holder != null) {
             count(holder);
-            caller.reply(env, new Joined(holder.member.id(), layout));
+            caller.reply(env, new Joined(holder.member.id(), layout.get()));
           }
         });
   }

@@ -2,6 +2,7 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.lease.LeaseMessages.AskRoster;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Leave;
@@ -20,9 +21,13 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.reshape.MoveMessages;
+import dev.leasehold.server.reshape.PlanMessages;
+import dev.leasehold.server.reshape.PlanMessages.Reshape;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 import org.slf4j.Logger;
@@ -33,23 +38,41 @@ import org.slf4j.LoggerFactory;
  * LeaseLeader} while it leads, and tells the directory's partitions who has expired.
  */
 public final class LeaseRole implements Role<Runnable> {
+  /** Reads the bodies of all that the lease group and the partitions send or receive. */
+  public static final Message.Reader READER =
+      CoordinatorMessages.READER.or(MoveMessages.READER).or(PlanMessages.READER);
+
   private static final Logger LOG = LoggerFactory.getLogger(LeaseRole.class);
 
   private final Env env;
   private final ReplicatedLog<Runnable> log;
-  private final Layout layout;
+  private final Shape shape;
   private final Generation generation;
   private final Audit audit;
   private LeaseTable table = new LeaseTable();
   private @Nullable LeaseLeader leader;
+  private @Nullable ShapeLeader shapeLeader;
   private long pushedRosterVersion;
   private long renewals;
 
   public LeaseRole(
       Env env, ReplicatedLog<Runnable> log, Layout layout, int generation, Audit audit) {
+    this(env, log, layout, generation, audit, changed -> {});
+  }
+
+  /**
+   * Tells {@code reshaped} of the layout whenever a change of shape is applied, replays included.
+   */
+  public LeaseRole(
+      Env env,
+      ReplicatedLog<Runnable> log,
+      Layout layout,
+      int generation,
+      Audit audit,
+      Consumer<Layout> reshaped) {
     this.env = env;
     this.log = log;
-    this.layout = layout;
+    this.shape = new Shape(layout, reshaped);
     this.generation = new Generation(generation);
     this.audit = audit;
   }
@@ -57,12 +80,13 @@ public final class LeaseRole implements Role<Runnable> {
   @Override
   public void receive(Address from, Message message) {
     if (message instanceof Request request && request.body() instanceof AskMap ask) {
-      new Caller(from, request.call()).reply(env, new MapIs(ask.tier(), layout.map(ask.tier())));
+      new Caller(from, request.call())
+          .reply(env, new MapIs(ask.tier(), shape.layout().map(ask.tier())));
     } else if (message instanceof Request request) {
-      if (leader == null) {
+      if (leader == null || shapeLeader == null) {
         env.send(from, new NotLeader(request.call(), log.leader()));
       } else {
-        serve(leader, new Caller(from, request.call()), request.body());
+        serve(leader, shapeLeader, new Caller(from, request.call()), request.body());
       }
     } else if (message instanceof Probe probe) {
       env.send(from, probe.answer(leader != null, log.leader()));
@@ -72,19 +96,28 @@ public final class LeaseRole implements Role<Runnable> {
         && leader != null
         && leader.revoke(revoke.member())) {
       LOG.warn("Member {} ignores recalls or was evicted, and is renewed no more", revoke.member());
+    } else if (shapeLeader != null) {
+      shapeLeader.receive(from, message);
     }
   }
 
-  private void serve(LeaseLeader leader, Caller caller, Message body) {
+  private void serve(LeaseLeader leader, ShapeLeader shapeLeader, Caller caller, Message body) {
     if (body instanceof ListMembers) {
       caller.reply(env, leader.members(renewals));
     } else if (leader.full()) {
       caller.busy(env);
     } else if (body instanceof Renew renew && ours(renew.identity().clusterId())) {
+      shapeLeader.renewing(renew.identity().member(), caller.address());
       leader.renew(caller, renew.identity());
     } else if (body instanceof Join join
         && (join.clusterId().isEmpty() || ours(join.clusterId()))) {
-      leader.join(caller, join);
+      if (shapeLeader.admits(caller.address(), join.address())) {
+        leader.join(caller, join);
+      } else {
+        caller.busy(env);
+      }
+    } else if (body instanceof Reshape reshape) {
+      shapeLeader.serve(caller, reshape);
     } else if (body instanceof Leave leave && ours(leave.identity().clusterId())) {
       leader.leave(caller, leave.identity());
     } else if (body instanceof SwapMark swap) {
@@ -96,28 +129,37 @@ public final class LeaseRole implements Role<Runnable> {
   }
 
   private boolean ours(String clusterId) {
-    return clusterId.equals(layout.clusterId());
+    return clusterId.equals(shape.layout().clusterId());
   }
 
   @Override
-  public void disconnected(Address peer) {}
+  public void disconnected(Address peer) {
+    if (shapeLeader != null) {
+      shapeLeader.rpc.disconnected(peer);
+    }
+  }
 
   @Override
   public long endTurn() {
-    if (leader == null) {
+    if (leader == null || shapeLeader == null) {
       return Long.MAX_VALUE;
     }
     if (pushedRosterVersion != table.rosterVersion()) {
       pushedRosterVersion = table.rosterVersion();
       Roster roster = table.roster();
-      layout.directories().forEach(group -> group.forEach(replica -> env.send(replica, roster)));
+      shape
+          .layout()
+          .directories()
+          .forEach(group -> group.forEach(replica -> env.send(replica, roster)));
     }
-    return leader.endTurn();
+    return Math.min(leader.endTurn(), shapeLeader.endTurn());
   }
 
   @Override
   public void apply(long index, byte[] entry, @Nullable Runnable attachment) {
-    table.apply(LeaseEntry.of(entry), audit);
+    if (!shape.apply(entry)) {
+      table.apply(LeaseEntry.of(entry), audit);
+    }
     if (attachment != null) {
       attachment.run();
     }
@@ -140,22 +182,25 @@ public final class LeaseRole implements Role<Runnable> {
 
   @Override
   public void startedLeading() {
-    leader = new LeaseLeader(env, log, layout, generation, table, () -> renewals++);
+    leader = new LeaseLeader(env, log, shape::layout, generation, table, () -> renewals++);
+    shapeLeader = new ShapeLeader(env, log, shape, table);
   }
 
   @Override
   public void stoppedLeading() {
     leader = null;
+    shapeLeader = null;
   }
 
   @Override
   public Snapshot snapshot() {
-    return table.snapshot();
+    return shape.addTo(table.snapshot());
   }
 
   @Override
   public void restore(Path directory) throws IOException {
     table = LeaseTable.restore(directory);
+    shape.restore(directory);
   }
 
   @Override

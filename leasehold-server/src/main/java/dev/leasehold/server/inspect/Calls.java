@@ -6,16 +6,21 @@ import dev.leasehold.internal.inspect.InspectMessages;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +36,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One command's calls to servers and members. Each ends soon, with an answer or with the reason.
@@ -41,6 +47,8 @@ final class Calls implements AutoCloseable {
 
   private final Node node;
   private final Rpc rpc;
+  private final ClusterFile cluster;
+  private final Map<Tier, Routes> routes = new EnumMap<>(Tier.class);
   private final Map<List<Address>, Rpc.Group> groups = new HashMap<>();
   private final Map<Long, Waiting> waiting = new ConcurrentHashMap<>();
   private final AtomicLong lastId = new AtomicLong();
@@ -76,6 +84,7 @@ final class Calls implements AutoCloseable {
             new NodeSettings("inspect", reader)
                 .clusterId(cluster.clusterId())
                 .security(cluster.protection().load()));
+    this.cluster = cluster;
     rpc = new Rpc(node.env());
     node.start(new Answers());
   }
@@ -87,6 +96,32 @@ final class Calls implements AutoCloseable {
         group.replicas(),
         PATIENCE,
         (id, reply) -> groups.computeIfAbsent(group.replicas(), rpc::group).call(body, reply));
+  }
+
+  /** Calls the leader of the shard or partition that has a key, wherever the key has moved. */
+  Pending keeper(Tier tier, Key key, Message body) {
+    RangeMap listed = cluster.layout().map(tier);
+    int group = listed.groupOf(key);
+    // The cluster file may name a group that has been removed since, so the coordinator counts too.
+    List<Address> callees =
+        Stream.concat(
+                listed.replicas(group).stream(),
+                listed.isAmended() || tier == Tier.PARTITIONS
+                    ? cluster.coordinators().stream()
+                    : Stream.empty())
+            .toList();
+    return start(
+        "The leader of group "
+            + (tier == Tier.SHARDS ? "shard-" : "directory-")
+            + group
+            + " "
+            + listed.replicas(group),
+        callees,
+        PATIENCE,
+        (id, reply) ->
+            routes
+                .computeIfAbsent(tier, unused -> new Routes(rpc, cluster.layout(), tier))
+                .call(key, body, reply));
   }
 
   /** Sends members one copy each of a question. The first answer counts. */

@@ -12,6 +12,7 @@ import dev.leasehold.internal.lease.LeaseMessages.ListMembers;
 import dev.leasehold.internal.lease.LeaseMessages.MemberAge;
 import dev.leasehold.internal.lease.LeaseMessages.Members;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
 import dev.leasehold.internal.shard.ShardMessages.KeyRead;
@@ -128,7 +129,7 @@ final class Inquiry {
 
   private Function<Message, Calls.Pending> storeOf(Key key) throws IOException {
     if (!cluster.shards().isEmpty()) {
-      return question -> calls.leader(groupOf(key, Group.Kind.SHARD), question);
+      return question -> calls.keeper(Tier.SHARDS, key, question);
     }
     List<Address> relays =
         leases().members().stream()

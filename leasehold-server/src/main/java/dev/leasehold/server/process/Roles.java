@@ -1,7 +1,6 @@
 package dev.leasehold.server.process;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.PreferredLeaders;
@@ -65,8 +64,7 @@ final class Roles {
                   new DirectoryRole(
                       env, log, cluster.layout(), cluster.generation(), audit, memory);
       ReplicaSettings settings = settings(group, server, data);
-      started.accept(
-          Replica.start(settings, network, witness, CoordinatorMessages.READER, role, onFailure));
+      started.accept(Replica.start(settings, network, witness, LeaseRole.READER, role, onFailure));
     }
   }
 
@@ -81,7 +79,7 @@ final class Roles {
             new ShardRole(
                 env,
                 log,
-                cluster.shards(),
+                cluster.layout().shardMap(),
                 shard,
                 cluster.receiptRetention(),
                 new RocksStorage(settings.folder().resolve("work")),

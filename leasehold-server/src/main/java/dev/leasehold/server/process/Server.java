@@ -86,7 +86,9 @@ public final class Server implements AutoCloseable {
     abort();
   }
 
-  /** The numbers of shards and partitions decide where each key is, so they may never change. */
+  /**
+   * The founding numbers of shards and partitions decide where keys begin, so they never change.
+   */
   private static List<String> identity(ClusterFile cluster, Address self, Group first) {
     List<String> lines = new ArrayList<>();
     lines.add("format=1");
@@ -94,7 +96,7 @@ public final class Server implements AutoCloseable {
     lines.add("group=" + first.name());
     lines.add("address=" + self);
     lines.add("replicas=" + first.replicas().size());
-    lines.add("shards=" + cluster.shards().size());
+    lines.add("shards=" + cluster.foundingShards());
     if (first.kind() != Group.Kind.SHARD) {
       lines.add("generation=" + cluster.generation());
       lines.add("directories=" + cluster.directories());

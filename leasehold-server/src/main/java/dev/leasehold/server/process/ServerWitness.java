@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,7 +61,7 @@ final class ServerWitness implements Witness, Actor, Closeable {
   private final Path file;
   private final Node node;
   private final CommitMarks marks;
-  private final List<String> witnessed;
+  private final Pattern witnessed;
   private final List<String> own;
   private final Set<String> started = new ConcurrentSkipListSet<>();
   private final Set<Address> answered = ConcurrentHashMap.newKeySet();
@@ -81,16 +82,8 @@ final class ServerWitness implements Witness, Actor, Closeable {
     // A coordinator may start again from nothing, provided that all of it does. So nobody vouches
     // for the lease group, and only the coordinators do for the partitions.
     boolean coordinator = cluster.coordinators().contains(self);
-    this.witnessed =
-        cluster.groups().stream()
-            .filter(
-                g ->
-                    g.kind() == Group.Kind.SHARD
-                        || (coordinator && g.kind() == Group.Kind.DIRECTORY))
-            .map(Group::name)
-            .toList();
-    this.own =
-        cluster.groupsOf(self).stream().map(Group::name).filter(witnessed::contains).toList();
+    this.witnessed = Pattern.compile(coordinator ? "(shard|directory)-\\d{1,9}" : "shard-\\d{1,9}");
+    this.own = cluster.groupsOf(self).stream().map(Group::name).filter(this::witnesses).toList();
     load();
     this.marks = new CommitMarks(data);
     this.node =
@@ -101,10 +94,15 @@ final class ServerWitness implements Witness, Actor, Closeable {
                 .onFailure(onFailure));
   }
 
+  /** A group may have been added since this server's cluster file was written. */
+  private boolean witnesses(String group) {
+    return witnessed.matcher(group).matches();
+  }
+
   private void load() throws IOException {
     if (Files.exists(file)) {
       List<String> lines = Files.readAllLines(file);
-      if (lines.indexOf(FORMAT) != 0 || !witnessed.containsAll(lines.subList(1, lines.size()))) {
+      if (lines.indexOf(FORMAT) != 0 || !lines.stream().skip(1).allMatch(this::witnesses)) {
         throw new DamagedDiskException(file + " is damaged, or is not of " + FORMAT);
       }
       started.addAll(lines.subList(1, lines.size()));
@@ -119,14 +117,14 @@ final class ServerWitness implements Witness, Actor, Closeable {
   }
 
   void sawStart(String group) {
-    if (witnessed.contains(group) && started.add(group)) {
+    if (witnesses(group) && started.add(group)) {
       node.env().execute(() -> sendNanos = 0);
     }
   }
 
   @Override
   public Past pastOf(String group) {
-    if (!witnessed.contains(group)) {
+    if (!witnesses(group)) {
       return Past.NEW;
     }
     // Read first, since an answer's names are taken in before it counts as an answer.
@@ -176,13 +174,13 @@ final class ServerWitness implements Witness, Actor, Closeable {
   /** Returns whether the names came from a server with the same number of shards. */
   private boolean takeIn(List<String> lines) {
     List<String> names = marks.takeFrom(lines);
-    if (!ShardCount.differs(cluster.shards().size(), names)) {
+    if (!ShardCount.differs(cluster.foundingShards(), names)) {
       names.forEach(this::sawStart);
       return true;
     }
     String difference =
         "This server's cluster file lists %d shards, but another server of the cluster has %s. "
-            .formatted(cluster.shards().size(), names);
+            .formatted(cluster.foundingShards(), names);
     if (ShardCount.outranks(names, started)) {
       refusal.complete(
           new IOException(

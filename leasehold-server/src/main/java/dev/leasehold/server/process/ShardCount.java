@@ -9,9 +9,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * Makes servers agree on the number of shards, which decides where each key is. A used folder pins
- * its own server's number. An empty one pins nothing, so servers add the number to the names of
- * started groups that they trade, and a new shard begins only once every other shard has agreed.
+ * Makes servers agree on the founding number of shards, which decides where each key begins. A used
+ * folder pins its own server's number. An empty one pins nothing, so servers add the number to the
+ * names of started groups that they trade, and a new shard begins only once every other shard has
+ * agreed.
  */
 public final class ShardCount {
   private static final String COUNT = "shards=";
@@ -19,30 +20,35 @@ public final class ShardCount {
 
   static final String REMEDY =
       "The number of shards decides where each key is, so it cannot be edited in the cluster file."
-          + " Put the file's shard lines back as they were";
+          + " Put the file's shard lines back as they were, and use add-shard or remove-shard";
 
   private final List<List<Address>> shards;
+  private final int founding;
   private final Address self;
   private final Set<Address> agreeing = ConcurrentHashMap.newKeySet();
 
   ShardCount(ClusterFile cluster, Address self) {
     this.shards = cluster.shards();
+    this.founding = cluster.foundingShards();
     this.self = self;
   }
 
   /** Returns what this server tells the others. */
   List<String> addedTo(Collection<String> started) {
-    return Stream.concat(started.stream(), Stream.of(COUNT + shards.size())).toList();
+    return Stream.concat(started.stream(), Stream.of(COUNT + founding)).toList();
   }
 
   /** Whether another server's names show that it does not have this number of shards. */
   public static boolean differs(int count, List<String> heard) {
+    // Only a server of 0.3.0 states no number, and it knows of no shard that was added later.
+    boolean stated = heard.stream().anyMatch(name -> name.startsWith(COUNT));
     return heard.stream()
         .anyMatch(
             name ->
                 name.startsWith(COUNT)
                     ? !name.equals(COUNT + count)
-                    : name.matches(SHARD + "\\d{1,9}")
+                    : !stated
+                        && name.matches(SHARD + "\\d{1,9}")
                         && Integer.parseInt(name.substring(SHARD.length())) >= count);
   }
 
@@ -60,7 +66,7 @@ public final class ShardCount {
 
   /** A server that states no number, as one of 0.3.0, agrees only while no shard has started. */
   void answered(Address server, List<String> heard) {
-    if (heard.contains(COUNT + shards.size()) || rank(heard) < 2) {
+    if (heard.contains(COUNT + founding) || rank(heard) < 2) {
       agreeing.add(server);
     }
   }
@@ -68,7 +74,11 @@ public final class ShardCount {
   /** Returns the other shards of which no server has agreed yet. */
   List<List<Address>> awaited() {
     return shards.stream()
-        .filter(shard -> !shard.contains(self) && shard.stream().noneMatch(agreeing::contains))
+        .filter(
+            shard ->
+                !shard.isEmpty()
+                    && !shard.contains(self)
+                    && shard.stream().noneMatch(agreeing::contains))
         .toList();
   }
 }

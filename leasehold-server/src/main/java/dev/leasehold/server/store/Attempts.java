@@ -3,8 +3,10 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.reshape.Handovers;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.Steps.Decide;
@@ -45,7 +47,7 @@ final class Attempts {
   private final ShardState state;
   private final Proposals proposals;
   private final LockWaits lockWaits;
-  private final List<Rpc.Group> shards;
+  private final Handovers shards;
   private final int home;
   private final Clock clock;
   private final Map<Attempt, Open> open = new LinkedHashMap<>();
@@ -56,18 +58,12 @@ final class Attempts {
   /** Starts at random, since a home that has lost its log repeats the reigns of old attempts. */
   private long lastNumber;
 
-  Attempts(
-      ShardState state,
-      Proposals proposals,
-      LockWaits lockWaits,
-      List<Rpc.Group> shards,
-      int home,
-      Env env) {
+  Attempts(ShardState state, Proposals proposals, LockWaits lockWaits, Handovers shards, Env env) {
     this.state = state;
     this.proposals = proposals;
     this.lockWaits = lockWaits;
     this.shards = shards;
-    this.home = home;
+    this.home = state.holdings.group();
     this.clock = env.clock();
     this.lastNumber = env.random().nextLong(1L << 41);
   }
@@ -110,9 +106,7 @@ final class Attempts {
     parts.forEach(
         (shard, part) ->
             begun.prepares.add(
-                shards
-                    .get(shard)
-                    .call(new Prepare(attempt, part), vote -> voted(begun, (Verdict) vote))));
+                shards.peer(shard).call(new Prepare(attempt, part), vote -> voted(begun, vote))));
   }
 
   private Map<Integer, Commit> split(Commit commit) {
@@ -120,7 +114,7 @@ final class Attempts {
     for (Commit.Write write : commit.writes()) {
       parts
           .computeIfAbsent(
-              write.key().slot(shards.size()),
+              state.holdings.map().groupOf(write.key()),
               shard ->
                   new Commit(
                       commit.member(),
@@ -143,8 +137,11 @@ final class Attempts {
     return bytes;
   }
 
-  private void voted(Open attempt, Verdict vote) {
-    if (!vote.accepted()) {
+  private void voted(Open attempt, Message vote) {
+    if (vote instanceof MapIs redirect) {
+      shards.learn(redirect.map());
+      startOver(attempt);
+    } else if (!((Verdict) vote).accepted()) {
       end(attempt, false);
     } else if (++attempt.votes == attempt.prepares.size()) {
       decide(attempt);
@@ -160,6 +157,10 @@ final class Attempts {
 
   private void applied(Open attempt, Outcome outcome) {
     attempt.inLog = false;
+    if (outcome.elsewhere()) {
+      startOver(attempt);
+      return;
+    }
     Attempt blocker = outcome.blocker();
     if (blocker != null && !attempt.unwanted && lockWaits.park(blocker, 0, () -> decide(attempt))) {
       lockWaits.resolve(blocker);
@@ -169,6 +170,13 @@ final class Attempts {
     if (outcome.accepted()) {
       announce(attempt.decide.attempt(), attempt.decide.others());
     }
+  }
+
+  /** Aborts an attempt one of whose keys has moved. Its member sends the same commit again. */
+  private void startOver(Open attempt) {
+    attempt.askers.forEach(Caller::busy);
+    attempt.askers.clear();
+    end(attempt, false);
   }
 
   private void end(Open attempt, boolean committed) {
@@ -183,7 +191,7 @@ final class Attempts {
     Set<Integer> unfinished = new HashSet<>(others);
     for (Integer shard : others) {
       shards
-          .get(shard)
+          .peer(shard)
           .call(
               new Finish(attempt, true),
               answer -> {

@@ -1,11 +1,13 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.store.BackupMessages.Cut;
 import dev.leasehold.server.store.BackupMessages.Held;
 import dev.leasehold.server.store.BackupMessages.Hold;
@@ -52,17 +54,21 @@ public final class Backups {
   private static final long CLOCK_MARGIN_MILLIS = Duration.ofDays(1).toMillis();
 
   private final String clusterId;
+  private final RangeMap listed;
   private final int shardCount;
   private final Shards shards;
   private final Clock clock;
 
-  public Backups(String clusterId, int shardCount, Shards shards, Clock clock) {
+  /** Takes the cluster file's map. */
+  public Backups(String clusterId, RangeMap listed, Shards shards, Clock clock) {
+    this.listed = listed;
+    this.shardCount = listed.groups().size();
     if (shardCount == 0) {
       throw new IllegalArgumentException(
           "This cluster does not use the bundled store; use its database's own backups");
     }
     this.clusterId = clusterId;
-    this.shardCount = shardCount;
+
     this.shards = shards;
     this.clock = clock;
   }
@@ -90,21 +96,22 @@ public final class Backups {
 
   private long copy(Blocks file) throws IOException {
     put(file, new Origin(newId(), clusterId, clock.wallMillis())::write);
-    List<Long> tickets = cut();
+    Map<Integer, Long> tickets = cut();
+    RangeMap map = mapOf(tickets);
     Summary floors = new Summary();
     long rows = 0;
-    for (int shard = 0; shard < shardCount; shard++) {
-      List<Entry> page = scan(shard, tickets.get(shard), Records.SUMMARY);
+    for (int shard : map.owners()) {
+      List<Entry> page = scan(shard, ticket(tickets, shard), Records.SUMMARY);
       Summary summary = Summary.of(page.get(0).value());
       floors.versionFloor = Math.max(floors.versionFloor, summary.versionFloor);
       floors.horizonMillis = Math.max(floors.horizonMillis, summary.horizonMillis);
-      page = scan(shard, tickets.get(shard), Records.KEYS);
+      page = scan(shard, ticket(tickets, shard), Records.KEYS);
       WholeRows wholeRows = new WholeRows();
       while (!page.isEmpty()) {
-        requireOwn(shard, page);
-        putPage(file, wholeRows.of(page));
-        rows += rowsIn(page);
-        page = scan(shard, tickets.get(shard), page.get(page.size() - 1).nextKey());
+        List<Entry> own = own(map, shard, page);
+        putPage(file, wholeRows.of(own));
+        rows += rowsIn(own);
+        page = scan(shard, ticket(tickets, shard), page.get(page.size() - 1).nextKey());
       }
       putPage(file, wholeRows.of(page));
     }
@@ -113,26 +120,53 @@ public final class Backups {
     return rows;
   }
 
-  private void requireOwn(int shard, List<Entry> page) throws IOException {
-    if (Records.keyOf(page.get(0).key()).slot(shardCount) != shard) {
+  /** Returns the map that all of the shards had at the cut. */
+  private RangeMap mapOf(Map<Integer, Long> tickets) throws IOException {
+    RangeMap common = null;
+    for (int shard : tickets.keySet()) {
+      Summary summary =
+          Summary.of(scan(shard, ticket(tickets, shard), Records.SUMMARY).get(0).value());
+      Holdings holdings = new Holdings(shard, listed).restored(summary.holdings);
+      common = common == null ? holdings.map() : common;
+      if (!common.ranges().equals(holdings.map().ranges())) {
+        throw new IOException(
+            "Keys were passing between shards at that moment, or the cluster file lists a shard that was never added. No file was written; try again");
+      }
+    }
+    if (!tickets.keySet().containsAll(Objects.requireNonNull(common).owners())) {
+      throw new IOException(
+          "The cluster has the shards "
+              + common.owners()
+              + ", and this cluster file lacks some. Use a current one");
+    }
+    return common;
+  }
+
+  /** Leaves out the records that a move has brought early or left behind. */
+  private static List<Entry> own(RangeMap map, int shard, List<Entry> page) throws IOException {
+    List<Entry> own =
+        page.stream().filter(entry -> map.groupOf(Records.keyOf(entry.key())) == shard).toList();
+    if (map.version() == 0 && own.size() < page.size()) {
       throw new IOException(
           "The servers that the cluster file lists as shard.%d hold another shard. Use the servers' own file"
               .formatted(shard));
     }
+    return own;
   }
 
   /** Has every shard keep a view of the same moment, and returns their tickets. */
-  private List<Long> cut() throws IOException {
+  private Map<Integer, Long> cut() throws IOException {
     for (int tries = 0; tries < TRIES; tries++) {
       // Finds every leader first, so that no shard is held while another is being looked for.
       callAll(shard -> new Release(0));
       Hold hold = new Hold(newId());
-      List<Long> tickets =
-          callAll(shard -> hold).stream()
-              .map(answer -> answer instanceof Held held ? held.ticket() : 0L)
-              .toList();
-      boolean cut = allAccept(shard -> new Cut(tickets.get(shard)));
-      boolean unbroken = allAccept(shard -> new Release(tickets.get(shard)));
+      Map<Integer, Long> tickets = new TreeMap<>();
+      callAll(shard -> hold)
+          .forEach(
+              (shard, answer) ->
+                  tickets.put(shard, answer instanceof Held held ? held.ticket() : 0L));
+      boolean cut = allAccept(shard -> new Cut(ticket(tickets, shard)));
+      boolean unbroken = allAccept(shard -> new Release(ticket(tickets, shard)));
       if (cut && unbroken) {
         return tickets;
       }
@@ -157,6 +191,10 @@ public final class Backups {
    * run again after a failure.
    */
   public long restore(Path source) throws IOException {
+    if (listed.isAmended()) {
+      throw new IllegalArgumentException(
+          "Shards have been added to this cluster or removed. Make a new cluster with init, and restore into that");
+    }
     // The whole file is checked before any shard is touched.
     Origin origin = read(source, page -> {}).origin;
     if (origin.clusterId.equals(clusterId)) {
@@ -231,13 +269,15 @@ public final class Backups {
   }
 
   private boolean allAccept(IntFunction<Message> request) throws IOException {
-    return callAll(request).stream().allMatch(new Verdict(true)::equals);
+    return callAll(request).values().stream().allMatch(new Verdict(true)::equals);
   }
 
-  private List<Message> callAll(IntFunction<Message> request) throws IOException {
+  private Map<Integer, Message> callAll(IntFunction<Message> request) throws IOException {
     Map<Integer, Message> requests = new HashMap<>();
-    IntStream.range(0, shardCount).forEach(shard -> requests.put(shard, request.apply(shard)));
-    return List.copyOf(new TreeMap<>(shards.call(requests)).values());
+    IntStream.range(0, shardCount)
+        .filter(shard -> !listed.replicas(shard).isEmpty())
+        .forEach(shard -> requests.put(shard, request.apply(shard)));
+    return shards.call(requests);
   }
 
   private static long rowsIn(List<Entry> page) {
@@ -281,5 +321,9 @@ public final class Backups {
     static Origin read(ByteBuf in) {
       return new Origin(in.readLong(), Wire.getString(in), in.readLong());
     }
+  }
+
+  private static long ticket(Map<Integer, Long> tickets, int shard) {
+    return Objects.requireNonNull(tickets.get(shard));
   }
 }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * two generations: when the young one is full, the old one is dropped whole.
  */
 final class Heads {
+  /** Stands for a head that must be read from storage, whatever an older table or scan says. */
+  private static final byte[] UNKNOWN = {0};
+
   private final Storage storage;
   private final Env env;
   private final long generationBytes;
@@ -37,11 +40,14 @@ final class Heads {
   /** Returns the head of a key, or null if it has no record. */
   @Nullable Head get(byte[] claimKey) {
     byte[] cached = young.get(claimKey);
-    if (cached != null) {
+    if (cached != null && cached.length != UNKNOWN.length) {
       return decode(claimKey, cached);
     }
-    cached = old.get(claimKey);
-    Head head = cached != null ? decode(claimKey, cached) : load(claimKey);
+    cached = cached == null ? old.get(claimKey) : cached;
+    Head head =
+        cached != null && cached.length != UNKNOWN.length
+            ? decode(claimKey, cached)
+            : load(claimKey);
     if (head != null) {
       put(head);
     }
@@ -56,6 +62,10 @@ final class Heads {
 
   void remove(byte[] claimKey) {
     keep(claimKey, new byte[0]);
+  }
+
+  void forget(byte[] claimKey) {
+    keep(claimKey, UNKNOWN);
   }
 
   private void keep(byte[] claimKey, byte[] fields) {

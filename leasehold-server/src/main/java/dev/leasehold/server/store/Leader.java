@@ -1,7 +1,7 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
@@ -12,10 +12,15 @@ import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
 import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.reshape.Handovers;
+import dev.leasehold.server.reshape.Leadership;
+import dev.leasehold.server.reshape.MoveMessages;
+import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.server.store.BackupMessages.Load;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Prepare;
@@ -26,23 +31,22 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** All that a replica keeps only while it leads. Callers resend whatever is dropped with it. */
-final class Leader {
-  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+final class Leader implements Leadership {
+
   private static final long CHORES_NANOS = 200 * Timing.MILLISECOND_NANOS;
 
   private static final int LARGE_BYTES = 64 << 10;
 
   final Rpc rpc;
+  final Handovers handovers;
   private final Env env;
   private final ReplicatedLog<ShardRole.Batch> log;
   private final ShardState state;
-  private final int shard;
-  private final int shardCount;
+
   private final Proposals proposals;
   private final LockWaits lockWaits;
   private final Attempts attempts;
@@ -64,23 +68,19 @@ final class Leader {
   private long claims;
   private long turnedAway;
 
-  Leader(
-      Env env,
-      ReplicatedLog<ShardRole.Batch> log,
-      ShardState state,
-      List<List<Address>> shards,
-      int shard,
-      Duration retention) {
+  Leader(Env env, ReplicatedLog<ShardRole.Batch> log, ShardState state, Duration retention) {
+
     this.env = env;
     this.log = log;
     this.state = state;
-    this.shard = shard;
-    this.shardCount = shards.size();
+
     this.rpc = new Rpc(env);
-    List<Rpc.Group> groups = shards.stream().map(rpc::group).toList();
+    // A shard is removed only once it owes no outcome, so whatever it is asked about was aborted.
+    this.handovers =
+        new Handovers(env, rpc, Tier.SHARDS, state.holdings, state.cargo, this, new Verdict(false));
     this.proposals = new Proposals(log);
-    this.lockWaits = new LockWaits(state, proposals, groups, env.clock());
-    this.attempts = new Attempts(state, proposals, lockWaits, groups, shard, env);
+    this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());
+    this.attempts = new Attempts(state, proposals, lockWaits, handovers, env);
     this.queries = new Queries(log);
     this.scans = new Scans(state, lockWaits, env);
     this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
@@ -101,7 +101,11 @@ final class Leader {
   }
 
   void handle(Caller caller, Message request) {
-    if (request instanceof Resolve resolve) {
+    if (request instanceof Reshaping reshaping) {
+      reshape(caller, reshaping);
+    } else if (handovers.awaitsMap()) {
+      caller.busy();
+    } else if (request instanceof Resolve resolve) {
       attempts.resolve(caller, resolve.attempt());
     } else if (request instanceof ReadKey read) {
       query(caller, read.key(), () -> new KeyRead(state.rows.read(read.key())));
@@ -113,7 +117,7 @@ final class Leader {
               new ReceiptFound(
                   state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis())));
     } else if (request instanceof ScanKeys scan) {
-      queries.add(caller, () -> scans.add(caller, scan.scan()));
+      queries.add(caller, () -> scans.add(caller, scan));
     } else if (proposals.isFull() || state.storage.congested()) {
       turnAway(caller);
     } else if (request instanceof Load load) {
@@ -127,12 +131,14 @@ final class Leader {
       commit(caller, commit);
     } else if (request instanceof ClaimKey claim) {
       claims++;
-      if (!isMisrouted(caller, claim.key())
-          && !waitingClaims.add(caller, claim, env.clock().nanos())) {
+      if (!state.holdings.serves(claim.key())) {
+        redirect(caller, claim);
+      } else if (!waitingClaims.add(caller, claim, env.clock().nanos())) {
         turnAway(caller);
       }
     } else if (request instanceof Prepare prepare) {
-      if (prepare.attempt().home() >= 0 && prepare.attempt().home() < shardCount) {
+      int home = prepare.attempt().home();
+      if (home >= 0 && home < state.holdings.map().groups().size()) {
         write(caller, prepare, prepare.part());
       }
     } else if (request instanceof Finish finish) {
@@ -140,6 +146,33 @@ final class Leader {
     } else {
       backups.handle(caller, request);
     }
+  }
+
+  private void reshape(Caller caller, Reshaping request) {
+    if (proposals.isFull() || state.storage.congested() || state.summary.loading) {
+      caller.busy();
+    } else {
+      handovers.serve(caller.address(), caller.call(), request);
+    }
+  }
+
+  private void redirect(Caller caller, Message request) {
+    handovers.redirect(caller.address(), caller.call(), () -> handle(caller, request));
+  }
+
+  @Override
+  public void propose(MoveMessages.Step step, Runnable then) {
+    proposals.propose(step, outcome -> then.run());
+  }
+
+  @Override
+  public boolean mayReshape() {
+    return log.level().has(Level.V0_4);
+  }
+
+  @Override
+  public void settle(Predicate<Key> keys) {
+    state.attemptsOn(keys).forEach(lockWaits::resolve);
   }
 
   /** A replica of 0.3.0 could not apply an erasure. */
@@ -154,7 +187,8 @@ final class Leader {
     boolean late =
         load.stage() == Load.Stage.CHECK && upkeep.horizonMillis() >= load.horizonMillis();
     if (late
-        || load.entries().stream().anyMatch(e -> isMisrouted(caller, Records.keyOf(e.key())))) {
+        || state.holdings.map().version() > 0
+        || load.entries().stream().anyMatch(e -> !state.holdings.has(Records.keyOf(e.key())))) {
       caller.verdict(false);
     } else {
       proposals.propose(load, outcome -> caller.verdict(outcome.accepted()));
@@ -172,7 +206,9 @@ final class Leader {
         outcome -> {
           waitingClaims.applied();
           Attempt blocker = outcome.blocker();
-          if (blocker != null) {
+          if (outcome.elsewhere()) {
+            redirect(caller, claim);
+          } else if (blocker != null) {
             retryAfter(blocker, caller, claim, 0);
           } else if (state.summary.loading) {
             caller.busy();
@@ -186,11 +222,14 @@ final class Leader {
 
   private void commit(Caller caller, CommitWrites request) {
     List<Commit.Write> writes = request.commit().writes();
-    if (writes.isEmpty() || isMisrouted(caller, writes.get(0).key())) {
+    if (writes.isEmpty()) {
       caller.verdict(false);
+    } else if (!state.holdings.serves(writes.get(0).key())) {
+      redirect(caller, request);
     } else if (backups.holdsCommits()) {
       caller.busy();
-    } else if (writes.size() == 1 || writes.stream().allMatch(write -> isHere(write.key()))) {
+    } else if (writes.size() == 1
+        || writes.stream().allMatch(write -> state.holdings.has(write.key()))) {
       write(caller, request, request.commit());
     } else {
       attempts.begin(caller, request.commit());
@@ -210,7 +249,9 @@ final class Leader {
             largeInLog.remove(caller);
           }
           Attempt blocker = outcome.blocker();
-          if (blocker != null) {
+          if (outcome.elsewhere()) {
+            redirect(caller, request);
+          } else if (blocker != null) {
             retryAfter(blocker, caller, request, bytes);
           } else {
             caller.verdict(outcome.accepted());
@@ -226,9 +267,7 @@ final class Leader {
   }
 
   private void query(Caller caller, Key key, Supplier<Message> answer) {
-    if (!isMisrouted(caller, key)) {
-      queries.add(caller, () -> answerUnlocked(caller, key, answer));
-    }
+    queries.add(caller, () -> answerUnlocked(caller, key, answer));
   }
 
   /** A prepared write may have been acknowledged already, so its key is not read until it ends. */
@@ -236,28 +275,13 @@ final class Leader {
     Attempt blocker = state.lockOn(key);
     if (state.summary.loading) {
       caller.busy();
+    } else if (!state.holdings.serves(key)) {
+      handovers.redirect(caller.address(), caller.call(), () -> query(caller, key, answer));
     } else if (blocker == null) {
       caller.reply(answer.get());
     } else if (!lockWaits.park(blocker, 0, () -> answerUnlocked(caller, key, answer))) {
       caller.busy();
     }
-  }
-
-  private boolean isHere(Key key) {
-    return key.slot(shardCount) == shard;
-  }
-
-  /** Such a key is never shown as absent. */
-  private boolean isMisrouted(Caller caller, Key key) {
-    if (isHere(key)) {
-      return false;
-    }
-    LOG.warn(
-        "{} asked shard {} for {}, which another shard holds: the cluster files must differ",
-        caller.address(),
-        shard,
-        key);
-    return true;
   }
 
   void apply(long index, ShardRole.Batch batch) {
@@ -277,16 +301,18 @@ final class Leader {
       backups.closeIdleView(now);
       upkeep.run(now);
     }
+    long movesNanos = handovers.run(now);
     waitingClaims.release(now, this::claim, this::turnAway);
     boolean moreQueries = queries.endTurn();
     scans.endTurn();
     proposals.endTurn();
 
-    return Math.min(moreQueries ? now : choresNanos, rpc.endTurn());
+    return Math.min(moreQueries ? now : choresNanos, Math.min(movesNanos, rpc.endTurn()));
   }
 
   void resign() {
     leading = false;
+    handovers.close();
     backups.closeView();
   }
 }

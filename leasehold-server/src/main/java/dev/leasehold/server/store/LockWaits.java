@@ -2,8 +2,8 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.server.reshape.Handovers;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Resolve;
 import dev.leasehold.store.Call;
@@ -27,13 +27,13 @@ final class LockWaits {
 
   private final ShardState state;
   private final Proposals proposals;
-  private final List<Rpc.Group> shards;
+  private final Handovers shards;
   private final Clock clock;
   private final Map<Attempt, Wait> waits = new HashMap<>();
   private int parked;
   private long parkedBytes;
 
-  LockWaits(ShardState state, Proposals proposals, List<Rpc.Group> shards, Clock clock) {
+  LockWaits(ShardState state, Proposals proposals, Handovers shards, Clock clock) {
     this.state = state;
     this.proposals = proposals;
     this.shards = shards;
@@ -58,7 +58,7 @@ final class LockWaits {
     if (wait.question == null) {
       wait.question =
           shards
-              .get(attempt.home())
+              .peer(attempt.home())
               .call(
                   new Resolve(attempt),
                   answer -> finish(new Finish(attempt, ((Verdict) answer).accepted()), () -> {}));

@@ -24,6 +24,9 @@ final class Rows {
   private final Clock clock;
   private final Audit audit;
 
+  /** When keys last came from another shard. Their last commits had landed by then. */
+  private long adoptedNanos;
+
   Rows(Storage storage, Summary summary, Heads heads, Clock clock, Audit audit) {
     this.archive = new Archive(storage, summary);
     this.storage = storage;
@@ -35,6 +38,17 @@ final class Rows {
 
   @Nullable Head head(Key key) {
     return heads.get(Records.claimKey(key));
+  }
+
+  /** Hears that a move has written or deleted a record. */
+  void replaced(byte[] recordKey) {
+    if (!Records.isReceipt(recordKey)) {
+      heads.forget(Records.claimKey(Records.keyOf(recordKey)));
+    }
+  }
+
+  void adopted() {
+    adoptedNanos = clock.nanos();
   }
 
   /** Whether a claim at this epoch must fail. It may equal a stored epoch, but no purged one. */
@@ -121,7 +135,8 @@ final class Rows {
     RowRecord last = stored(head);
     long waitNanos = 0;
     if (head != null && last != null) {
-      long ageNanos = Timing.surelyWithin(clock.nanos() - head.landedNanos());
+      long ageNanos =
+          Timing.surelyWithin(clock.nanos() - Math.max(head.landedNanos(), adoptedNanos));
       waitNanos = Math.max(0, last.showOldMillis() * Timing.MILLISECOND_NANOS - ageNanos);
     }
     return new Store.Reading(rowOf(head, last), waitNanos);

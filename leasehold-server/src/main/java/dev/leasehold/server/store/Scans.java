@@ -1,7 +1,11 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.shard.ScanMessages.KeysScanned;
+import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Scan;
 import java.util.ArrayDeque;
@@ -16,7 +20,7 @@ final class Scans {
   private static final int MOST_WAITING = 1024;
   private static final int MOST_IN_BATCH = 16;
 
-  private record Waiting(Caller caller, Scan scan) {}
+  private record Waiting(Caller caller, Scan scan, RangeMap map) {}
 
   private final ShardState state;
   private final LockWaits lockWaits;
@@ -32,7 +36,8 @@ final class Scans {
   }
 
   /** Takes a scan that came before this replica last made sure that it leads. */
-  void add(Caller caller, Scan scan) {
+  void add(Caller caller, ScanKeys request) {
+    Scan scan = request.scan();
     if (callers.size() >= MOST_WAITING || state.summary.loading) {
       caller.busy();
     } else if (callers.add(caller)) {
@@ -44,7 +49,7 @@ final class Scans {
               blockers.add(attempt);
             }
           });
-      queueAfter(blockers, new Waiting(caller, scan));
+      queueAfter(blockers, new Waiting(caller, scan, request.map()));
     }
   }
 
@@ -67,17 +72,30 @@ final class Scans {
   }
 
   void endTurn() {
-    if (reading || waiting.isEmpty() || !state.storage.canRead()) {
+    if (reading || waiting.isEmpty() || state.holdings.isSealed() || !state.storage.canRead()) {
       return;
     }
+    int shard = state.holdings.group();
     List<Waiting> batch = new ArrayList<>();
     while (batch.size() < MOST_IN_BATCH && !waiting.isEmpty()) {
-      batch.add(waiting.remove());
+      Waiting next = waiting.remove();
+      if (next.map.agrees(state.holdings.map(), shard)) {
+        batch.add(next);
+      } else {
+        callers.remove(next.caller);
+        next.caller.reply(new MapIs(Tier.SHARDS, state.holdings.map()));
+      }
     }
     reading = true;
     Tasks.then(
         state.storage.read(
-            cursor -> batch.stream().map(next -> new TableScan(next.scan, cursor).page()).toList()),
+            cursor ->
+                batch.stream()
+                    .map(
+                        next ->
+                            new TableScan(next.scan, key -> next.map.groupOf(key) == shard, cursor)
+                                .page())
+                    .toList()),
         env,
         pages -> {
           reading = false;

@@ -2,6 +2,8 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Request;
@@ -11,12 +13,16 @@ import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.reshape.Holdings;
+import dev.leasehold.server.reshape.MoveMessages;
+import dev.leasehold.server.reshape.PlanMessages;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Snapshot;
 
 /**
  * One replica of a shard of the bundled store. {@link ShardState} is what the replicas agree on,
@@ -25,28 +31,25 @@ import org.jspecify.annotations.Nullable;
 public final class ShardRole implements Role<ShardRole.Batch> {
   /** Reads the bodies of all that a shard sends or receives. */
   public static final Message.Reader READER =
-      ShardMessages.READER.or(SpanMessages.READER).or(BackupMessages.READER);
+      ShardMessages.READER
+          .or(SpanMessages.READER)
+          .or(BackupMessages.READER)
+          .or(MoveMessages.READER)
+          .or(PlanMessages.READER);
 
   /** The memory for one write buffer, and for one generation of heads. At most five are in use. */
   static final long TABLE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 10, 256 << 20);
 
   private final Env env;
   private final ReplicatedLog<Batch> log;
-  private final List<List<Address>> shards;
-  private final int shard;
+  private final Holdings founding;
   private final Duration retention;
   private final Storage storage;
   private final Audit audit;
   private ShardState state;
   private @Nullable Leader leader;
 
-  /**
-   * Makes an empty replica, which closes the storage and the audit when it is closed.
-   *
-   * @param shards the replicas of every shard
-   * @param shard this one's place in that list
-   * @param retention how long archived receipts are kept
-   */
+  /** Makes an empty replica of one of a new cluster's shards. */
   public ShardRole(
       Env env,
       ReplicatedLog<Batch> log,
@@ -55,14 +58,31 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       Duration retention,
       Storage storage,
       Audit audit) {
+    this(env, log, RangeMap.founding(shards), shard, retention, storage, audit);
+  }
+
+  /**
+   * Makes an empty replica, which closes the storage and the audit when it is closed.
+   *
+   * @param shards the cluster file's map
+   * @param shard this one's number
+   * @param retention how long archived receipts are kept
+   */
+  public ShardRole(
+      Env env,
+      ReplicatedLog<Batch> log,
+      RangeMap shards,
+      int shard,
+      Duration retention,
+      Storage storage,
+      Audit audit) {
     this.env = env;
     this.log = log;
-    this.shards = shards;
-    this.shard = shard;
+    this.founding = new Holdings(shard, shards);
     this.retention = retention;
     this.storage = storage;
     this.audit = audit;
-    this.state = new ShardState(storage, env, audit, TABLE_BYTES);
+    this.state = new ShardState(storage, founding, env, audit, TABLE_BYTES);
   }
 
   @Override
@@ -75,6 +95,8 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       }
     } else if (message instanceof Probe probe) {
       env.send(from, probe.answer(leader != null, log.leader()));
+    } else if (leader != null && message instanceof MapIs heard) {
+      leader.handovers.heard(from, heard.map());
     } else if (leader != null) {
       leader.rpc.receive(from, message);
     }
@@ -113,7 +135,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   @Override
   public void startedLeading() {
-    leader = new Leader(env, log, state, shards, shard, retention);
+    leader = new Leader(env, log, state, retention);
   }
 
   @Override
@@ -137,7 +159,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     if (storage.get(Records.SUMMARY) == null) {
       throw new IOException(directory + " is not a whole snapshot of a store shard");
     }
-    state = new ShardState(storage, env, audit, TABLE_BYTES);
+    state = new ShardState(storage, founding, env, audit, TABLE_BYTES);
     // An unused store may yet load a backup, whose records do not pass through the heads.
     if (state.summary.used()) {
       state.heads.startWarming();

@@ -1,10 +1,13 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.reshape.Holdings;
+import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.store.BackupMessages.Load;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Prepare;
@@ -15,9 +18,11 @@ import dev.leasehold.server.store.Steps.Tick;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What every replica of a shard agrees on, and how each step of the log changes it. */
@@ -26,20 +31,36 @@ final class ShardState {
   final Rows rows;
   final Storage storage;
   final Heads heads;
+  final Holdings holdings;
+  final ShardCargo cargo;
   private final Map<Key, Attempt> locks = new HashMap<>();
 
-  /** Takes up whatever state the storage holds. */
+  /** Takes up the state of a cluster's only shard. */
   ShardState(Storage storage, Env env, Audit audit, long headBytes) {
+    this(
+        storage,
+        new Holdings(0, RangeMap.founding(List.of(List.of(env.self())))),
+        env,
+        audit,
+        headBytes);
+  }
+
+  /** Takes up whatever state the storage holds. */
+  ShardState(Storage unwatched, Holdings founding, Env env, Audit audit, long headBytes) {
+    WatchedStorage storage = new WatchedStorage(unwatched);
     byte[] stored = storage.get(Records.SUMMARY);
     this.storage = storage;
     this.summary = stored == null ? new Summary() : Summary.of(stored);
     this.heads = new Heads(storage, env, headBytes);
     this.rows = new Rows(storage, summary, heads, env.clock(), audit);
+    this.holdings = founding.restored(summary.holdings);
+    this.cargo = new ShardCargo(this, storage, env);
     summary.prepared.forEach(this::lock);
   }
 
   /** Makes the storage hold the whole state, as a snapshot or a backup needs. */
   void saveSummary() {
+    summary.holdings = holdings.toBytes();
     storage.put(Records.SUMMARY, summary.toBytes());
   }
 
@@ -47,11 +68,21 @@ final class ShardState {
     return locks.isEmpty() ? null : locks.get(key);
   }
 
+  /** Returns the attempts that have locked any of these keys. */
+  List<Attempt> attemptsOn(Predicate<Key> keys) {
+    return summary.prepared.entrySet().stream()
+        .filter(part -> part.getValue().writes().stream().map(Commit.Write::key).anyMatch(keys))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   Outcome apply(long index, Message step) {
     if (step instanceof CommitWrites commit) {
       Outcome outcome =
           ifFits(commit.commit(), fitting -> rows.write(index, commit.commit(), fitting));
-      return !outcome.accepted() && rows.landed(commit.commit()) ? Outcome.ACCEPTED : outcome;
+      return !outcome.accepted() && !outcome.elsewhere() && rows.landed(commit.commit())
+          ? Outcome.ACCEPTED
+          : outcome;
     } else if (step instanceof ClaimKey claim) {
       return claim(index, claim.key(), claim.epoch());
     } else if (step instanceof Prepare prepare) {
@@ -68,9 +99,11 @@ final class ShardState {
       forgetWrongStart(tick);
       advance(tick.timeMillis(), tick.horizonMillis());
     } else if (step instanceof Purge purge) {
-      if (lockOn(purge.key()) == null && !summary.loading) {
+      if (lockOn(purge.key()) == null && !summary.loading && holdings.serves(purge.key())) {
         rows.purge(purge.key(), purge.version());
       }
+    } else if (step instanceof MoveMessages.Step move) {
+      holdings.apply(move, cargo);
     } else {
       throw new MalformedException("a log entry holds a step with tag " + step.tag());
     }
@@ -80,6 +113,9 @@ final class ShardState {
   private Outcome claim(long index, Key key, long epoch) {
     if (summary.loading) {
       return Outcome.REFUSED;
+    }
+    if (!holdings.serves(key)) {
+      return Outcome.ELSEWHERE;
     }
     Head head = rows.head(key);
     if (rows.fences(head, epoch)) {
@@ -131,6 +167,11 @@ final class ShardState {
 
   private Outcome ifFits(Commit commit, Consumer<Head[]> action) {
     for (Commit.Write write : commit.writes()) {
+      if (!holdings.serves(write.key())) {
+        return Outcome.ELSEWHERE;
+      }
+    }
+    for (Commit.Write write : commit.writes()) {
       Attempt blocker = lockOn(write.key());
       if (blocker != null) {
         // To wait is to abort the blocker if it is undecided, which a stale copy must not do.
@@ -174,7 +215,7 @@ final class ShardState {
     }
   }
 
-  private void advance(long timeMillis, long horizonMillis) {
+  void advance(long timeMillis, long horizonMillis) {
     summary.timeMillis = Math.max(summary.timeMillis, timeMillis);
     if (horizonMillis > summary.horizonMillis) {
       summary.horizonMillis = horizonMillis;

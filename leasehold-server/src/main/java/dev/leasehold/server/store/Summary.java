@@ -49,6 +49,9 @@ final class Summary {
   /** The start of a batch of steps whose last piece has not been applied. */
   final List<byte[]> pieces = new ArrayList<>();
 
+  /** The {@link Holdings}. Empty until the cluster's shape first changes. */
+  byte[] holdings = {};
+
   /** The most that members have done here. The ordinals are stored. */
   enum Use {
     NONE,
@@ -65,7 +68,11 @@ final class Summary {
     return Wire.toBytes(
         out -> {
           out.writeByte(
-              hasErased || prepared.values().stream().anyMatch(Commit::erases) ? VERSION : 2);
+              hasErased
+                      || holdings.length > 0
+                      || prepared.values().stream().anyMatch(Commit::erases)
+                  ? VERSION
+                  : 2);
           out.writeLong(timeMillis).writeLong(horizonMillis);
           out.writeLong(epochFloor).writeLong(versionFloor);
           out.writeByte(use.ordinal()).writeLong(backup).writeBoolean(loading);
@@ -75,6 +82,9 @@ final class Summary {
               (to, part) -> CommitForm.put(to.writeByte(CommitForm.of(part).ordinal()), part));
           putMap(out, decided, Steps::putShards);
           Wire.putList(out, pieces, Wire::putBytes);
+          if (holdings.length > 0) {
+            Wire.putBytes(out, holdings);
+          }
         });
   }
 
@@ -102,6 +112,9 @@ final class Summary {
                 .get(from));
     getMap(in, summary.decided, Steps::getShards);
     summary.pieces.addAll(Wire.getList(in, Wire::getBytes));
+    if (in.isReadable()) {
+      summary.holdings = Wire.getBytes(in);
+    }
     return summary;
   }
 

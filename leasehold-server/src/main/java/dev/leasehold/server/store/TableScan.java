@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Reads one page of a table from the records, off the role's thread. A table is one range, sorted
@@ -27,6 +28,10 @@ final class TableScan {
   private static final byte LAST = (byte) 0xFF;
 
   private final Scan scan;
+
+  /** Leaves out the records that a move has brought early or left behind. */
+  private final Predicate<Key> own;
+
   private final Storage.Cursor cursor;
   private final byte[] table;
   private final byte[] prefix;
@@ -34,7 +39,8 @@ final class TableScan {
   private long bytesRead;
   private long bytesKept;
 
-  TableScan(Scan scan, Storage.Cursor cursor) {
+  TableScan(Scan scan, Predicate<Key> own, Storage.Cursor cursor) {
+    this.own = own;
     this.scan = scan;
     this.cursor = cursor;
     this.table = Wire.toBytes(out -> Wire.putString(out.writeBytes(Records.KEYS), scan.table()));
@@ -92,7 +98,7 @@ final class TableScan {
       }
       cursor.next();
     }
-    if (whole == null) {
+    if (whole == null || !own.test(new Key(scan.table(), name))) {
       return;
     }
     bytesRead += whole.length;

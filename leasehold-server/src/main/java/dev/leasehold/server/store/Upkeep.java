@@ -96,6 +96,9 @@ final class Upkeep {
     for (int i = 0; i < page.size(); i++) {
       if (looksIdle(page.get(i), i + 1 < page.size() ? page.get(i + 1) : null)) {
         Key key = Records.keyOf(page.get(i).key());
+        if (!state.holdings.serves(key)) {
+          continue;
+        }
         Store.Reading reading = state.rows.read(key);
         // A purge forgets the wait that the key's last commit asks of direct reads.
         if (state.rows.isVacant(reading.row()) && reading.waitNanos() == 0) {

@@ -82,7 +82,7 @@ class ClusterFileTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "format=1|format=2|only format=1",
+        "format=1|format=3|only format=1",
         "generation=2|#|generation is missing",
         "generation=2|generation=two|generation=two: write a whole number",
         "security=tls|directories=3|directories is set twice",

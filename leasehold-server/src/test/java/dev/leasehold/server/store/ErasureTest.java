@@ -116,7 +116,7 @@ class ErasureTest {
           requests.forEach((shard, request) -> answers.put(shard, of.call(shard, request).join()));
           return answers;
         };
-    return new Backups(id, of.shards.size(), shards, of.env().clock());
+    return new Backups(id, of.map(), shards, of.env().clock());
   }
 
   private static Row row(long version, String value) {

@@ -39,7 +39,7 @@ class StoredFormatTest {
         new ShardRole(
             cluster.env(),
             cluster.shards.get(0),
-            List.of(),
+            cluster.map(),
             0,
             Duration.ZERO,
             storage,
@@ -52,7 +52,8 @@ class StoredFormatTest {
 
   private void restore(Path samples) throws IOException {
     Backups.Shards shards = requests -> Map.of(0, cluster.call(0, requests.get(0)).join());
-    new Backups("new", 1, shards, cluster.env().clock()).restore(samples.resolve("backup"));
+    new Backups("new", cluster.map(), shards, cluster.env().clock())
+        .restore(samples.resolve("backup"));
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Reply;
@@ -368,6 +369,10 @@ final class TestShards implements AutoCloseable {
   }
 
   /** Returns an environment on this cluster's clock. */
+  RangeMap map() {
+    return RangeMap.founding(addresses);
+  }
+
   Env env() {
     return new TestEnv(new Address("other", 1));
   }

@@ -2,6 +2,7 @@ package dev.leasehold.sim;
 
 import dev.leasehold.Stats;
 import dev.leasehold.internal.lease.LeaseMessages;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.sim.world.Printer;
 import dev.leasehold.sim.world.World;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ final class Leaks {
     List<Long> turns = cluster.services.stream().map(Service::engineTurns).toList();
     cluster.network.watch(
         packet -> {
-          if (!LeaseMessages.class.equals(packet.body().getClass().getEnclosingClass())) {
+          if (!(packet.message() instanceof MapIs)
+              && !LeaseMessages.class.equals(packet.body().getClass().getEnclosingClass())) {
             leaks.add(packet.from() + " sends " + Printer.print(packet.message()));
           }
         },

@@ -4,6 +4,7 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.DirectoryRole;
@@ -13,6 +14,7 @@ import dev.leasehold.server.store.ShardRole;
 import dev.leasehold.sim.check.Durable;
 import dev.leasehold.sim.check.Ownership;
 import dev.leasehold.sim.log.Group;
+import dev.leasehold.sim.log.Replica;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.World;
@@ -23,6 +25,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -37,6 +42,10 @@ final class Servers implements AutoCloseable {
   /** The lease group, then the directory's partitions, then the shards. */
   final List<Group<?>> groups = new ArrayList<>();
 
+  /** What the operator's cluster file lists. */
+  final List<List<Address>> listedShards = new ArrayList<>();
+
+  final Map<Integer, Group<?>> shardGroups = new TreeMap<>();
   final Layout layout;
   final Durable durable;
   final Ownership ownership;
@@ -44,6 +53,7 @@ final class Servers implements AutoCloseable {
   private final World world;
   private final Network network;
   private final Mix mix;
+  private int startedGroups;
   private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
 
   Servers(World world, Network network, Mix mix) {
@@ -71,6 +81,7 @@ final class Servers implements AutoCloseable {
                 .toList(),
             shards.stream().map(machines -> addresses(machines, PORT)).toList(),
             mix.retention());
+    listedShards.addAll(layout.shards());
     this.<Runnable>add(
         coordinatorMachines,
         layout.coordinators(),
@@ -83,35 +94,67 @@ final class Servers implements AutoCloseable {
               new DirectoryRole(env, log, layout, GENERATION, coordinatorAudit(first)));
     }
     for (int i = 0; i < shards.size(); i++) {
-      int shard = i;
-      storeMachines.addAll(shards.get(i));
-      this.<ShardRole.Batch>add(
-          shards.get(i),
-          layout.shards().get(i),
-          (env, log, first) ->
-              new ShardRole(
-                  env,
-                  log,
-                  layout.shards(),
-                  shard,
-                  mix.retention(),
-                  new MemoryStorage(),
-                  new StoreAudit(first)));
+
+      startShard(i, shards.get(i));
     }
   }
 
-  private <T> void add(List<Machine> machines, List<Address> addresses, Group.Factory<T> factory) {
+  private void startShard(int shard, List<Machine> machines) {
+    storeMachines.addAll(machines);
+    shardGroups.put(
+        shard,
+        this.<ShardRole.Batch>add(
+            machines,
+            addresses(machines, PORT),
+            (env, log, first) ->
+                new ShardRole(
+                    env,
+                    log,
+                    fileOf(shard),
+                    shard,
+                    mix.retention(),
+                    new MemoryStorage(),
+                    new StoreAudit(first))));
+  }
+
+  /** A founding shard's servers have the first cluster file or, after a restart, the newest. */
+  private RangeMap fileOf(int shard) {
+    boolean first =
+        shard < mix.shards() && (listedShards.size() == mix.shards() || world.chance(0.5));
+    return first ? layout.shardMap() : RangeMap.founding(listedShards, mix.shards());
+  }
+
+  /** Starts the servers of the next shard, and returns its number. */
+  int addShard() {
+    int shard = listedShards.size();
+    List<Machine> machines = machines("s" + shard + ".");
+    listedShards.add(addresses(machines, PORT));
+    startShard(shard, machines);
+    return shard;
+  }
+
+  /** Stops for good the servers of a shard that has been removed. */
+  void stopShard(int shard) {
+    Group<?> group = Objects.requireNonNull(shardGroups.remove(shard));
+    listedShards.set(shard, List.of());
+    groups.remove(group);
+    group.replicas().forEach(Replica::crash);
+  }
+
+  private <T> Group<T> add(
+      List<Machine> machines, List<Address> addresses, Group.Factory<T> factory) {
     Group<T> group =
         new Group<>(
             world,
             network,
             machines,
             addresses,
-            disk.getPath("group" + groups.size()),
+            disk.getPath("group" + startedGroups++),
             mix.roundNanos(),
             factory);
     groups.add(group);
     group.start();
+    return group;
   }
 
   private List<Machine> machines(String prefix) {

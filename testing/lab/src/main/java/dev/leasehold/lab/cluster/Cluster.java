@@ -20,6 +20,7 @@ import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,13 +43,21 @@ public final class Cluster implements AutoCloseable {
   /** The name of the cluster file, in the folder of the servers' data. */
   private static final String FILE = "cluster.properties";
 
+  /** The copy that a command edits. A fault may yet restart a server that it has removed. */
+  private static final String OPERATORS_FILE = "operator.properties";
+
   private static final String LOOPBACK = "127.0.0.1";
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(120);
   private static final long POLL_MILLIS = 100;
+  private static final int COMMAND_TRIES = 4;
 
   private final Path path;
-  private final ClusterFile file;
-  private final Map<Address, Server> servers = new LinkedHashMap<>();
+  private final Processes processes;
+  private final IntSupplier ports;
+  private final @Nullable Path audits;
+  private final List<String> jvm;
+  private volatile ClusterFile file;
+  private final Map<Address, Server> servers = Collections.synchronizedMap(new LinkedHashMap<>());
   private final Access access;
   private final ReplicaClient replicas;
   private final @Nullable LocalPostgres postgres;
@@ -71,6 +80,9 @@ public final class Cluster implements AutoCloseable {
       int members,
       @Nullable Path audits)
       throws IOException, InterruptedException {
+    this.processes = processes;
+    this.ports = ports;
+    this.audits = audits;
     Path data = processes.data();
     path = data.resolve(FILE);
     if (!Files.exists(path)) {
@@ -88,7 +100,7 @@ public final class Cluster implements AutoCloseable {
     for (int shard = 0; shard < file.shards().size(); shard++) {
       name(named, "store-" + shard + "-", file.shards().get(shard));
     }
-    List<String> jvm =
+    jvm =
         new ArrayList<>(
             tuned
                 ? TunedJvm.server(named.size(), options.jvmOptions)
@@ -97,6 +109,18 @@ public final class Cluster implements AutoCloseable {
     // up.
     Folders.delete(data.resolve("tmp"));
     jvm.add("-Djava.io.tmpdir=" + Files.createDirectories(data.resolve("tmp")));
+    start(named, build);
+    postgres =
+        file.shards().isEmpty()
+            ? TunedPostgres.start(processes, 2, 2 * Math.max(members, Backend.MAX_LOADERS))
+            : null;
+    access = Access.of(file, LOOPBACK, postgres == null ? null : postgres.url());
+    replicas = file.client();
+    awaitHealth();
+  }
+
+  private void start(Map<String, Address> named, Build build) throws IOException {
+    Path data = processes.data();
     for (Map.Entry<String, Address> each : named.entrySet()) {
       String name = each.getKey();
       List<String> arguments = new ArrayList<>(List.of("server", "--listen=" + each.getValue()));
@@ -113,13 +137,58 @@ public final class Cluster implements AutoCloseable {
       servers.put(each.getValue(), server);
       server.start();
     }
-    postgres =
-        file.shards().isEmpty()
-            ? TunedPostgres.start(processes, 2, 2 * Math.max(members, Backend.MAX_LOADERS))
-            : null;
-    access = Access.of(file, LOOPBACK, postgres == null ? null : postgres.url());
-    replicas = file.client();
+  }
+
+  /** Lists more shards in the cluster file and starts them, and returns what add-shard takes. */
+  public List<String> startShards(int count) throws IOException, InterruptedException {
+    ClusterFile grown = file;
+    Map<String, Address> named = new LinkedHashMap<>();
+    List<String> added = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      int shard = grown.shards().size();
+      added.add(group(file.coordinators().size(), ports));
+      grown = grown.withShard(shard, Address.parseList(added.get(i)));
+      name(named, "store-" + shard + "-", grown.shards().get(shard));
+    }
+    grown.overwrite(path);
+    start(named, Build.OWN);
+    file = grown;
     awaitHealth();
+    return added;
+  }
+
+  /** Ends the servers of shards that remove-shard has removed, and deletes their folders. */
+  public void stopShards(List<Group> shards) throws IOException {
+    List<Server> gone = shards.stream().flatMap(shard -> servers(shard).stream()).toList();
+    Files.move(path.resolveSibling(OPERATORS_FILE), path, StandardCopyOption.ATOMIC_MOVE);
+    file = ClusterFile.read(path);
+    Server.kill(gone);
+    for (Server server : gone) {
+      servers.remove(server.address());
+      Folders.delete(server.data());
+    }
+  }
+
+  /** Runs a command that changes the shape, and runs it again if an outage has ended it. */
+  public void reshape(String command, List<String> arguments) throws IOException {
+    Path copy =
+        Files.copy(path, path.resolveSibling(OPERATORS_FILE), StandardCopyOption.REPLACE_EXISTING);
+    List<String> words = new ArrayList<>(List.of(command, "--config=" + copy));
+    words.addAll(arguments);
+    for (int left = COMMAND_TRIES; ; left--) {
+      try {
+        operate(Build.OWN, words);
+        return;
+      } catch (RuntimeException failed) {
+        if (left == 1) {
+          throw failed;
+        }
+      }
+    }
+  }
+
+  public boolean runsOwnBuild() {
+    return servers().stream().allMatch(Server::runsOwnBuild);
   }
 
   /** Writes the cluster file with the build's own command, so that this build can read it. */
@@ -131,11 +200,11 @@ public final class Cluster implements AutoCloseable {
     List<String> init =
         new ArrayList<>(
             List.of("init", "--config=" + path, "--directories=" + options.directories));
-    init.add("--coordinators=" + group(options, ports));
+    init.add("--coordinators=" + group(options.replicas, ports));
     for (int shard = 0;
         options.store == ClusterOptions.StoreKind.BUNDLED && shard < options.shards;
         shard++) {
-      init.add("--shard=" + group(options, ports));
+      init.add("--shard=" + group(options.replicas, ports));
     }
     if (options.tls) {
       operate(build, List.of("certs", "--out=" + path.getParent()));
@@ -151,9 +220,9 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
-  private static String group(ClusterOptions options, IntSupplier ports) {
+  private static String group(int replicas, IntSupplier ports) {
     return IntStream.generate(ports)
-        .limit(options.replicas)
+        .limit(replicas)
         .mapToObj(port -> LOOPBACK + ":" + port)
         .collect(Collectors.joining(","));
   }
@@ -209,7 +278,9 @@ public final class Cluster implements AutoCloseable {
   }
 
   public List<Server> servers() {
-    return List.copyOf(servers.values());
+    synchronized (servers) {
+      return List.copyOf(servers.values());
+    }
   }
 
   /** Returns the servers that hold a group's replicas, in the group's order. */
@@ -258,7 +329,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Fails if a server has ended that the lab did not end. */
   public void checkRunning() throws IOException {
-    for (Server server : servers.values()) {
+    for (Server server : servers()) {
       server.checkRunning();
     }
   }

@@ -47,6 +47,10 @@ public final class Server {
     return address;
   }
 
+  boolean runsOwnBuild() {
+    return build.equals(Build.OWN);
+  }
+
   public Path data() {
     return data;
   }

@@ -22,6 +22,7 @@ public enum Fault {
   COORDINATOR_OUTAGE(Target.SERVERS),
   KILL_ALL(Target.EVERYTHING),
   OVERLOAD(Target.EVERYTHING),
+  RESHARD(Target.OTHER),
   KILL_HOST(Target.OTHER),
   UPGRADE(Target.OTHER),
   MIXED(Target.OTHER);

@@ -91,6 +91,9 @@ public final class Faults {
       int began = fleet.second() - fromSecond;
       if (fault == Fault.MIXED) {
         mix(untilSecond, random);
+      } else if (fault == Fault.RESHARD) {
+        upgrade.get();
+        new Resharding(cluster(), harmingServers, say).inflict(false, random);
       } else if (fault != Fault.UPGRADE) {
         inflict(fault, false, random);
       }
@@ -137,18 +140,33 @@ public final class Faults {
    * Harms members and servers side by side, since overlapping faults find what single ones miss.
    */
   private void mix(int lastSecond, Random random) throws InterruptedException, ExecutionException {
-    ExecutorService threads = Executors.newFixedThreadPool(2);
+    ExecutorService threads = Executors.newFixedThreadPool(3);
     try {
       ExecutorCompletionService<Boolean> lanes = new ExecutorCompletionService<>(threads);
       var unused = lanes.submit(lane(lastSecond, random.nextLong(), Set.of(Fault.Target.MEMBERS)));
       Set<Fault.Target> others =
           Set.of(Fault.Target.GROUP, Fault.Target.SERVERS, Fault.Target.EVERYTHING);
       unused = lanes.submit(lane(lastSecond, random.nextLong(), others));
-      lanes.take().get();
-      lanes.take().get();
+      unused = lanes.submit(resharding(lastSecond, random.nextLong()));
+      for (int left = 3; left > 0; left--) {
+        lanes.take().get();
+      }
     } finally {
       threads.shutdownNow();
     }
+  }
+
+  /** Changes the shape again and again, once no process of an older release is left. */
+  private Callable<Boolean> resharding(int lastSecond, long seed) {
+    return () -> {
+      Random random = new Random(seed);
+      upgrade.get();
+      while (cluster().runsOwnBuild() && fleet.second() < lastSecond) {
+        new Resharding(cluster(), harmingServers, say).inflict(true, random);
+        Thread.sleep(random.nextInt(2 * CALM_MILLIS));
+      }
+      return true;
+    };
   }
 
   /** Deals faults from a shuffled deck, so that a long enough run has every one. */
@@ -193,12 +211,14 @@ public final class Faults {
 
   private List<Group> groups(boolean mixed, Random random) {
     List<Group> all = cluster().groups();
-    if (chosenGroup != null) {
+    if (chosenGroup != null && all.contains(chosenGroup)) {
       return List.of(chosenGroup);
     }
     return mixed
         ? List.of(all.get(random.nextInt(all.size())))
-        : all.stream().filter(g -> g.kind() != Group.Kind.DIRECTORY && g.index() == 0).toList();
+        : Stream.of(Group.Kind.LEASES, Group.Kind.SHARD)
+            .flatMap(kind -> cluster().groups(kind).stream().limit(1))
+            .toList();
   }
 
   private void outage(Fault fault, Random random) throws IOException, InterruptedException {

@@ -1,0 +1,101 @@
+package dev.leasehold.server;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.replication.ReplicaClient;
+import dev.leasehold.server.reshape.Plan;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@CommandLine.Command(
+    name = "add-shard",
+    description =
+        "Adds shards to the bundled store while it serves. It edits the cluster file, waits for the new servers, and moves an even share of the keys to them. It is safe to run again.")
+@SuppressWarnings("NullAway.Init") // picocli sets the options
+final class AddShardCommand implements Callable<Integer> {
+  private static final Duration LIMIT = Duration.ofHours(1);
+
+  @Mixin ConfigOption config;
+  @Spec CommandSpec command;
+
+  @Parameters(
+      paramLabel = "HOST:PORT,...",
+      arity = "1..*",
+      description =
+          "A new shard's 3 or 5 processes, with commas and no spaces. Give one list for each shard.")
+  List<String> shards;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterFile before = config.read();
+    ClusterFile cluster = before;
+    SortedMap<Integer, List<Address>> changes = new TreeMap<>();
+    for (String text : shards) {
+      List<Address> replicas = Address.parseList(text);
+      requireAsSafeAsTheOthers(before, replicas);
+      int known = cluster.shards().stream().map(Set::copyOf).toList().indexOf(Set.copyOf(replicas));
+      int shard = known >= 0 ? known : cluster.shards().size();
+      cluster = known >= 0 ? cluster : cluster.withShard(shard, replicas);
+      changes.put(shard, cluster.shards().get(shard));
+    }
+    PrintWriter out = command.commandLine().getOut();
+    try (ShapeChange change = new ShapeChange(before, Tier.SHARDS, out)) {
+      Plan plan = change.check();
+      // An earlier command may have been stopped between the file and the coordinator.
+      for (int shard = plan.map().groups().size(); shard < cluster.shards().size(); shard++) {
+        changes.put(shard, cluster.shards().get(shard));
+      }
+      var unused = plan.with(changes);
+      if (!cluster.equals(before)) {
+        cluster.overwrite(config.path);
+        out.printf(
+            "%s now lists the new servers. Start each with this file and an empty folder.%n",
+            config.path);
+      }
+      awaitServers(cluster, changes, out);
+      change.make(changes);
+    }
+    out.println("Give the other servers this file before their next start.");
+    out.flush();
+    return 0;
+  }
+
+  private static void requireAsSafeAsTheOthers(ClusterFile cluster, List<Address> replicas) {
+    if (cluster.shards().isEmpty()) {
+      throw new IllegalArgumentException("This cluster does not use the bundled store");
+    }
+    if (replicas.size() < 3
+        && (replicas.isEmpty()
+            || cluster.shards().stream().noneMatch(shard -> shard.size() == replicas.size()))) {
+      throw new IllegalArgumentException(
+          "The shard " + replicas + " needs 3 or 5 servers. List them with commas and no spaces");
+    }
+  }
+
+  private static void awaitServers(
+      ClusterFile cluster, SortedMap<Integer, List<Address>> shards, PrintWriter out)
+      throws IOException {
+    try (ReplicaClient client = cluster.client()) {
+      for (Map.Entry<Integer, List<Address>> shard : shards.entrySet()) {
+        if (!shard.getValue().isEmpty()) {
+          out.printf("Waiting for shard %d at %s.%n", shard.getKey(), shard.getValue());
+          out.flush();
+          client.awaitLeader(shard.getValue(), LIMIT);
+        }
+      }
+    }
+  }
+}

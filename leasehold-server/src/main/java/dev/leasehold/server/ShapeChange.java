@@ -1,0 +1,144 @@
+package dev.leasehold.server;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Release;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.coordinator.LeaseRole;
+import dev.leasehold.server.replication.ReplicaClient;
+import dev.leasehold.server.replication.ReplicaStatus;
+import dev.leasehold.server.reshape.Move;
+import dev.leasehold.server.reshape.Plan;
+import dev.leasehold.server.reshape.PlanMessages.Progress;
+import dev.leasehold.server.reshape.PlanMessages.Reshape;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A command's side of a change of shape. The coordinator makes the change, so the command only asks
+ * for it and watches, and may be stopped and run again at any time.
+ */
+final class ShapeChange implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration CHECK_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration LINE_GAP = Duration.ofSeconds(2);
+
+  private final ClusterFile cluster;
+  private final Tier tier;
+  private final PrintWriter out;
+  private final Node node;
+  private final Rpc.Group leases;
+
+  ShapeChange(ClusterFile cluster, Tier tier, PrintWriter out) {
+    this.cluster = cluster;
+    this.tier = tier;
+    this.out = out;
+    this.node =
+        Node.bind(
+            new NodeSettings("reshape", Envelopes.reader(LeaseRole.READER))
+                .clusterId(cluster.clusterId())
+                .security(cluster.protection().load()));
+    Rpc rpc = new Rpc(node.env());
+    this.leases = rpc.group(cluster.coordinators());
+    node.start(rpc.asActor());
+  }
+
+  /** Returns the coordinator's plan, unless a process that is running could not take part. */
+  Plan check() throws IOException {
+    try (ReplicaClient client = cluster.client()) {
+      client.awaitLeader(cluster.coordinators(), CHECK_PATIENCE);
+      List<Address> old =
+          client.statuses(cluster.servers()).stream()
+              .map(ReplicaStatus::replica)
+              .filter(server -> client.releaseOf(server).equals(Optional.of(Release.UNNAMED)))
+              .toList();
+      if (!old.isEmpty()) {
+        throw refusal("the servers at " + old + " run release 0.3.0; upgrade them first");
+      }
+    }
+    return accepted(ask(new TreeMap<>())).plan();
+  }
+
+  /** Asks for the changes, and shows their progress until all are made. Returns the map. */
+  RangeMap make(SortedMap<Integer, List<Address>> changes) throws IOException {
+    Progress progress = accepted(ask(changes));
+    long total = Math.max(1, progress.plan().positionsLeft());
+    long nextLineNanos = 0;
+    long version = -1;
+    for (; !progress.plan().isDone(); progress = ask(new TreeMap<>())) {
+      Plan plan = progress.plan();
+      if (Clock.SYSTEM.nanos() >= nextLineNanos
+          || (plan.move() != null && plan.map().version() != version)) {
+        nextLineNanos = Clock.SYSTEM.nanos() + LINE_GAP.toNanos();
+        version = plan.move() == null ? version : plan.map().version();
+        out.printf(
+            "%3d%% %s%n",
+            Math.max(0, 100 - 100 * plan.positionsLeft() / total), describe(progress));
+        out.flush();
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    RangeMap map = progress.plan().map();
+    out.printf("Done. The keys are spread over the %ss %s.%n", noun(), map.owners());
+    out.flush();
+    return map;
+  }
+
+  private String describe(Progress progress) {
+    Move move = progress.plan().move();
+    return move == null
+        ? "Waiting for every " + noun() + " to be ready. If this lasts, see status"
+        : "Moving keys from %s %d to %d: %,d records copied"
+            .formatted(noun(), move.from(), move.to(), progress.copied());
+  }
+
+  private String noun() {
+    return tier == Tier.SHARDS ? "shard" : "partition";
+  }
+
+  private Progress accepted(Progress progress) throws IOException {
+    if (!progress.problem().isEmpty()) {
+      throw refusal(progress.problem());
+    }
+    return progress;
+  }
+
+  private IOException refusal(String reason) {
+    return new IOException("The " + noun() + "s cannot be changed: " + reason);
+  }
+
+  private Progress ask(SortedMap<Integer, List<Address>> changes) throws IOException {
+    CompletableFuture<Message> reply = new CompletableFuture<>();
+    node.env().execute(() -> leases.call(new Reshape(tier, changes), reply::complete));
+    try {
+      return (Progress) reply.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+    } catch (CompletionException e) {
+      throw new IOException(
+          "The coordinator did not answer within %d s. It needs a majority, and all of its servers must have run release 0.4 or later. A change that it has begun goes on; run this command again to follow it"
+              .formatted(PATIENCE.toSeconds()),
+          e);
+    }
+  }
+
+  @Override
+  public void close() {
+    node.abort();
+  }
+}

@@ -1,0 +1,245 @@
+package dev.leasehold.server.reshape;
+
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.server.reshape.MoveMessages.Abandon;
+import dev.leasehold.server.reshape.MoveMessages.Adopt;
+import dev.leasehold.server.reshape.MoveMessages.Begin;
+import dev.leasehold.server.reshape.MoveMessages.Learn;
+import dev.leasehold.server.reshape.MoveMessages.Order;
+import dev.leasehold.server.reshape.MoveMessages.Page;
+import dev.leasehold.server.reshape.MoveMessages.Seal;
+import dev.leasehold.server.reshape.MoveMessages.Session;
+import dev.leasehold.server.reshape.MoveMessages.Step;
+import dev.leasehold.server.reshape.MoveMessages.Unseal;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try by a source's leader at a move. Until the seal it exists only in this leader's memory, so
+ * after a failure the next try starts from the beginning.
+ */
+final class Export {
+  private static final long PAGE_BYTES = 1 << 20;
+
+  /** Changes that wait for the scan to reach them are read by the scan instead, beyond this. */
+  private static final long REFRESH_BYTES = 32 << 20;
+
+  /** A target that falls so far behind could not carry the range's load either. */
+  private static final long GIVE_UP_BYTES = 128 << 20;
+
+  /** The changes that may be left at the seal. Large values that keep changing need the growth. */
+  private static final long FIRST_REST_BYTES = 256 << 10;
+
+  private static final long REST_GROWTH_BYTES = 32 << 10;
+  private static final long MOST_REST_BYTES = 16 << 20;
+
+  /** How long transactions get to end by themselves after the seal, and then to be aborted. */
+  private static final long GRACE_NANOS = 30 * Timing.MILLISECOND_NANOS;
+
+  private static final long LONGEST_SEAL_NANOS = 120 * Timing.MILLISECOND_NANOS;
+  private static final long RETRY_NANOS = 250 * Timing.MILLISECOND_NANOS;
+
+  private enum State {
+    OPENING,
+    COPYING,
+    SEALED,
+    /** The target may have been asked to adopt, so only its answer can end the seal. */
+    DECIDING,
+    ENDED
+  }
+
+  final Move move;
+  private final Env env;
+  private final Holdings holdings;
+  private final Cargo cargo;
+  private final Leadership leader;
+  private final Rpc.Group target;
+  private final Changes changes = new Changes();
+  private final long nonce;
+
+  private State state = State.OPENING;
+  private Cargo.@Nullable Scan scan;
+  private @Nullable Call call;
+
+  /** Whether a reply, a page of the scan or a step of the log is awaited. */
+  private boolean waiting;
+
+  private long session;
+  private long pages;
+  private long copied;
+  private long restBytes = FIRST_REST_BYTES;
+  private long sealedNanos;
+  private long resumeNanos;
+
+  Export(Move move, Env env, Holdings holdings, Cargo cargo, Leadership leader, Rpc.Group target) {
+    this.move = move;
+    this.env = env;
+    this.holdings = holdings;
+    this.cargo = cargo;
+    this.leader = leader;
+    this.target = target;
+    this.nonce = env.random().nextLong();
+  }
+
+  /** Ends the seal that an earlier leader left, which may have asked the target to adopt. */
+  void resolve(Seal seal) {
+    session = seal.session();
+    state = State.DECIDING;
+    send(new Abandon(session));
+  }
+
+  boolean hasEnded() {
+    return state == State.ENDED;
+  }
+
+  long copied() {
+    return copied;
+  }
+
+  /** Takes the next step if it can, and returns when to call it again at the latest. */
+  long run(long now) {
+    if (holdings.map().version() != move.base()
+        || (state == State.COPYING && changes.bytes() > GIVE_UP_BYTES)) {
+      end();
+    } else if (state == State.SEALED) {
+      return finish(now);
+    } else if (!waiting && now < resumeNanos) {
+      return resumeNanos;
+    } else if (!waiting && state == State.OPENING) {
+      send(new Begin(nonce, move.to(), holdings.map()));
+    } else if (!waiting && state == State.COPYING && scan != null) {
+      copy(scan);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private void copy(Cargo.Scan records) {
+    if (records.isDone() && changes.bytes() <= restBytes) {
+      log(
+          new Seal(session, move),
+          () -> {
+            state = holdings.isSealed() ? State.SEALED : State.COPYING;
+            sealedNanos = env.clock().nanos();
+          });
+    } else if (records.isDone()) {
+      restBytes = Math.min(restBytes + REST_GROWTH_BYTES, MOST_REST_BYTES);
+      sendPage(changes.take(null, Math.max(PAGE_BYTES, restBytes)));
+    } else {
+      byte[] frontier = records.frontier();
+      if (frontier != null && changes.bytes() > REFRESH_BYTES) {
+        records.refresh();
+        changes.forgetFrom(frontier);
+      }
+      waiting = true;
+      records.next(page -> scanned(records, page));
+    }
+  }
+
+  private void scanned(Cargo.Scan records, List<Item> page) {
+    waiting = false;
+    if (state == State.COPYING) {
+      // The changes come second, since they are newer.
+      List<Item> items = new ArrayList<>(page);
+      items.addAll(changes.take(records.frontier(), 2 * PAGE_BYTES));
+      if (!items.isEmpty()) {
+        sendPage(items);
+      }
+    }
+  }
+
+  private long finish(long now) {
+    Predicate<Key> moving = move::takes;
+    if (!cargo.isUnsettled(moving) && changes.bytes() <= 2 * restBytes + PAGE_BYTES) {
+      state = State.DECIDING;
+      send(
+          new Adopt(
+              session, pages, changes.take(null, Long.MAX_VALUE), move.next(), cargo.floors()));
+      return Long.MAX_VALUE;
+    }
+    if (now - sealedNanos >= LONGEST_SEAL_NANOS || !cargo.isUnsettled(moving)) {
+      state = State.COPYING;
+      resumeNanos = now + RETRY_NANOS;
+      log(new Unseal(session), () -> {});
+      return Long.MAX_VALUE;
+    }
+    if (now - sealedNanos < GRACE_NANOS) {
+      return sealedNanos + GRACE_NANOS;
+    }
+    leader.settle(moving);
+    return sealedNanos + LONGEST_SEAL_NANOS;
+  }
+
+  private void sendPage(List<Item> items) {
+    copied += items.size();
+    send(new Page(session, pages++, items));
+  }
+
+  private void send(Order order) {
+    waiting = true;
+    call = target.call(order, reply -> answered((Session) reply));
+  }
+
+  private void answered(Session answer) {
+    waiting = false;
+    call = null;
+    if (answer.map().version() > move.base()) {
+      log(new Learn(answer.map()), this::end);
+    } else if (state == State.OPENING) {
+      opened(answer);
+    } else if (state == State.DECIDING && answer.open() != session) {
+      log(new Unseal(session), this::end);
+    } else if (state == State.DECIDING) {
+      send(new Abandon(session));
+    } else if (answer.open() != session) {
+      end();
+    }
+  }
+
+  private void opened(Session answer) {
+    if (answer.open() == 0 || answer.nonce() != nonce) {
+      resumeNanos = env.clock().nanos() + RETRY_NANOS;
+      return;
+    }
+    session = answer.open();
+    state = State.COPYING;
+    Predicate<Key> moving = key -> holdings.has(key) && move.takes(key);
+    cargo.watch(
+        item -> {
+          if (moving.test(cargo.keyOf(item.key()))) {
+            changes.add(item);
+          }
+        });
+    scan = cargo.scan(moving);
+  }
+
+  private void log(Step step, Runnable then) {
+    waiting = true;
+    leader.propose(
+        step,
+        () -> {
+          waiting = false;
+          if (state != State.ENDED) {
+            then.run();
+          }
+        });
+  }
+
+  void end() {
+    if (state != State.ENDED) {
+      state = State.ENDED;
+      cargo.watch(null);
+      if (scan != null) {
+        scan.close();
+      }
+      if (call != null) {
+        call.cancel();
+      }
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package dev.leasehold.server.reshape;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Busy;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.reshape.MoveMessages.Learn;
+import dev.leasehold.server.reshape.MoveMessages.Order;
+import dev.leasehold.server.reshape.MoveMessages.Seal;
+import dev.leasehold.server.reshape.PlanMessages.Report;
+import dev.leasehold.server.reshape.PlanMessages.Survey;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's part in moves, as their source and as their target, and its redirects. */
+public final class Handovers {
+  private static final int MOST_HELD = 16_384;
+
+  /** A seal lasts longer only while the target has no leader. Callers then keep their requests. */
+  private static final long LONGEST_HOLD_NANOS = 500 * Timing.MILLISECOND_NANOS;
+
+  private final Env env;
+  private final Tier tier;
+  private final Holdings holdings;
+  private final Cargo cargo;
+  private final Leadership leader;
+  private final PeerGroups peers;
+  private final Message removedGroupsAnswer;
+  private Map<Asker, Runnable> held = new LinkedHashMap<>();
+  private long heldSinceNanos;
+  private @Nullable Export export;
+  private @Nullable Sweep sweep;
+  private long seenVersion;
+  private boolean heardMap;
+
+  private record Asker(Address address, long call) {}
+
+  /**
+   * Begins a leader's term.
+   *
+   * @param removedGroupsAnswer what a call to a group that has been removed is answered with
+   */
+  public Handovers(
+      Env env,
+      Rpc rpc,
+      Tier tier,
+      Holdings holdings,
+      Cargo cargo,
+      Leadership leader,
+      Message removedGroupsAnswer) {
+    this.env = env;
+    this.tier = tier;
+    this.holdings = holdings;
+    this.cargo = cargo;
+    this.leader = leader;
+    this.peers = new PeerGroups(rpc, holdings.founding());
+    this.removedGroupsAnswer = removedGroupsAnswer;
+    peers.retire(holdings.map(), removedGroupsAnswer);
+  }
+
+  /** Returns the way to call another group of this tier. */
+  public Rpc.Group peer(int group) {
+    return peers.get(group, holdings.map());
+  }
+
+  /**
+   * Whether the group may be one that was started again empty after the shape had changed. Its
+   * founding map would then give it keys that are elsewhere, so it waits for the coordinator's.
+   */
+  public boolean awaitsMap() {
+    return !heardMap
+        && holdings.map().version() == 0
+        && cargo.isBlank()
+        && holdings.founding().isAmended();
+  }
+
+  /** Deals with a request for a key that is not served here: {@code retry} may handle it again. */
+  public void redirect(Address from, long call, Runnable retry) {
+    if (!holdings.isSealed()) {
+      env.send(from, new Reply(call, new MapIs(tier, holdings.map())));
+      return;
+    }
+    long now = env.clock().nanos();
+    heldSinceNanos = held.isEmpty() ? now : heldSinceNanos;
+    if (held.size() >= MOST_HELD || now - heldSinceNanos >= LONGEST_HOLD_NANOS) {
+      env.send(from, new Busy(call));
+    } else {
+      held.put(new Asker(from, call), retry);
+    }
+  }
+
+  public void serve(Address from, long call, Reshaping request) {
+    if (!leader.mayReshape()) {
+      env.send(from, new Busy(call));
+    } else if (request instanceof Order order) {
+      leader.propose(order, () -> env.send(from, new Reply(call, holdings.session())));
+    } else if (request instanceof Survey survey && survey.group() == holdings.group()) {
+      // Through the log, so that a leader which has been deposed reports nothing.
+      leader.propose(
+          new Learn(survey.map()),
+          () -> {
+            heardMap = true;
+            start(survey.move());
+            env.send(from, new Reply(call, report()));
+          });
+    }
+  }
+
+  /** Hears the coordinator's map, and answers if the one here is newer. */
+  public void heard(Address from, RangeMap map) {
+    if (map.version() < holdings.map().version()) {
+      env.send(from, new MapIs(tier, holdings.map()));
+    } else if (map.version() == holdings.map().version()) {
+      heardMap = true;
+    } else {
+      learn(map);
+    }
+  }
+
+  public void learn(RangeMap map) {
+    if (map.version() > holdings.map().version() && leader.mayReshape()) {
+      leader.propose(new Learn(map), () -> {});
+    }
+  }
+
+  private void start(@Nullable Move move) {
+    if (move != null
+        && export == null
+        && !holdings.isSealed()
+        && move.from() == holdings.group()
+        && move.base() == holdings.map().version()) {
+      export = export(move);
+    }
+  }
+
+  private Export export(Move move) {
+    return new Export(move, env, holdings, cargo, leader, peers.get(move.to(), move.next()));
+  }
+
+  private Report report() {
+    return new Report(
+        holdings.map(),
+        export != null || holdings.isSealed(),
+        holdings.map().share(holdings.group()) > 0 || cargo.owesOutcomes(),
+        export == null ? 0 : export.copied());
+  }
+
+  /** Call it in each turn, before the turn's proposals are sent. Returns when it needs the next. */
+  public long run(long now) {
+    if (seenVersion != holdings.map().version()) {
+      seenVersion = holdings.map().version();
+      peers.retire(holdings.map(), removedGroupsAnswer);
+    }
+    if (!held.isEmpty() && !holdings.isSealed()) {
+      Collection<Runnable> retries = held.values();
+      held = new LinkedHashMap<>();
+      retries.forEach(Runnable::run);
+    }
+    if (sweep != null && sweep.number != holdings.sweepDue()) {
+      sweep.end();
+      sweep = null;
+    }
+    if (sweep == null && holdings.sweepDue() != 0) {
+      sweep = new Sweep(holdings, cargo, leader);
+    }
+    long next = export == null ? Long.MAX_VALUE : export.run(now);
+    if (export != null && export.hasEnded()) {
+      export = null;
+    }
+    Seal seal = holdings.seal();
+    if (export == null && seal != null) {
+      export = export(seal.move());
+      export.resolve(seal);
+    }
+    return next;
+  }
+
+  /** Ends the term. */
+  public void close() {
+    if (export != null) {
+      export.end();
+    }
+    if (sweep != null) {
+      sweep.end();
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package dev.leasehold.server.reshape;
+
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.MalformedException;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.reshape.MoveMessages.Abandon;
+import dev.leasehold.server.reshape.MoveMessages.Adopt;
+import dev.leasehold.server.reshape.MoveMessages.Begin;
+import dev.leasehold.server.reshape.MoveMessages.Drop;
+import dev.leasehold.server.reshape.MoveMessages.Learn;
+import dev.leasehold.server.reshape.MoveMessages.Page;
+import dev.leasehold.server.reshape.MoveMessages.Seal;
+import dev.leasehold.server.reshape.MoveMessages.Session;
+import dev.leasehold.server.reshape.MoveMessages.Step;
+import dev.leasehold.server.reshape.MoveMessages.Swept;
+import dev.leasehold.server.reshape.MoveMessages.Unseal;
+import dev.leasehold.store.Key;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicated state that says which keys a group serves, and how far a move has come. */
+public final class Holdings {
+  private static final Logger LOG = LoggerFactory.getLogger(Holdings.class);
+  private static final int VERSION = 1;
+
+  private final int group;
+  private final RangeMap founding;
+  private RangeMap map;
+  private @Nullable Seal seal;
+
+  /** The number of sessions so far. The last may be open. */
+  private long sessions;
+
+  private boolean open;
+  private long nonce;
+  private long pages;
+
+  /** The number of times that records were left here of keys which the group does not have. */
+  private long sweeps;
+
+  /** Whether some may still be here. An old row among them would pass for a key's present one. */
+  private boolean littered;
+
+  /** Starts with the map of the cluster file. */
+  public Holdings(int group, RangeMap founding) {
+    this.group = group;
+    this.founding = founding;
+    this.map = founding;
+  }
+
+  public int group() {
+    return group;
+  }
+
+  public RangeMap map() {
+    return map;
+  }
+
+  /** Returns the map that the cluster file describes. */
+  RangeMap founding() {
+    return founding;
+  }
+
+  /** Whether the key is this group's, though it may be sealed. */
+  public boolean has(Key key) {
+    return map.groupOf(key) == group;
+  }
+
+  public boolean serves(Key key) {
+    return has(key) && (seal == null || !seal.move().takes(key));
+  }
+
+  /** Whether a move may have left the group in a state that no other group's map shows. */
+  public boolean isSealed() {
+    return seal != null;
+  }
+
+  @Nullable Seal seal() {
+    return seal;
+  }
+
+  Session session() {
+    return new Session(open ? sessions : 0, nonce, map);
+  }
+
+  /** Returns the number of the sweep that is due, or zero. */
+  long sweepDue() {
+    return littered ? sweeps : 0;
+  }
+
+  public void apply(Step step, Cargo cargo) {
+    if (step instanceof Learn learn) {
+      learn(learn.map(), cargo);
+    } else if (step instanceof Begin begin) {
+      begin(begin, cargo);
+    } else if (step instanceof Page page) {
+      take(page.session(), page.number(), page.items(), cargo);
+    } else if (step instanceof Adopt adopt) {
+      if (take(adopt.session(), adopt.number(), adopt.items(), cargo)) {
+        open = false;
+        map = adopt.next();
+        cargo.adopt(adopt.floors());
+      }
+    } else if (step instanceof Abandon abandon && abandon.session() == sessions) {
+      close();
+    } else if (step instanceof Seal next && seal == null && next.move().base() == map.version()) {
+      seal = next;
+    } else if (step instanceof Unseal unseal
+        && seal != null
+        && seal.session() == unseal.session()) {
+      seal = null;
+    } else if (step instanceof Drop drop && drop.sweep() == sweepDue()) {
+      drop.items().stream().filter(item -> !has(cargo.keyOf(item.key()))).forEach(cargo::put);
+    } else if (step instanceof Swept swept && swept.sweep() == sweeps) {
+      littered = false;
+    }
+  }
+
+  /**
+   * Only its own moves change a group's keys, so a map that says otherwise is wrong. The exception
+   * is a group that has lost all its disks and was started again empty.
+   */
+  private void learn(RangeMap newer, Cargo cargo) {
+    if (newer.version() <= map.version()) {
+      return;
+    }
+    if (seal != null && seal.move().next().agrees(newer, group)) {
+      litter();
+    } else if (!map.agrees(newer, group) && !(map.version() == 0 && cargo.isBlank())) {
+      LOG.error("Group {} ignores the map of {}, which does not follow from {}", group, newer, map);
+      return;
+    }
+    seal = null;
+    close();
+    map = newer;
+  }
+
+  private void begin(Begin begin, Cargo cargo) {
+    learn(begin.base(), cargo);
+    if (begin.target() != group
+        || begin.base().version() != map.version()
+        || (open && nonce == begin.nonce())) {
+      return;
+    }
+    close();
+    if (!littered) {
+      sessions++;
+      open = true;
+      nonce = begin.nonce();
+      pages = 0;
+    }
+  }
+
+  /** Returns whether this was the open session's next page. */
+  private boolean take(long session, long number, List<Item> items, Cargo cargo) {
+    if (!open || session != sessions || number < pages) {
+      return false;
+    }
+    if (number > pages) {
+      close();
+      return false;
+    }
+    pages++;
+    items.forEach(cargo::put);
+    return true;
+  }
+
+  private void close() {
+    if (open && pages > 0) {
+      litter();
+    }
+    open = false;
+  }
+
+  private void litter() {
+    sweeps++;
+    littered = true;
+  }
+
+  /** Returns the state for a snapshot. It is empty until the cluster's shape first changes. */
+  public byte[] toBytes() {
+    if (map.version() == 0 && sessions == 0 && seal == null) {
+      return new byte[0];
+    }
+    return Wire.toBytes(
+        out -> {
+          RangeMap.put(out.writeByte(VERSION), map);
+          Move.putOptional(out, seal == null ? null : seal.move());
+          out.writeLong(seal == null ? 0 : seal.session());
+          out.writeLong(sessions).writeBoolean(open).writeLong(nonce).writeLong(pages);
+          out.writeLong(sweeps).writeBoolean(littered);
+        });
+  }
+
+  /** Returns this group's holdings as {@link #toBytes} wrote them. */
+  public Holdings restored(byte[] bytes) {
+    Holdings read = new Holdings(group, founding);
+    if (bytes.length > 0) {
+      ByteBuf in = Unpooled.wrappedBuffer(bytes);
+      int version = in.readUnsignedByte();
+      if (version != VERSION) {
+        throw new MalformedException(
+            "a group's ranges of version " + version + "; this build reads " + VERSION);
+      }
+      read.map = RangeMap.get(in);
+      Move move = Move.getOptional(in);
+      long sealedSession = in.readLong();
+      read.seal = move == null ? null : new Seal(sealedSession, move);
+      read.sessions = in.readLong();
+      read.open = in.readBoolean();
+      read.nonce = in.readLong();
+      read.pages = in.readLong();
+      read.sweeps = in.readLong();
+      read.littered = in.readBoolean();
+    }
+    return read;
+  }
+}

@@ -1,0 +1,163 @@
+package dev.leasehold.server.reshape;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's record of one tier: its map, and the change that is being made to it.
+ *
+ * @param changes the groups to add, and with no replicas those to remove; empty when all is done
+ * @param move the move that may have begun, and so must be finished before anything else
+ */
+public record Plan(RangeMap map, SortedMap<Integer, List<Address>> changes, @Nullable Move move) {
+  /** Shares that differ by less are even. Dividing the positions leaves a remainder. */
+  private static final long SLACK = 1 << 12;
+
+  /** Starts with the groups that have keys in the cluster file's map. */
+  public static Plan founding(RangeMap listed) {
+    return new Plan(
+        listed.with(0, listed.groups().subList(0, listed.owners().size())), new TreeMap<>(), null);
+  }
+
+  public boolean isDone() {
+    return changes.isEmpty() && move == null;
+  }
+
+  /** Returns the groups that will have keys in the end. */
+  public List<Integer> staying() {
+    TreeSet<Integer> groups = new TreeSet<>(map.owners());
+    groups.addAll(changes.keySet());
+    groups.removeIf(this::isLeaving);
+    return List.copyOf(groups);
+  }
+
+  private boolean isLeaving(int group) {
+    return changes.containsKey(group) && changes.get(group).isEmpty();
+  }
+
+  /** Returns how many positions have yet to move. */
+  public long positionsLeft() {
+    return map.owners().stream().mapToLong(this::surplus).filter(more -> more > SLACK).sum();
+  }
+
+  private long surplus(int group) {
+    List<Integer> staying = staying();
+    return map.share(group) - (staying.contains(group) ? RangeMap.SPACE / staying.size() : 0);
+  }
+
+  /**
+   * Returns the plan with more changes.
+   *
+   * @throws IllegalArgumentException with the reason, if they cannot be made
+   */
+  public Plan with(SortedMap<Integer, List<Address>> more) {
+    SortedMap<Integer, List<Address>> all = new TreeMap<>(changes);
+    more.forEach(
+        (group, replicas) -> {
+          List<Address> known =
+              map.replicas(group).isEmpty()
+                  ? all.getOrDefault(group, List.of())
+                  : map.replicas(group);
+          int next = Math.max(map.groups().size(), all.isEmpty() ? 0 : all.lastKey() + 1);
+          if (group < 0 || group > next) {
+            throw new IllegalArgumentException(
+                "number " + group + " is not in the cluster, whose next number is " + next);
+          }
+          if (group < next && !replicas.isEmpty() && Collections.disjoint(known, replicas)) {
+            throw new IllegalArgumentException(
+                "number "
+                    + group
+                    + (known.isEmpty() ? " has been removed" : " is at " + known)
+                    + ", so this cluster file is out of date");
+          }
+          if (!map.removed(group)) {
+            all.put(group, replicas);
+          }
+        });
+    Plan plan = new Plan(map, all, move);
+    if (plan.staying().isEmpty()) {
+      throw new IllegalArgumentException("at least one must stay");
+    }
+    return plan;
+  }
+
+  Plan at(RangeMap newer) {
+    return new Plan(newer, changes, null);
+  }
+
+  /** Returns the plan one step on. No move may be under way. */
+  Plan next(IntPredicate needed) {
+    List<List<Address>> groups = new ArrayList<>(map.groups());
+    changes.tailMap(groups.size()).values().forEach(groups::add);
+    if (groups.size() > map.groups().size()) {
+      return at(map.with(map.version() + 1, groups));
+    }
+    Move next = nextMove();
+    if (next != null) {
+      return new Plan(map, changes, next);
+    }
+    for (int group : changes.keySet()) {
+      if (isLeaving(group) && !groups.get(group).isEmpty()) {
+        if (needed.test(group)) {
+          return this;
+        }
+        groups.set(group, List.of());
+      }
+    }
+    RangeMap last = groups.equals(map.groups()) ? map : map.with(map.version() + 1, groups);
+    return new Plan(last, new TreeMap<>(), null);
+  }
+
+  /** The group with most to spare gives to the one that lacks most, so no key moves twice. */
+  private @Nullable Move nextMove() {
+    int from =
+        Collections.max(
+            map.owners(),
+            Comparator.comparingLong(group -> isLeaving(group) ? Long.MAX_VALUE : surplus(group)));
+    int to = Collections.min(staying(), Comparator.comparingLong(this::surplus));
+    long spare = surplus(from);
+    long lacking = -surplus(to);
+    if (!isLeaving(from) && Math.min(spare, lacking) <= SLACK) {
+      return null;
+    }
+    long positions = spare <= lacking + SLACK || lacking <= SLACK ? spare : lacking;
+    return new Move(from, to, map.moving(from, to, positions));
+  }
+
+  public static void put(ByteBuf out, Plan plan) {
+    RangeMap.put(out, plan.map);
+    putChanges(out, plan.changes);
+    Move.putOptional(out, plan.move);
+  }
+
+  public static Plan get(ByteBuf in) {
+    return new Plan(RangeMap.get(in), getChanges(in), Move.getOptional(in));
+  }
+
+  static void putChanges(ByteBuf out, SortedMap<Integer, List<Address>> changes) {
+    Wire.putList(
+        out,
+        changes.entrySet(),
+        (to, change) -> Layout.putGroup(to.writeInt(change.getKey()), change.getValue()));
+  }
+
+  static SortedMap<Integer, List<Address>> getChanges(ByteBuf in) {
+    SortedMap<Integer, List<Address>> changes = new TreeMap<>();
+    for (int left = Wire.getCount(in); left > 0; left--) {
+      changes.put(in.readInt(), Layout.getGroup(in));
+    }
+    return changes;
+  }
+}

@@ -1,0 +1,200 @@
+package dev.leasehold.server.reshape;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.server.reshape.PlanMessages.Progress;
+import dev.leasehold.server.reshape.PlanMessages.Report;
+import dev.leasehold.server.reshape.PlanMessages.Survey;
+import dev.leasehold.store.Call;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out one tier's {@link Plan}, at the lease group's leader. Each decision is logged before
+ * any group hears of it, so the next leader goes on from there.
+ */
+public final class Reshaper {
+  private static final Logger LOG = LoggerFactory.getLogger(Reshaper.class);
+  private static final long SURVEY_GAP_NANOS = 50 * Timing.MILLISECOND_NANOS;
+  private static final long TELL_GAP_NANOS = 2 * Timing.SECOND_NANOS;
+
+  private final Env env;
+  private final Tier tier;
+  private final RangeMap listed;
+  private final Supplier<Plan> plans;
+  private final BiConsumer<Plan, Runnable> log;
+  private final PeerGroups peers;
+  private final List<Call> calls = new ArrayList<>();
+  private final Map<Integer, Report> reports = new HashMap<>();
+  private boolean logging;
+  private long nextSurveyNanos;
+  private long nextTellNanos;
+  private long copied;
+
+  /**
+   * Begins a leader's term.
+   *
+   * @param listed the cluster file's map
+   * @param plans gives the plan that was last applied
+   * @param log logs a plan, and runs the task once it has been applied
+   */
+  public Reshaper(
+      Env env,
+      Rpc rpc,
+      Tier tier,
+      RangeMap listed,
+      Supplier<Plan> plans,
+      BiConsumer<Plan, Runnable> log) {
+    this.env = env;
+    this.tier = tier;
+    this.listed = listed;
+    this.plans = plans;
+    this.log = log;
+    this.peers = new PeerGroups(rpc, listed);
+  }
+
+  /** Whether a plan is on its way into the log, so that no other may follow yet. */
+  public boolean isLogging() {
+    return logging;
+  }
+
+  public Progress progress(String problem) {
+    return new Progress(plans.get(), copied, problem);
+  }
+
+  public void change(SortedMap<Integer, List<Address>> changes, Consumer<Progress> reply) {
+    Plan plan;
+    try {
+      plan = plans.get().with(changes);
+    } catch (IllegalArgumentException refused) {
+      reply.accept(progress(String.valueOf(refused.getMessage())));
+      return;
+    }
+    decide(plan, () -> reply.accept(progress("")));
+  }
+
+  /** Hears a group's map. It is newer after a move, and after the coordinator was rebuilt. */
+  public void heard(RangeMap map) {
+    if (!logging && map.version() > plans.get().map().version()) {
+      decide(plans.get().at(map), () -> {});
+    }
+  }
+
+  /** Does what is due, and returns when to call it again. */
+  public long run(long now) {
+    Plan plan = plans.get();
+    if (plan.isDone() && plan.map().version() == 0 && !listed.isAmended()) {
+      return Long.MAX_VALUE;
+    }
+    if (now >= nextTellNanos) {
+      nextTellNanos = now + TELL_GAP_NANOS;
+      tell(plan.map());
+    }
+    if (plan.isDone() || logging || !calls.isEmpty()) {
+      return nextTellNanos;
+    }
+    if (now < nextSurveyNanos) {
+      return Math.min(nextSurveyNanos, nextTellNanos);
+    }
+    nextSurveyNanos = now + SURVEY_GAP_NANOS;
+    survey(plan);
+    return nextTellNanos;
+  }
+
+  /** A group must hear of a removal, and one that has lost its disks must hear of its ranges. */
+  private void tell(RangeMap map) {
+    for (int group = 0; group < Math.max(map.groups().size(), listed.groups().size()); group++) {
+      if (!map.removed(group)) {
+        for (Address replica :
+            listed.replicas(group).isEmpty() ? map.replicas(group) : listed.replicas(group)) {
+          env.send(replica, new MapIs(tier, map));
+        }
+      }
+    }
+  }
+
+  /** Between moves all groups are asked, in case an earlier coordinator left one under way. */
+  private void survey(Plan plan) {
+    RangeMap map = plan.map();
+    Move move = plan.move();
+    List<Integer> groups =
+        move != null
+            ? List.of(move.from())
+            : IntStream.range(0, map.groups().size())
+                .filter(group -> !map.removed(group))
+                .boxed()
+                .toList();
+    for (int group : groups) {
+      calls.add(
+          peers
+              .get(group, map)
+              .call(
+                  new Survey(group, map, move),
+                  reply -> {
+                    Report report = (Report) reply;
+                    reports.put(group, report);
+                    if (report.map().version() > map.version()) {
+                      heard(report.map());
+                    } else if (reports.size() == groups.size()) {
+                      surveyed(plan, report);
+                    }
+                  }));
+    }
+  }
+
+  private void surveyed(Plan plan, Report last) {
+    copied = last.copied();
+    boolean quiet =
+        reports.values().stream()
+            .allMatch(report -> !report.moving() && report.map().version() == plan.map().version());
+    Plan next =
+        plan.move() == null && quiet
+            ? plan.next(group -> Objects.requireNonNull(reports.get(group)).needed())
+            : plan;
+    endSurvey();
+    if (!next.equals(plan)) {
+      decide(next, () -> {});
+    }
+  }
+
+  private void endSurvey() {
+    calls.forEach(Call::cancel);
+    calls.clear();
+    reports.clear();
+  }
+
+  private void decide(Plan plan, Runnable then) {
+    endSurvey();
+    logging = true;
+    log.accept(
+        plan,
+        () -> {
+          logging = false;
+          copied = 0;
+          nextSurveyNanos = 0;
+          nextTellNanos = 0;
+          LOG.info(
+              "The map of {} is at version {}; changing {}",
+              tier.name().toLowerCase(Locale.ROOT),
+              plan.map().version(),
+              plan.changes().keySet());
+          then.run();
+        });
+  }
+}

@@ -1,0 +1,148 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.server.reshape.Cargo;
+import dev.leasehold.server.reshape.Item;
+import dev.leasehold.server.store.BackupMessages.Scan;
+import dev.leasehold.server.store.Storage.Entry;
+import dev.leasehold.store.Key;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What moves with a shard's keys: all of their {@link Records} as they are, so rows, epochs,
+ * receipts and erasures alike.
+ */
+final class ShardCargo implements Cargo {
+  private final ShardState state;
+  private final WatchedStorage storage;
+  private final Env env;
+
+  ShardCargo(ShardState state, WatchedStorage storage, Env env) {
+    this.state = state;
+    this.storage = storage;
+    this.env = env;
+  }
+
+  @Override
+  public Key keyOf(byte[] recordKey) {
+    return Records.keyOf(recordKey);
+  }
+
+  @Override
+  public void put(Item item) {
+    if (item.isGone()) {
+      storage.delete(item.key());
+    } else {
+      storage.put(item.key(), item.value());
+    }
+    state.rows.replaced(item.key());
+  }
+
+  @Override
+  public byte[] floors() {
+    Summary floors = new Summary();
+    raise(floors, state.summary);
+    floors.timeMillis = state.summary.timeMillis;
+    floors.horizonMillis = state.summary.horizonMillis;
+    return floors.toBytes();
+  }
+
+  @Override
+  public void adopt(byte[] floors) {
+    Summary source = Summary.of(floors);
+    if (isBlank()) {
+      // A new shard's first leader had nothing to check its clock against.
+      state.summary.timeMillis = 0;
+    }
+    raise(state.summary, source);
+    state.summary.use = Summary.Use.WRITTEN;
+    state.advance(source.timeMillis, source.horizonMillis);
+    state.rows.adopted();
+  }
+
+  private static void raise(Summary summary, Summary other) {
+    summary.epochFloor = Math.max(summary.epochFloor, other.epochFloor);
+    summary.versionFloor = Math.max(summary.versionFloor, other.versionFloor);
+    summary.hasErased |= other.hasErased;
+  }
+
+  @Override
+  public boolean isBlank() {
+    return !state.summary.used() && state.summary.backup == 0;
+  }
+
+  @Override
+  public Scan scan(Predicate<Key> wanted) {
+    return new ViewScan(wanted);
+  }
+
+  @Override
+  public void watch(@Nullable Consumer<Item> watcher) {
+    storage.watcher = watcher;
+  }
+
+  @Override
+  public boolean isUnsettled(Predicate<Key> keys) {
+    return state.summary.loading || !state.attemptsOn(keys).isEmpty();
+  }
+
+  @Override
+  public boolean owesOutcomes() {
+    return !state.summary.decided.isEmpty();
+  }
+
+  /** Records are not in the order of their keys' positions, so all of them are looked at. */
+  private final class ViewScan implements Scan {
+    private final Predicate<Key> wanted;
+    private Storage.View view = storage.view();
+    private byte @Nullable [] cursor = Records.KEYS;
+
+    ViewScan(Predicate<Key> wanted) {
+      this.wanted = wanted;
+    }
+
+    @Override
+    public void next(Consumer<List<Item>> page) {
+      Tasks.then(
+          view.scan(Objects.requireNonNull(cursor), Records.END),
+          env,
+          entries -> {
+            cursor = entries.isEmpty() ? null : entries.get(entries.size() - 1).nextKey();
+            page.accept(
+                entries.stream()
+                    .filter(this::isWanted)
+                    .map(entry -> new Item(entry.key(), entry.value()))
+                    .toList());
+          });
+    }
+
+    private boolean isWanted(Entry entry) {
+      return wanted.test(Records.keyOf(entry.key()));
+    }
+
+    @Override
+    public boolean isDone() {
+      return cursor == null;
+    }
+
+    @Override
+    public byte @Nullable [] frontier() {
+      return cursor;
+    }
+
+    @Override
+    public void refresh() {
+      view.close();
+      view = storage.view();
+    }
+
+    @Override
+    public void close() {
+      view.close();
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.reshape.Item;
+import dev.leasehold.server.store.Storage.Entry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Passes everything on to a storage, and shows each change to the move that is copying from it. */
+final class WatchedStorage implements Storage {
+  private final Storage storage;
+  @Nullable Consumer<Item> watcher;
+
+  WatchedStorage(Storage storage) {
+    this.storage = storage;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    storage.put(key, value);
+    if (watcher != null && !Arrays.equals(key, Records.SUMMARY)) {
+      watcher.accept(new Item(key, value));
+    }
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    storage.delete(key);
+    if (watcher != null) {
+      watcher.accept(Item.gone(key));
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return storage.get(key);
+  }
+
+  @Override
+  public void expire(byte[] from, byte[] to) {
+    storage.expire(from, to);
+  }
+
+  @Override
+  public CompletableFuture<List<Entry>> scan(byte[] from, byte[] to) {
+    return storage.scan(from, to);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> read(Function<Cursor, T> reader) {
+    return storage.read(reader);
+  }
+
+  @Override
+  public boolean canRead() {
+    return storage.canRead();
+  }
+
+  @Override
+  public View view() {
+    return storage.view();
+  }
+
+  @Override
+  public boolean congested() {
+    return storage.congested();
+  }
+
+  @Override
+  public Role.Snapshot snapshot() {
+    return storage.snapshot();
+  }
+
+  @Override
+  public void restore(Path directory) throws IOException {
+    storage.restore(directory);
+  }
+
+  @Override
+  public void close() {
+    storage.close();
+  }
+}
