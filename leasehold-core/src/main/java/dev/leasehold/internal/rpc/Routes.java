@@ -125,7 +125,15 @@ public final class Routes {
     if (asking != null) {
       asking.cancel();
     }
-    asking = coordinator.callAny(new AskMap(tier), answer -> learn(((MapIs) answer).map()));
+    asking =
+        coordinator.callAny(
+            new AskMap(tier),
+            answer -> {
+              // The stand-in servers of a warm-up answer anything with a mere acknowledgement.
+              if (answer instanceof MapIs newest) {
+                learn(newest.map());
+              }
+            });
   }
 
   private void learn(RangeMap other) {
