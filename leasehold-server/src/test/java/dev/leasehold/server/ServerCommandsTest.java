@@ -75,7 +75,11 @@ class ServerCommandsTest {
   }
 
   private Process startProcess(Address address) throws IOException {
-    String temporary = "-Djava.io.tmpdir=" + Files.createDirectories(root.resolve("temporary"));
+ return startProcess(address, Files.createDirectories(root.resolve("temporary")));
+}
+
+private Process startProcess(Address address, Path temporaryFolder) throws IOException {
+ String temporary = "-Djava.io.tmpdir=" + temporaryFolder;
     List<String> arguments =
         List.of("server", "--config=" + config(), "--listen=" + address, "--data=" + data(address));
     return new ProcessBuilder(Commands.java(List.of(temporary), Main.class, arguments))
@@ -126,7 +130,20 @@ class ServerCommandsTest {
   }
 
   @Test
-  void aFolderOfAnotherClusterOrGroupOrPurposeIsRefused() throws IOException {
+  void aShardServerStartsWithATemporaryFolderThatCannotBeWritten() throws Exception {
+    addresses = TestPorts.servers(2);
+    Address shard = addresses.get(1);
+    ClusterFile.create(addresses.subList(0, 1), 1, List.of(List.of(shard))).write(config());
+    start(addresses.get(0), data(addresses.get(0)));
+    Process server = startProcess(shard, Files.createFile(root.resolve("not a folder")));
+    try {
+      assertThat(server.inputReader().lines().anyMatch(line -> line.startsWith("ready"))).isTrue();
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test void aFolderOfAnotherClusterOrGroupOrPurposeIsRefused() throws IOException {
     addresses = TestPorts.servers(2);
     Address coordinator = addresses.get(0);
     Address shard = addresses.get(1);

@@ -47,25 +47,6 @@ final class Database implements AutoCloseable {
 
   private static final int LIKE_SIZE_PERCENT = 20;
 
-  static {
-    // RocksDB would delete its unpacked library only at a clean exit, so each crash would leave
-    // one.
-    try {
-      String parent =
-          System.getenv()
-              .getOrDefault("ROCKSDB_SHAREDLIB_DIR", System.getProperty("java.io.tmpdir"));
-      Path unpacked = Files.createTempDirectory(Path.of(parent), "leasehold-rocksdb");
-      try {
-        NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
-      } finally {
-        Folders.delete(unpacked);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    RocksDB.loadLibrary();
-  }
-
   private final Path folder;
   private final ArrayDeque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final WriteOptions unlogged = own(new WriteOptions().setDisableWAL(true));

@@ -58,7 +58,8 @@ public final class RocksStorage implements Storage {
     this.folder = folder;
     this.bufferBytes = bufferBytes;
     Folders.delete(folder);
-    this.database = new Database(Files.createDirectories(databaseFolder()), true, bufferBytes);
+    NativeLibrary.load(Files.createDirectories(folder));
+this.database = new Database(Files.createDirectories(databaseFolder()), true, bufferBytes);
     this.deleter = new SlowDeleter(folder.resolve("links"));
   }
 

@@ -1,0 +1,56 @@
+package dev.leasehold.server.inspect;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.config.Group;
+import dev.leasehold.server.replication.ReplicaStatus;
+import dev.leasehold.store.Key;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Finds shards that have a leader and still cannot serve. */
+final class ShardChecks {
+  private ShardChecks() {}
+
+  static List<String> problems(Inquiry inquiry, Map<Address, ReplicaStatus> statuses)
+      throws IOException {
+    List<String> problems = new ArrayList<>();
+    for (Group group : inquiry.cluster.groups()) {
+      for (Address replica : group.replicas()) {
+        ReplicaStatus status = statuses.get(replica);
+        if (status != null && !status.group().equals(group.name())) {
+          problems.add(
+              "The cluster file lists %s for %s, but it runs %s. Put the file's lines back."
+                  .formatted(replica, group.name(), status.group()));
+        }
+      }
+    }
+    int shards = problems.isEmpty() ? inquiry.cluster.shards().size() : 0;
+    for (int shard = 0; shard < shards; shard++) {
+      Instant now = Instant.now();
+      long horizonMillis =
+          inquiry
+              .findReceipts(keyOf(shard, shards), List.of(RequestId.of("status", now)))
+              .get(0)
+              .horizonMillis();
+      if (horizonMillis >= now.toEpochMilli()) {
+        problems.add(
+            "By this machine's clock, shard-%d refuses new requests until %s: its leader's clock is, or has long been, ahead."
+                .formatted(shard, Instant.ofEpochMilli(horizonMillis)));
+      }
+    }
+    return problems;
+  }
+
+  private static Key keyOf(int shard, int shards) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> new Key("leasehold status", Integer.toString(i)))
+        .filter(key -> key.slot(shards) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+}
