@@ -24,9 +24,24 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
    *     {@link Receipt#erased()}. Those in {@code archive} are then added as they are. False unless
    *     the store {@linkplain Store#canErase can erase}. Such a write is never a patch, and no byte
    *     of an earlier value may remain in what the store shows or backs up.
+   * @param claims whether the store first does what {@link Store#claim} does, in the same round.
+   *     The epoch may then have been raised even if the commit is rejected. False unless the write
+   *     follows a {@linkplain Store.Reading#claimable claimable} reading of its key.
    */
   public record Write(
-      Key key, long epoch, Row row, List<Receipt> archive, Margins margins, boolean erases) {
+      Key key,
+      long epoch,
+      Row row,
+      List<Receipt> archive,
+      Margins margins,
+      boolean erases,
+      boolean claims) {
+    /** Writes a key that has been claimed. */
+    public Write(
+        Key key, long epoch, Row row, List<Receipt> archive, Margins margins, boolean erases) {
+      this(key, epoch, row, archive, margins, erases, false);
+    }
+
     /** Writes a row or a patch, and erases nothing. */
     public Write(Key key, long epoch, Row row, List<Receipt> archive, Margins margins) {
       this(key, epoch, row, archive, margins, false);
@@ -37,9 +52,23 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
       this(key, epoch, row, archive, Margins.NONE);
     }
 
+    /** Returns this write, with a claim of its epoch. */
+    public Write claiming() {
+      return new Write(key, epoch, row, archive, margins, erases, true);
+    }
+
     public boolean isPatch() {
       return margins.bytes() > 0;
     }
+  }
+
+  public boolean claims() {
+    for (Write write : writes) {
+      if (write.claims()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean erases() {

@@ -91,8 +91,23 @@ public interface Store extends AutoCloseable {
    *
    * @param waitNanos how much longer an owner may show an older value: the last commit's {@link
    *     Commit#showOldMillis}, less the time that has surely passed since it landed
+   * @param horizonMillis the horizon as it was at the read or later; negative if the store does not
+   *     honour {@link Commit.Write#claims}
    */
-  record Reading(Row row, long waitNanos) {}
+  record Reading(Row row, long waitNanos, long horizonMillis) {
+    /** A reading that is not {@link #claimable}. */
+    public Reading(Row row, long waitNanos) {
+      this(row, waitNanos, -1);
+    }
+
+    /**
+     * Whether a write of the next version may carry its own claim. The row is known to be current
+     * only once that commit has landed.
+     */
+    public boolean claimable() {
+      return horizonMillis >= 0;
+    }
+  }
 
   /** The answer to a look-up, with the horizon as it was then or later. */
   record Lookup(@Nullable Receipt receipt, long horizonMillis) {}

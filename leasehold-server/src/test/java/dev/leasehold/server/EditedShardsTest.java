@@ -92,7 +92,7 @@ class EditedShardsTest {
       assertThat(table(member).get("k0")).isEqualTo(500L);
     }
     assertThat(backUp(swapped)).isOne();
- assertThat(Main.commandLine().execute("status", "--config=" + root + "/file")).isOne();
+    assertThat(Main.commandLine().execute("status", "--config=" + root + "/file")).isOne();
     assertThatThrownBy(() -> start(swapped, shards.get(0), "own"))
         .hasMessageContaining("reordered");
   }

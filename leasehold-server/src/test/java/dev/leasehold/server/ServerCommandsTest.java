@@ -75,11 +75,11 @@ class ServerCommandsTest {
   }
 
   private Process startProcess(Address address) throws IOException {
- return startProcess(address, Files.createDirectories(root.resolve("temporary")));
-}
+    return startProcess(address, Files.createDirectories(root.resolve("temporary")));
+  }
 
-private Process startProcess(Address address, Path temporaryFolder) throws IOException {
- String temporary = "-Djava.io.tmpdir=" + temporaryFolder;
+  private Process startProcess(Address address, Path temporaryFolder) throws IOException {
+    String temporary = "-Djava.io.tmpdir=" + temporaryFolder;
     List<String> arguments =
         List.of("server", "--config=" + config(), "--listen=" + address, "--data=" + data(address));
     return new ProcessBuilder(Commands.java(List.of(temporary), Main.class, arguments))
@@ -143,7 +143,8 @@ private Process startProcess(Address address, Path temporaryFolder) throws IOExc
     }
   }
 
-  @Test void aFolderOfAnotherClusterOrGroupOrPurposeIsRefused() throws IOException {
+  @Test
+  void aFolderOfAnotherClusterOrGroupOrPurposeIsRefused() throws IOException {
     addresses = TestPorts.servers(2);
     Address coordinator = addresses.get(0);
     Address shard = addresses.get(1);

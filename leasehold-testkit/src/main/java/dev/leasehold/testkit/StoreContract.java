@@ -370,6 +370,67 @@ public abstract class StoreContract {
   }
 
   @Test
+  void aFirstCommitMayCarryItsClaim() throws Exception {
+    StoreClient old = connect(LONG);
+    StoreClient store = connect(LONG);
+    Write stored = firstWrite(old, ada, "sword");
+    old.commit(commit(stored));
+    for (Key key : List.of(ada, key("absent"))) {
+      Write first = claiming(store, key, epoch + 1, "axe");
+      Commit commit = commit(first);
+      assertThat(store.commit(commit)).isTrue();
+      assertThat(store.commit(commit)).isTrue();
+      assertThat(store.claim(key, epoch).row()).isNull();
+      assertThat(store.commit(commit(next(first, "bow")))).isTrue();
+      store.commit(commit);
+      assertThat(valueOf(store, key)).isEqualTo("bow");
+    }
+    assertThat(store.read(ada).horizonMillis()).isLessThan(System.currentTimeMillis());
+  }
+
+  @Test
+  void aCommitWithItsClaimIsRejectedAfterAnotherWriteOrAHigherClaim() throws Exception {
+    StoreClient store = connect(LONG);
+    Write overtaken = claiming(store, ada, epoch + 1, "stale");
+    assertThat(store.commit(commit(firstWrite(store, ada, "sword")))).isTrue();
+    assertThat(store.commit(commit(overtaken))).isFalse();
+    assertThat(valueOf(store, ada)).isEqualTo("sword");
+
+    Write fenced = claiming(store, ada, epoch + 2, "fenced");
+    long version = rowOf(store.claim(ada, epoch + 3)).version();
+    assertThat(store.commit(commit(fenced))).isFalse();
+    assertThat(store.commit(commit(write(ada, epoch + 3, version + 1, "still owned")))).isTrue();
+  }
+
+  @Test
+  void claimsAndPlainWritesShareACommitWholeOrNotAtAll() throws Exception {
+    StoreClient store = connect(LONG);
+    List<Write> writes = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      writes.add(claiming(store, key("cold" + i), epoch, "first"));
+      writes.add(firstWrite(store, key("owned" + i), "first"));
+    }
+    Write lentBefore = writes.get(5);
+    List<Write> twice = new ArrayList<>(writes);
+    twice.add(claiming(store, lentBefore.key(), epoch + 1, "second"));
+    assertThat(store.commit(commit(twice))).isFalse();
+    writes.forEach(write -> assertThat(valueOf(store, write.key())).isNull());
+
+    writes.set(5, twice.get(12));
+    Commit commit = commit(writes);
+    assertThat(store.commit(commit)).isTrue();
+    assertThat(store.commit(commit)).isTrue();
+    assertThat(store.commit(commit(writes.stream().map(w -> next(w, "next")).toList()))).isTrue();
+  }
+
+  /** Reads a key, and returns the write that may follow. Skips the test if none may. */
+  private static Write claiming(StoreClient store, Key key, long epoch, String value) {
+    Store.Reading reading = store.read(key);
+    assumeTrue(reading.claimable());
+    return write(key, epoch, reading.row().version() + 1, value).claiming();
+  }
+
+  @Test
   void aScanShowsEachKeyThatHasAValueOnceWithItsNewestRow() throws Exception {
     StoreClient store = connect(LONG);
     List<Write> writes = firstWrites(store, "key", 300);

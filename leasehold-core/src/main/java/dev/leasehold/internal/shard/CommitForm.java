@@ -24,9 +24,10 @@ public enum CommitForm {
   FLAGGED;
 
   private static final int ERASES = 1;
+  private static final int CLAIMS = 2;
 
   public static CommitForm of(Commit commit) {
-    return commit.erases() ? FLAGGED : commit.hasPatch() ? PATCHES : WHOLE;
+    return commit.erases() || commit.claims() ? FLAGGED : commit.hasPatch() ? PATCHES : WHOLE;
   }
 
   /** Returns the tag, of one for each form, that goes with a commit. */
@@ -84,7 +85,7 @@ public enum CommitForm {
       Encodings.putMargins(out, write.margins());
     }
     if (this == FLAGGED) {
-      out.writeByte(write.erases() ? ERASES : 0);
+      out.writeByte((write.erases() ? ERASES : 0) | (write.claims() ? CLAIMS : 0));
     }
   }
 
@@ -95,9 +96,10 @@ public enum CommitForm {
     List<Receipt> archive = Wire.getList(in, Encodings::getReceipt);
     Margins margins = this == WHOLE ? Margins.NONE : Encodings.getMargins(in);
     int flags = this == FLAGGED ? in.readUnsignedByte() : 0;
-    if ((flags & ~ERASES) != 0 || ((flags & ERASES) != 0 && margins.bytes() > 0)) {
+    if ((flags & ~(ERASES | CLAIMS)) != 0 || ((flags & ERASES) != 0 && margins.bytes() > 0)) {
       throw new MalformedException("a write with the flags " + flags);
     }
-    return new Commit.Write(key, epoch, row, archive, margins, (flags & ERASES) != 0);
+    return new Commit.Write(
+        key, epoch, row, archive, margins, (flags & ERASES) != 0, (flags & CLAIMS) != 0);
   }
 }

@@ -4,6 +4,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
@@ -25,6 +26,7 @@ public final class ShardMessages {
   private static final int RECEIPT_FOUND = 87;
   private static final int COMMIT_PATCHES = 98;
   private static final int COMMIT_FLAGGED = 100;
+  private static final int CLAIMABLE_READ = 102;
 
   /** Reads these messages. A shard needs its role's reader, which reads more. */
   public static final Message.Reader READER =
@@ -44,6 +46,9 @@ public final class ShardMessages {
             case READ_KEY -> new ReadKey(Encodings.getKey(in));
             case KEY_READ ->
                 new KeyRead(new Store.Reading(Encodings.getRow(in), Wire.getNumber(in)));
+            case CLAIMABLE_READ ->
+                new KeyRead(
+                    new Store.Reading(Encodings.getRow(in), Wire.getNumber(in), getHorizon(in)));
             case FIND_RECEIPT -> new FindReceipt(Encodings.getKey(in), Encodings.getRequestId(in));
             case RECEIPT_FOUND ->
                 new ReceiptFound(
@@ -53,6 +58,14 @@ public final class ShardMessages {
           };
 
   private ShardMessages() {}
+
+  private static long getHorizon(ByteBuf in) {
+    long horizonMillis = Wire.getNumber(in);
+    if (horizonMillis < 0) {
+      throw new MalformedException("a horizon of " + horizonMillis);
+    }
+    return horizonMillis;
+  }
 
   /** Asks for {@link Store#claim}. */
   public record ClaimKey(Key key, long epoch) implements Message {
@@ -135,13 +148,23 @@ public final class ShardMessages {
   public record KeyRead(Store.Reading reading) implements Message {
     @Override
     public int tag() {
-      return KEY_READ;
+      return reading.claimable() ? CLAIMABLE_READ : KEY_READ;
+    }
+
+    @Override
+    public KeyRead at(Level level) {
+      return level.has(Level.V0_4)
+          ? this
+          : new KeyRead(new Store.Reading(reading.row(), reading.waitNanos()));
     }
 
     @Override
     public void write(ByteBuf out) {
       Encodings.putRow(out, reading.row());
       Wire.putNumber(out, reading.waitNanos());
+      if (reading.claimable()) {
+        Wire.putNumber(out, reading.horizonMillis());
+      }
     }
   }
 

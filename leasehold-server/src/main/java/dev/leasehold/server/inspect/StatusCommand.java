@@ -135,9 +135,9 @@ public final class StatusCommand extends InspectCommand {
                 inquiry.ownedKeys(),
                 leases.expiries(),
                 memberVersions(inquiry, leases));
- if (leaderless.isEmpty() && problems.addAll(ShardChecks.problems(inquiry, statuses))) {
-   health = Health.DOWN;
- }
+        if (leaderless.isEmpty() && problems.addAll(ShardChecks.problems(inquiry, statuses))) {
+          health = Health.DOWN;
+        }
       } catch (IOException e) {
         problems.add(String.valueOf(e.getMessage()));
         health = Health.DOWN;

@@ -97,7 +97,7 @@ final class Attempts {
       return;
     }
     Attempt attempt = new Attempt(home, reign, ++lastNumber);
-    Decide decide = new Decide(attempt, own, List.copyOf(parts.keySet()));
+    Decide decide = new Decide(attempt, proposals.claimFor(own), List.copyOf(parts.keySet()));
     Open begun = new Open(id, decide, bytesIn(commit), clock.nanos());
     begun.askers.add(caller);
     open.put(attempt, begun);

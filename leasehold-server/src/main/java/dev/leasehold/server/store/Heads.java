@@ -26,6 +26,7 @@ final class Heads {
   /** Any commit of a key that is in neither generation had landed by this time. */
   private long forgottenNanos;
 
+  private long generationNanos;
   private boolean warming;
 
   Heads(Storage storage, Env env, long generationBytes) {
@@ -35,6 +36,7 @@ final class Heads {
     this.young = new RecordTable(env.random().nextLong(), 0);
     this.old = young.successor();
     this.forgottenNanos = env.clock().nanos();
+    this.generationNanos = forgottenNanos;
   }
 
   /** Returns the head of a key, or null if it has no record. */
@@ -73,7 +75,9 @@ final class Heads {
       old = young;
       young = old.successor();
       warming = false;
-      forgottenNanos = env.clock().nanos();
+      // What is dropped was last written before the generation that has just ended.
+      forgottenNanos = generationNanos;
+      generationNanos = env.clock().nanos();
     }
     young.put(claimKey, fields);
   }

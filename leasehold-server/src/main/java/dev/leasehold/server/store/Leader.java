@@ -108,7 +108,10 @@ final class Leader implements Leadership {
     } else if (request instanceof Resolve resolve) {
       attempts.resolve(caller, resolve.attempt());
     } else if (request instanceof ReadKey read) {
-      query(caller, read.key(), () -> new KeyRead(state.rows.read(read.key())));
+      query(
+          caller,
+          read.key(),
+          () -> new KeyRead(state.rows.read(read.key(), upkeep.horizonMillis())));
     } else if (request instanceof FindReceipt find) {
       query(
           caller,
@@ -139,7 +142,8 @@ final class Leader implements Leadership {
     } else if (request instanceof Prepare prepare) {
       int home = prepare.attempt().home();
       if (home >= 0 && home < state.holdings.map().groups().size()) {
-        write(caller, prepare, prepare.part());
+        Commit part = proposals.claimFor(prepare.part());
+        write(caller, new Prepare(prepare.attempt(), part), part);
       }
     } else if (request instanceof Finish finish) {
       lockWaits.finish(finish, () -> caller.verdict(true));
@@ -230,7 +234,8 @@ final class Leader implements Leadership {
       caller.busy();
     } else if (writes.size() == 1
         || writes.stream().allMatch(write -> state.holdings.has(write.key()))) {
-      write(caller, request, request.commit());
+      Commit plain = proposals.claimFor(request.commit());
+      write(caller, new CommitWrites(plain), plain);
     } else {
       attempts.begin(caller, request.commit());
     }

@@ -17,7 +17,9 @@ final class NativeLibrary {
 
   private NativeLibrary() {}
 
-  /** Containers often make the temporary folder read-only or noexec, and then the shard's is used. */
+  /**
+   * Containers often make the temporary folder read-only or noexec, and then the shard's is used.
+   */
   static synchronized void load(Path shardFolder) throws IOException {
     if (loaded) {
       return;

@@ -1,8 +1,10 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.store.Commit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -41,6 +43,31 @@ final class Proposals {
 
   void propose(Message step) {
     propose(step, outcome -> {});
+  }
+
+  /**
+   * Proposes the claims that a commit carries, and returns the commit without them. As steps of
+   * their own they need no rule of their own, and a replica of 0.3.0 can apply them.
+   */
+  Commit claimFor(Commit commit) {
+    if (!commit.claims()) {
+      return commit;
+    }
+    List<Commit.Write> plain = new ArrayList<>(commit.writes().size());
+    for (Commit.Write write : commit.writes()) {
+      if (write.claims()) {
+        propose(new ClaimKey(write.key(), write.epoch()));
+      }
+      plain.add(
+          new Commit.Write(
+              write.key(),
+              write.epoch(),
+              write.row(),
+              write.archive(),
+              write.margins(),
+              write.erases()));
+    }
+    return new Commit(commit.member(), commit.sequence(), commit.showOldMillis(), plain);
   }
 
   void endTurn() {

@@ -59,7 +59,7 @@ public final class RocksStorage implements Storage {
     this.bufferBytes = bufferBytes;
     Folders.delete(folder);
     NativeLibrary.load(Files.createDirectories(folder));
-this.database = new Database(Files.createDirectories(databaseFolder()), true, bufferBytes);
+    this.database = new Database(Files.createDirectories(databaseFolder()), true, bufferBytes);
     this.deleter = new SlowDeleter(folder.resolve("links"));
   }
 

@@ -131,6 +131,10 @@ final class Rows {
   }
 
   Store.Reading read(Key key) {
+    return read(key, summary.horizonMillis);
+  }
+
+  Store.Reading read(Key key, long horizonMillis) {
     Head head = head(key);
     RowRecord last = stored(head);
     long waitNanos = 0;
@@ -139,7 +143,7 @@ final class Rows {
           Timing.surelyWithin(clock.nanos() - Math.max(head.landedNanos(), adoptedNanos));
       waitNanos = Math.max(0, last.showOldMillis() * Timing.MILLISECOND_NANOS - ageNanos);
     }
-    return new Store.Reading(rowOf(head, last), waitNanos);
+    return new Store.Reading(rowOf(head, last), waitNanos, horizonMillis);
   }
 
   Store.Lookup findReceipt(Key key, RequestId id, long horizonMillis) {

@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -55,7 +56,7 @@ final class ShardBench implements Env, ReplicatedLog<ShardRole.Batch> {
   private final ByteBuf out = Unpooled.directBuffer();
   private final List<byte[]> entries = new ArrayList<>();
   private final List<Storage> storages = new ArrayList<>();
-private final ShardRole leader;
+  private final ShardRole leader;
   private final ShardRole follower;
   private final int[] versions;
   private long index;
@@ -71,7 +72,7 @@ private final ShardRole leader;
 
   private ShardRole role(Path folder) throws IOException {
     Storage storage = new RocksStorage(folder);
-storages.add(storage);
+    storages.add(storage);
     return new ShardRole(
         this, this, List.of(List.of(SELF)), 0, Duration.ofDays(1), storage, Audit.NONE);
   }
@@ -105,7 +106,8 @@ storages.add(storage);
 
   /** About Zipf 0.8. */
   private int skewed(int keys) {
-    return (int) ((long) (Math.pow(random.nextDouble(), 5) * keys) * 7919 % keys);
+    long rank = Math.round(Math.pow(random.nextDouble(), 5) * keys);
+    return (int) (rank * 7919 % keys);
   }
 
   private static Key key(int number) {
@@ -115,6 +117,8 @@ storages.add(storage);
   private Message commit(int number, boolean patch) {
     byte[] value = new byte[patch ? 24 : 512];
     random.nextBytes(value);
+    // Real values compress.
+    Arrays.fill(value, value.length / 2, value.length, (byte) 0);
     long now = System.currentTimeMillis();
     List<Receipt> archive =
         calls % 20 != 0
@@ -140,8 +144,10 @@ storages.add(storage);
       for (in.clear(); waiting < IN_A_TURN && done < count; waiting++) {
         Messages.put(in, new Request(++calls, request.apply(done++)));
       }
-      while (storages.stream().anyMatch(Storage::congested)) { Thread.sleep(10); }
-onLeader.start();
+      while (storages.stream().anyMatch(Storage::congested)) {
+        Thread.sleep(10);
+      }
+      onLeader.start();
       lead();
       onLeader.stop();
       onFollower.start();
@@ -149,7 +155,8 @@ onLeader.start();
       entries.clear();
       onFollower.stop();
     }
-    long background = processNanos() - processNanos - (THREADS.getCurrentThreadCpuTime() - ownNanos);
+    long background =
+        processNanos() - processNanos - (THREADS.getCurrentThreadCpuTime() - ownNanos);
     System.out.printf(
         "%-13s %s  %s  + %5.2f us on other threads%n",
         name, onLeader.each(count), onFollower.each(count), background / 1e3 / count);

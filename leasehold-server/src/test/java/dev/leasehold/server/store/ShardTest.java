@@ -8,6 +8,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.store.Steps.Purge;
 import dev.leasehold.server.store.Steps.Tick;
 import dev.leasehold.store.Call;
@@ -292,5 +293,54 @@ class ShardTest {
   private static Commit withReceipt(TestShards shards, Key key, long version, RequestId id) {
     Row row = new Row(version, id.issuedAtMillis(), new byte[0], new byte[1]);
     return shards.commitOf(row, List.of(new Receipt(id, 0, Receipt.Outcome.APPLIED, null)), key);
+  }
+
+  @Test
+  void anOldRowThatIsNotInMemoryAsksForNoWait() {
+    ShardState state = new ShardState(new MemoryStorage(), cluster.env(), Audit.NONE, 4096);
+    state.apply(1, new ClaimKey(key, 1));
+    state.apply(2, new CommitWrites(cluster.commitOf(1, key)));
+    for (int i = 0; i < 1000; i++) {
+      cluster.pass(10);
+      state.apply(3, new ClaimKey(new Key("other", "key" + i), 1));
+      state.apply(4, new CommitWrites(cluster.commitOf(1, new Key("other", "key" + i))));
+      if (i >= 500) {
+        assertThat(state.rows.read(new Key("other", "key" + (i - 500))).waitNanos()).isZero();
+      }
+    }
+    assertThat(state.rows.read(key).waitNanos()).isZero();
+  }
+
+  @Test
+  void aNewLeaderAsksForNoWaitThatHasPassed() {
+    cluster.commit(1, key);
+    cluster.pass(60);
+    shard.changeLeader(false);
+    assertThat(cluster.read(key).join().waitNanos()).isZero();
+  }
+
+  @Test
+  void aCommitWithItsClaimIsOneRoundOfStepsThatAnOldReplicaCanApply() {
+    shard.level = Level.V0_3;
+    Commit.Write write = cluster.commitOf(1, cluster.key(0, "cold")).writes().get(0).claiming();
+    shard.pause();
+    var commit = cluster.commit(new Commit(7, 99, 0, List.of(write)));
+    assertThat(shard.uncommittedSizes()).hasSize(1);
+    shard.commitOne();
+    cluster.settle();
+    assertThat(commit.reply).isTrue();
+  }
+
+  @Test
+  void aCommitWithItsClaimIsRejectedIfTheKeyCameAndWasPurgedSinceTheRead() {
+    Key cold = cluster.key(0, "cold");
+    long version = cluster.read(cold).join().row().version();
+    cluster.claim(cold, 1);
+    cluster.commit(cluster.commitOf(new Row(1, 0, new byte[0], null), List.of(), cold));
+    cluster.pass(IDLE_MILLIS);
+    assertThat(shard.count(Records.KEYS, Records.RECEIPTS)).isZero();
+    Row row = new Row(version + 1, 0, new byte[0], new byte[1]);
+    Commit.Write late = new Commit.Write(cold, 9, row, List.of()).claiming();
+    assertThat(cluster.commit(new Commit(7, 99, 0, List.of(late))).join()).isFalse();
   }
 }
