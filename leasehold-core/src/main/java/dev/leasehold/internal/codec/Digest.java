@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec;
 
 import java.lang.reflect.Field;
+import java.net.URI;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Date;
@@ -91,7 +92,7 @@ public final class Digest {
     if (value instanceof Date date) {
       return date.getTime();
     }
-    if (value instanceof Number || value instanceof java.net.URI || value instanceof Locale) {
+    if (value instanceof Number || value instanceof URI || value instanceof Locale) {
       return ofText(value.toString());
     }
     whole = false;

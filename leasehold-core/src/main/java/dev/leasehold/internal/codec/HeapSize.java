@@ -4,7 +4,9 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.URI;
 import java.nio.ByteBuffer;
+import java.time.LocalDateTime;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -139,7 +141,8 @@ public final class HeapSize {
 
   private static long containerBytes(Structure structure, Object container, int size) {
     boolean hashed = structure.kind == Structure.Kind.MAP || structure.kind == Structure.Kind.SET;
-    if (container.getClass().getName().startsWith("java.util.ImmutableCollections$")) {
+    if (container instanceof FrozenList
+        || container.getClass().getName().startsWith("java.util.ImmutableCollections$")) {
       return references((structure.kind == Structure.Kind.MAP ? 4L : hashed ? 2L : 1L) * size);
     }
     if (container instanceof LinkedList) {
@@ -175,12 +178,12 @@ public final class HeapSize {
     if (value instanceof ByteBuffer buffer) {
       return ofBytes(buffer.capacity());
     }
-    if (value instanceof java.net.URI || value instanceof CharSequence) {
+    if (value instanceof URI || value instanceof CharSequence) {
       return 2 * (ofObject(1, 6) + ofBytes(value.toString().length()));
     }
     if (value.getClass().getName().endsWith("DateTime")) {
       // A date and a time, and for one with a zone or an offset, a third object that holds both.
-      return (value instanceof java.time.LocalDateTime ? 2 : 3) * ofObject(0, 8);
+      return (value instanceof LocalDateTime ? 2 : 3) * ofObject(0, 8);
     }
     return Structure.of(value.getClass()).kind == Structure.Kind.OPAQUE ? HIDDEN_BYTES : 0;
   }

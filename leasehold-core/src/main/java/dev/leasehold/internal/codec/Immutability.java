@@ -26,6 +26,12 @@ public final class Immutability {
     if (depth == MAX_DEPTH) {
       return false;
     }
+    if (value instanceof FrozenList<?> list) {
+      if (!list.deeplyImmutable && allHold(list, depth + 1)) {
+        list.deeplyImmutable = true;
+      }
+      return list.deeplyImmutable;
+    }
     Structure structure = Structure.of(value.getClass());
     return switch (structure.kind) {
       case SCALAR -> true;

@@ -52,7 +52,18 @@ public final class Value {
    * @throws IllegalArgumentException if it is too large
    */
   public static <V> Value encode(Codec<V> codec, @Nullable V value) {
-    return value == null ? ABSENT : checked(codec, value, codec.encode(value));
+    if (value == null) {
+      return ABSENT;
+    }
+    Value encoded = sized(codec.encode(value));
+    V copy = codec instanceof JsonCodec<V> json ? json.readBack(value) : null;
+    if (copy == null) {
+      return checked(codec, value, Objects.requireNonNull(encoded.bytes));
+    }
+    requireSame(codec, value, copy);
+    encoded.knowledge = ALL_KNOWN;
+    encoded.share(codec, copy);
+    return encoded;
   }
 
   /** Encodes the value that takes this one's place, with a codec other than the JSON one. */
@@ -77,6 +88,11 @@ public final class Value {
     } catch (CodecException e) {
       throw new CodecException("The value could not be read back. " + e.getMessage(), e);
     }
+    requireSame(codec, value, read);
+    return encoded;
+  }
+
+  private static void requireSame(Codec<?> codec, Object value, @Nullable Object read) {
     String difference = difference(codec, value, read);
     if (difference != null) {
       throw new CodecException(
@@ -85,7 +101,6 @@ public final class Value {
               + difference,
           null);
     }
-    return encoded;
   }
 
   private static @Nullable String difference(Codec<?> codec, Object value, @Nullable Object read) {
@@ -123,8 +138,8 @@ public final class Value {
   }
 
   /**
-   * Returns the value, shared if it is immutable and otherwise a fresh copy. What is shared always
-   * comes from the bytes, never from a writer, who might still hold a list inside it.
+   * Returns the value, shared if it is immutable and otherwise a fresh copy. What is shared is
+   * decoded or copied, never the object of a writer, who might still hold a list inside it.
    */
   @SuppressWarnings("unchecked") // A process has one codec for each table.
   public <V> @Nullable V decode(Codec<V> codec) {
@@ -155,10 +170,14 @@ public final class Value {
     } catch (RuntimeException e) {
       throw new CodecException("A value of " + bytes.length + " bytes cannot be decoded: " + e, e);
     }
+    share(codec, value);
+    return value;
+  }
+
+  private <V> void share(Codec<V> codec, @Nullable V value) {
     if (value != null && codec.isImmutable(value)) {
       decoded = value;
     }
-    return value;
   }
 
   /** Whether it is JSON with fields that this build does not know. */

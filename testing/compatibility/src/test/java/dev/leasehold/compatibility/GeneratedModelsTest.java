@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.HeapGauge;
 import dev.leasehold.internal.value.Value;
@@ -62,13 +63,17 @@ class GeneratedModelsTest {
   void everyValueReadsBack() throws Exception {
     for (int model = FIRST_SEED; model < FIRST_SEED + MODELS; model++) {
       Codec<Object> codec = Codecs.json(root("New", model));
+      Codec<Object> throughMapper =
+          JsonCodec.of(null, Samples.TYPES.constructType(root("New", model)));
       for (int seed = 0; seed < VALUES; seed++) {
         Object value = Samples.make(root("New", model), seed * 7919L, true);
-        assertThat(Value.of(Value.encode(codec, value).bytes()).decode(codec))
+        Value encoded = Value.encode(codec, value);
+        assertThat(encoded.bytes()).isEqualTo(throughMapper.encode(value));
+        assertThat(List.of(encoded.decode(codec), codec.decode(encoded.bytes())))
             .as("model %d, value %d", model, seed)
             .usingRecursiveComparison()
             .withEqualsForType(Double::equals, Double.class)
-            .isEqualTo(value);
+            .isEqualTo(List.of(value, value));
       }
     }
   }

@@ -61,6 +61,11 @@ final class Models {
 
   static String source(String build, int seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
+    // Every other model is of plain records, which have a binding of their own.
+    boolean plain = seed % 2 == 1;
+    List<String> scalars =
+        SCALARS.stream().filter(t -> !plain || !t.matches(".*(Optional|Decimal).*")).toList();
+    List<String> holders = plain ? HOLDERS.subList(0, 4) : HOLDERS;
     StringBuilder source = new StringBuilder("import java.util.*;\n");
     source.append("public class ").append(build).append(seed).append(" {\n");
     source.append("public record Box<T>(int size, T content) {}\n");
@@ -68,15 +73,15 @@ final class Models {
     for (int i = 0; i < CLASSES; i++) {
       List<String> fields = new ArrayList<>(List.of("int count"));
       for (int n = random.nextInt(3); n > 0; n--) {
-        fields.add(pick(random, SCALARS) + " s" + n);
+        fields.add(pick(random, scalars) + " s" + n);
       }
       for (int n = i == 0 ? 3 : i == CLASSES - 1 ? 0 : random.nextInt(2); n > 0; n--) {
         int inner = i + 1 + random.nextInt(CLASSES - i - 1);
-        String held = i < 2 && random.nextInt(4) == 0 ? "Any" : "C" + inner;
-        fields.add(pick(random, HOLDERS).formatted(held) + " h" + n);
+        String held = !plain && i < 2 && random.nextInt(4) == 0 ? "Any" : "C" + inner;
+        fields.add(pick(random, holders).formatted(held) + " h" + n);
       }
       for (int n = random.nextInt(3); n > 0; n--) {
-        String added = pick(random, SCALARS) + " x" + n;
+        String added = pick(random, scalars) + " x" + n;
         int at = random.nextInt(3);
         if (build.equals("New")) {
           fields.add(Math.min(at, fields.size()), added);
@@ -84,7 +89,7 @@ final class Models {
       }
       String parent = i >= 2 ? " implements Any" : "";
       source.append(
-          random.nextInt(3) > 0
+          plain || random.nextInt(3) > 0
               ? "public record C%d(%s)%s {}\n".formatted(i, String.join(", ", fields), parent)
               : "public static final class C%d%s { %s }\n".formatted(i, parent, asFields(fields)));
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.type.TypeBindings;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.fasterxml.jackson.databind.util.LRUMap;
+import com.fasterxml.jackson.databind.util.LookupCache;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -30,9 +31,7 @@ final class Samples {
   /** Has a cache of its own, so that the test of unloading can empty it and no other. */
   static final TypeFactory TYPES =
       TypeFactory.defaultInstance()
-          .withCache(
-              (com.fasterxml.jackson.databind.util.LookupCache<Object, JavaType>)
-                  new LRUMap<Object, JavaType>(16, 200));
+          .withCache((LookupCache<Object, JavaType>) new LRUMap<Object, JavaType>(16, 200));
 
   private static final List<String> TEXTS = List.of("sword", "stick", "", "é\"\\\0😀");
 

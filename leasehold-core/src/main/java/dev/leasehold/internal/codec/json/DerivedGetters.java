@@ -2,6 +2,7 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.leasehold.internal.codec.Structure;
@@ -37,10 +38,8 @@ final class DerivedGetters extends BeanDeserializerModifier {
   }
 
   @Override
-  public com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder updateBuilder(
-      DeserializationConfig config,
-      BeanDescription bean,
-      com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder builder) {
+  public BeanDeserializerBuilder updateBuilder(
+      DeserializationConfig config, BeanDescription bean, BeanDeserializerBuilder builder) {
     for (BeanPropertyDefinition property : bean.findProperties()) {
       if (!property.couldDeserialize() && !builder.hasProperty(property.getFullName())) {
         builder.addIgnorable(property.getName());

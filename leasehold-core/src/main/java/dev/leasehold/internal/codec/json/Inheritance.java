@@ -51,7 +51,7 @@ public final class Inheritance {
       this.codec = codec;
       try {
         tree = codec.trace(value).tree();
-      } catch (IOException | IllegalArgumentException e) {
+      } catch (IOException | IllegalArgumentException | ClassCastException e) {
         throw codec.failure("cannot be written as JSON", e);
       }
       spots = Spot.allOf(codec, tree, cell);

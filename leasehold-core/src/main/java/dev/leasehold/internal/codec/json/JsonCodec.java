@@ -1,12 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.ObjectWriter;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Comparison;
@@ -37,16 +32,9 @@ public final class JsonCodec<V> implements Codec<V> {
    */
   public record Reading<V>(V value, boolean hasUnknown, long attachedBytes) {}
 
-  final TypeSurvey survey;
-
   private final @Nullable ObjectMapper given;
-  private final ObjectMapper mapper;
-  private final JavaType type;
-  private final ObjectReader reader;
-  private final ObjectWriter writer;
-
-  /** Fails at an unknown field, or is null if it might miss one. */
-  private final @Nullable ObjectReader strictReader;
+  private final Type type;
+  private final Binding binding;
 
   private final Map<Class<?>, Members> members = new ConcurrentHashMap<>();
   private final Map<Class<?>, Freshness> freshness = new ConcurrentHashMap<>();
@@ -55,17 +43,11 @@ public final class JsonCodec<V> implements Codec<V> {
   /** Whether each decoding makes new objects of a class, and new text in them. */
   private record Freshness(boolean object, boolean text) {}
 
-  private JsonCodec(@Nullable ObjectMapper given, Type declared) {
+  private JsonCodec(@Nullable ObjectMapper given, Type type) {
     this.given = given;
-    mapper = given == null ? Json.newMapper() : Json.checked(given);
-    type = mapper.constructType(declared);
-    survey = new TypeSurvey(mapper, given == null, type);
-    writer = mapper.writerFor(type);
-    reader = mapper.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
-    strictReader =
-        survey.custom || survey.skipsNames
-            ? null
-            : reader.with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    this.type = type;
+    Binding direct = given == null ? RecordBinding.of(type) : null;
+    binding = direct != null ? direct : new MapperBinding(given, type);
   }
 
   /** Returns a type's codec, with the library's own mapper unless one is given. */
@@ -80,7 +62,7 @@ public final class JsonCodec<V> implements Codec<V> {
   public byte[] encode(V value) {
     try {
       if (Attachments.isEmpty()) {
-        return writer.writeValueAsBytes(value);
+        return binding.write(value);
       }
       Trace trace = trace(value);
       if (trace.sourcesByEnd().values().stream().allMatch(source -> Attachments.of(source) == null)
@@ -88,7 +70,7 @@ public final class JsonCodec<V> implements Codec<V> {
         return trace.json();
       }
       return trace.tree().withUnknownFields(node -> Attachments.of(node.source)).toBytes();
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (IOException | IllegalArgumentException | ClassCastException e) {
       throw failure("cannot be written as JSON", e);
     }
   }
@@ -101,14 +83,11 @@ public final class JsonCodec<V> implements Codec<V> {
   /** Decodes a value, and ties its unknown fields to the objects that hold them. */
   public Reading<V> read(byte[] bytes) {
     try {
-      if (strictReader != null) {
-        try {
-          return new Reading<>(parse(strictReader, bytes), false, 0);
-        } catch (UnrecognizedPropertyException expectedDuringADeploy) {
-          // The lenient reader follows.
-        }
+      Binding.Parsed parsed = binding.read(bytes);
+      V value = present(parsed);
+      if (parsed.allKnown()) {
+        return new Reading<>(value, false, 0);
       }
-      V value = parse(reader, bytes);
       Trace seen = trace(value);
       if (Arrays.equals(seen.json(), bytes)) {
         return new Reading<>(value, false, 0);
@@ -122,12 +101,26 @@ public final class JsonCodec<V> implements Codec<V> {
     }
   }
 
-  private V parse(ObjectReader with, byte[] bytes) throws IOException {
-    V value = with.readValue(bytes);
-    if (value == null) {
+  @SuppressWarnings("unchecked") // The binding is of this type.
+  private V present(Binding.Parsed parsed) {
+    if (parsed.value() == null) {
       throw new CodecException(name() + " cannot be read from JSON's null", null);
     }
-    return value;
+    return (V) parsed.value();
+  }
+
+  /**
+   * Returns what the bytes that a value has just been encoded to would decode to, or null if only
+   * decoding them can tell.
+   */
+  @SuppressWarnings("unchecked") // The binding is of this type.
+  public @Nullable V readBack(V value) {
+    try {
+      // A copy would not have the unknown fields that the bytes may.
+      return Attachments.isEmpty() ? (V) binding.copy(value) : null;
+    } catch (IOException e) {
+      throw failure("cannot be built again", e);
+    }
   }
 
   private void attach(UnknownFields unknown, byte[] bytes) {
@@ -171,19 +164,19 @@ public final class JsonCodec<V> implements Codec<V> {
   /** Finds the unknown fields in some bytes, and attaches them to nothing. */
   UnknownFields inspect(byte[] bytes) {
     try {
-      return new UnknownFields(this, bytes, trace(parse(reader, bytes)).tree());
+      return new UnknownFields(this, bytes, trace(present(binding.read(bytes))).tree());
     } catch (IOException | IllegalArgumentException e) {
       throw failure("cannot be read from these bytes", e);
     }
   }
 
   Trace trace(Object value) throws IOException {
-    return Trace.of(writer, value);
+    return binding.trace(value);
   }
 
   Members members(Class<?> of) {
     Members known = members.get(of);
-    return known != null ? known : members.computeIfAbsent(of, unused -> new Members(mapper, of));
+    return known != null ? known : members.computeIfAbsent(of, binding::members);
   }
 
   /** Returns the rules by which a value must read back. */
@@ -193,7 +186,7 @@ public final class JsonCodec<V> implements Codec<V> {
 
   /** Returns a number that two builds share only if they know the same fields, or 0 if unsure. */
   public long model() {
-    return survey.custom ? 0 : survey.digest | 1;
+    return binding.model();
   }
 
   @Override
@@ -220,7 +213,7 @@ public final class JsonCodec<V> implements Codec<V> {
   }
 
   private String name() {
-    return type.toCanonical();
+    return type.getTypeName();
   }
 
   @Override

@@ -1,108 +1,63 @@
 package dev.leasehold.internal.codec.json;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonIgnoreType;
-import com.fasterxml.jackson.databind.BeanDescription;
-import com.fasterxml.jackson.databind.DeserializationConfig;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyName;
-import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.leasehold.Identity;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Field;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** What one mapper makes of one class: the names under which it reads and writes its fields. */
+/** What one binding makes of one class: the names under which it reads and writes its fields. */
 final class Members {
+  /**
+   * Something that can be read from JSON.
+   *
+   * @param fixedPlace false if it has only methods, whose order varies between JVMs
+   */
+  record Property(String name, Class<?> type, List<String> aliases, boolean fixedPlace) {}
+
   /** The fields that must read back, which are all but those that annotations leave out. */
   final Field[] kept;
 
   /** The JSON fields that tell its objects apart, or null if the class does not say. */
   final @Nullable List<String> identity;
 
-  /** The properties that can be read, each with the kind of JSON it takes, or null for any. */
-  final Map<String, Node.@Nullable Kind> readable = new LinkedHashMap<>();
-
-  /** Properties that have only methods, and so come in an order that varies between JVMs. */
-  private final Set<String> unordered = new HashSet<>();
+  final Map<String, Property> readable = new LinkedHashMap<>();
 
   private final Map<String, String> namesByAlias = new HashMap<>();
-  private final Set<String> retired;
-  private final List<Field> texts = new ArrayList<>();
+  private final List<String> retired;
 
-  Members(ObjectMapper mapper, Class<?> type) {
+  Members(Class<?> type, List<Property> properties, List<Field> kept) {
     Identity declared = type.getAnnotation(Identity.class);
     Retired dropped = type.getAnnotation(Retired.class);
-    identity = declared == null ? null : List.of(declared.value());
-    retired = dropped == null ? Set.of() : Set.copyOf(Arrays.asList(dropped.value()));
-    Structure structure = Structure.of(type);
-    List<Field> fields = new ArrayList<>(structure.state());
-    if (structure.kind == Structure.Kind.OBJECT) {
-      DeserializationConfig config = mapper.getDeserializationConfig();
-      BeanDescription bean = config.introspect(mapper.constructType(type));
-      for (BeanPropertyDefinition property : bean.findProperties()) {
-        add(config, property);
-      }
-      Set<String> ignored = new HashSet<>(bean.getIgnoredPropertyNames());
-      JsonIgnoreProperties.Value listed =
-          config.getDefaultPropertyIgnorals(type, bean.getClassInfo());
-      if (listed != null) {
-        ignored.addAll(listed.getIgnored());
-        readable.keySet().removeAll(listed.getIgnored());
-      }
-      fields.removeIf(field -> isIgnored(field, ignored));
-    }
-    kept = fields.toArray(new Field[0]);
-    for (Field field : fields) {
-      if (field.getType().isAssignableFrom(String.class) || field.getType() == UUID.class) {
-        texts.add(field);
+    this.identity = declared == null ? null : List.of(declared.value());
+    this.retired = dropped == null ? List.of() : List.of(dropped.value());
+    this.kept = kept.toArray(new Field[0]);
+    for (Property property : properties) {
+      readable.put(property.name, property);
+      for (String alias : property.aliases) {
+        namesByAlias.put(alias, property.name);
       }
     }
   }
 
-  private void add(DeserializationConfig config, BeanPropertyDefinition property) {
-    if (!property.hasField() && !property.hasConstructorParameter()) {
-      unordered.add(property.getName());
+  /** Returns a class's {@link Identity} and {@link Retired} as text, once it has checked them. */
+  static String declarations(Class<?> type, Collection<String> names) {
+    Identity identity = type.getAnnotation(Identity.class);
+    Retired retired = type.getAnnotation(Retired.class);
+    if (identity != null && !names.containsAll(List.of(identity.value()))) {
+      throw new IllegalArgumentException(
+          "The @Identity of " + type.getName() + " must name fields among " + names);
     }
-    if (!property.couldDeserialize()) {
-      return;
-    }
-    readable.put(property.getName(), kindOf(property.getRawPrimaryType()));
-    List<PropertyName> aliases =
-        config.getAnnotationIntrospector().findPropertyAliases(property.getPrimaryMember());
-    for (PropertyName alias : aliases == null ? List.<PropertyName>of() : aliases) {
-      namesByAlias.put(alias.getSimpleName(), property.getName());
-    }
-  }
-
-  private boolean isIgnored(Field field, Set<String> ignored) {
-    String name = field.getName();
-    JsonIgnore annotation = field.getAnnotation(JsonIgnore.class);
-    return (annotation != null && annotation.value())
-        || field.getType().isAnnotationPresent(JsonIgnoreType.class)
-        || (!readable.containsKey(name)
-            && (ignored.contains(name) || ignored.contains(ModelIntrospector.beanName(field))));
-  }
-
-  private static Node.@Nullable Kind kindOf(Class<?> type) {
-    if (type == boolean.class || type == Boolean.class) {
-      return Node.Kind.TRUTH;
-    }
-    if (type == String.class || type == char.class || type == UUID.class) {
-      return Node.Kind.TEXT;
-    }
-    return type.isPrimitive() || Number.class.isAssignableFrom(type) ? Node.Kind.NUMBER : null;
+    return (identity == null ? "" : Arrays.toString(identity.value()))
+        + "/"
+        + (retired == null ? "" : Arrays.toString(retired.value()));
   }
 
   /** Returns the name under which this build writes a stored field. */
@@ -112,7 +67,8 @@ final class Members {
 
   /** Whether a field is written in the same position in every JVM. */
   boolean hasFixedPlace(String name) {
-    return readable.containsKey(name) && !unordered.contains(name);
+    Property property = readable.get(name);
+    return property != null && property.fixedPlace;
   }
 
   /** Whether this build has a use for a stored field, or has said that it may go. */
@@ -125,8 +81,8 @@ final class Members {
    * that holds the very same one was built from this one.
    */
   @Nullable Object firstText(Object holder) {
-    for (Field field : texts) {
-      Object value = Structure.read(field, holder);
+    for (Field field : kept) {
+      Object value = field.getType().isPrimitive() ? null : Structure.read(field, holder);
       if (value instanceof UUID || (value instanceof String text && !text.isEmpty())) {
         return value;
       }

@@ -1,9 +1,11 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
@@ -76,8 +78,7 @@ final class ModelIntrospector extends JacksonAnnotationIntrospector {
 
   private static void addPermitted(Class<?> type, Map<String, NamedType> byName) {
     if (type.isEnum() || !Modifier.isAbstract(type.getModifiers())) {
-      com.fasterxml.jackson.annotation.JsonTypeName given =
-          type.getAnnotation(com.fasterxml.jackson.annotation.JsonTypeName.class);
+      JsonTypeName given = type.getAnnotation(JsonTypeName.class);
       String name = given == null || given.value().isEmpty() ? type.getSimpleName() : given.value();
       NamedType other = byName.put(name, new NamedType(type, name));
       if (other != null && other.getType() != type) {
@@ -146,7 +147,7 @@ final class ModelIntrospector extends JacksonAnnotationIntrospector {
   /** Whether annotations already have the field stored under its own name. */
   private static boolean isConfigured(Field field) {
     for (Class<?> type = field.getDeclaringClass(); type != null; type = type.getSuperclass()) {
-      if (type.isAnnotationPresent(com.fasterxml.jackson.annotation.JsonAutoDetect.class)) {
+      if (type.isAnnotationPresent(JsonAutoDetect.class)) {
         return true;
       }
     }

@@ -1,8 +1,11 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.leasehold.Limits;
 import dev.leasehold.internal.codec.Digest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -28,6 +31,9 @@ final class Node {
     NULL
   }
 
+  /** For all JSON that passes through no mapper. It never holds an application's class. */
+  static final JsonFactory FACTORY = newFactory();
+
   private static final int MAX_SCANNED_FIELDS = 8;
 
   final Kind kind;
@@ -49,13 +55,28 @@ final class Node {
     this.children = children;
   }
 
+  /** Jackson writes names and numbers of any length, so it must read them too. */
+  static JsonFactory newFactory() {
+    return JsonFactory.builder()
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxNameLength(Limits.MAX_VALUE_BYTES)
+                .maxNumberLength(Limits.MAX_VALUE_BYTES)
+                .build())
+        .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+        // Players choose map keys. If many collide, the table of names is dropped, and no read
+        // fails.
+        .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+        .build();
+  }
+
   static Node parse(byte[] json) throws IOException {
     return parse(json, Map.of());
   }
 
   /** Parses JSON, given the sources of its objects and arrays by the offsets at which they end. */
   static Node parse(byte[] json, Map<Long, Object> sources) throws IOException {
-    try (JsonParser in = Json.TREES.createParser(json)) {
+    try (JsonParser in = FACTORY.createParser(json)) {
       in.nextToken();
       return parse(in, "", sources);
     }
@@ -169,7 +190,7 @@ final class Node {
 
   byte[] toBytes() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (JsonGenerator out = Json.TREES.createGenerator(bytes)) {
+    try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
       write(out);
     }
     return bytes.toByteArray();

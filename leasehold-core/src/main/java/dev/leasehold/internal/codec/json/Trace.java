@@ -2,9 +2,9 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
-import com.fasterxml.jackson.databind.ObjectWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,11 +16,19 @@ import org.jspecify.annotations.Nullable;
  * Jackson's serializers tell their generator what they write, so this works with any mapper.
  */
 record Trace(Object value, byte[] json, Map<Long, Object> sourcesByEnd) {
-  static Trace of(ObjectWriter writer, Object value) throws IOException {
+  interface Opener {
+    JsonGenerator open(OutputStream bytes) throws IOException;
+  }
+
+  interface Writing {
+    void to(JsonGenerator out) throws IOException;
+  }
+
+  static Trace of(Object value, Opener opener, Writing writing) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    Recorder recorder = new Recorder(writer.createGenerator(bytes), bytes);
+    Recorder recorder = new Recorder(opener.open(bytes), bytes);
     try (recorder) {
-      writer.writeValue(recorder, value);
+      writing.to(recorder);
     }
     return new Trace(value, bytes.toByteArray(), recorder.sourcesByEnd);
   }

@@ -1,7 +1,9 @@
 package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
@@ -16,8 +18,6 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
-import dev.leasehold.Identity;
-import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.annotation.Annotation;
@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,7 @@ final class TypeSurvey {
           JsonDeserialize.class,
           JsonUnwrapped.class,
           JsonTypeInfo.class,
-          com.fasterxml.jackson.annotation.JsonFormat.class);
+          JsonFormat.class);
 
   /** Whether code that the survey cannot see into takes part in reading or writing. */
   boolean custom;
@@ -111,16 +110,12 @@ final class TypeSurvey {
     }
     custom |= isCustom(annotated) || bean.findJsonValueAccessor() != null || delegates(bean);
     skipsNames |= listsIgnored(annotated);
-    for (Annotation own :
-        new Annotation[] {raw.getAnnotation(Identity.class), raw.getAnnotation(Retired.class)}) {
-      note(String.valueOf(own));
-    }
     Map<String, BeanPropertyDefinition> properties = new TreeMap<>();
     bean.findProperties().forEach(property -> properties.put(property.getName(), property));
     skipsNames |= !bean.getIgnoredPropertyNames().isEmpty();
     properties.values().forEach(property -> visitProperty(config, property));
     note("}");
-    checkIdentity(raw, properties.keySet());
+    note(Members.declarations(raw, properties.keySet()));
     visitSubtypes(type, introspector.findSubtypes(annotated));
   }
 
@@ -150,14 +145,6 @@ final class TypeSurvey {
     }
   }
 
-  private static void checkIdentity(Class<?> type, Set<String> names) {
-    Identity identity = type.getAnnotation(Identity.class);
-    if (identity != null && !names.containsAll(List.of(identity.value()))) {
-      throw new IllegalArgumentException(
-          "The @Identity of " + type.getName() + " must name fields among " + names);
-    }
-  }
-
   private static boolean isCustom(Annotated annotated) {
     return CUSTOM_FORMS.stream().anyMatch(annotated::hasAnnotation);
   }
@@ -171,7 +158,7 @@ final class TypeSurvey {
   private static boolean listsIgnored(Annotated annotated) {
     JsonIgnoreProperties listed = annotated.getAnnotation(JsonIgnoreProperties.class);
     return (listed != null && listed.value().length > 0)
-        || annotated.hasAnnotation(com.fasterxml.jackson.annotation.JsonIncludeProperties.class);
+        || annotated.hasAnnotation(JsonIncludeProperties.class);
   }
 
   private void note(String fact) {

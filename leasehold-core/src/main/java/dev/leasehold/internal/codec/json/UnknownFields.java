@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,7 @@ final class UnknownFields {
   private void compareFields(Node stored, Node seen) {
     Members members = codec.members(seen.type());
     // A map's keys are data, unless a custom serializer has made the map to stand for an object.
-    boolean map = seen.source instanceof Map && !codec.survey.custom;
+    boolean map = seen.source instanceof Map && codec.model() != 0;
     List<Node> unknown = new ArrayList<>(0);
     for (Node field : stored.children) {
       String name = members.currentName(field.name);
@@ -90,13 +91,13 @@ final class UnknownFields {
    * fields, a missing one is normal, and only a write that sets it is in doubt.
    */
   private static List<String> unset(Members members, Node stored, Node seen, List<Node> unknown) {
-    Map<String, Node.@Nullable Kind> missing = new LinkedHashMap<>(members.readable);
+    Map<String, Members.Property> missing = new LinkedHashMap<>(members.readable);
     stored.children.forEach(field -> missing.remove(members.currentName(field.name)));
     List<String> unset = new ArrayList<>(0);
     missing.forEach(
-        (name, kind) -> {
+        (name, property) -> {
           for (Node field : unknown) {
-            if (couldBe(field, kind)) {
+            if (couldBe(field, kindOf(property.type()))) {
               if (seen.field(name) != null) {
                 throw perhapsRenamed(seen.type(), field.name, name);
               }
@@ -106,6 +107,17 @@ final class UnknownFields {
           }
         });
     return unset.isEmpty() ? List.of() : unset;
+  }
+
+  /** Returns the kind of JSON that a type takes, or null if it could be any. */
+  private static Node.@Nullable Kind kindOf(Class<?> type) {
+    if (type == boolean.class || type == Boolean.class) {
+      return Node.Kind.TRUTH;
+    }
+    if (type == String.class || type == char.class || type == UUID.class) {
+      return Node.Kind.TEXT;
+    }
+    return type.isPrimitive() || Number.class.isAssignableFrom(type) ? Node.Kind.NUMBER : null;
   }
 
   private static boolean couldBe(Node field, Node.@Nullable Kind kind) {

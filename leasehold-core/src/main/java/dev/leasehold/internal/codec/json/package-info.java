@@ -1,8 +1,9 @@
 /**
  * Values as JSON, through Jackson, for a fleet in which two builds of a model run side by side.
  *
- * <p>{@code JsonCodec} is the way in. {@code Json} sets up the library's own mapper, and {@code
- * TypeSurvey} decides what can be decided once for a type.
+ * <p>{@code JsonCodec} is the way in. It has one of two bindings: {@code RecordBinding} for plain
+ * records, and otherwise {@code MapperBinding}, for which {@code Mappers} sets Jackson up and
+ * {@code TypeSurvey} decides what can be decided once for a type.
  *
  * <p>Fields that this build does not know follow the object that held them, in three steps:
  *

@@ -2,7 +2,6 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonSerializer;
@@ -14,30 +13,26 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.fasterxml.jackson.databind.util.LRUMap;
+import com.fasterxml.jackson.databind.util.LookupCache;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
-import dev.leasehold.Limits;
 import dev.leasehold.internal.wire.Text;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
 /** Jackson, set up so that what it writes reads back as the same value. */
-final class Json {
-  /** For the trees that hold unknown fields. It never meets an application's class. */
-  static final JsonFactory TREES = factory();
+final class Mappers {
 
-  private Json() {}
+  private Mappers() {}
 
   /** Each codec has a mapper of its own, since a mapper's caches keep classes from unloading. */
-  static ObjectMapper newMapper() {
-    return JsonMapper.builder(factory())
+  static ObjectMapper create() {
+    return JsonMapper.builder(Node.newFactory())
         .annotationIntrospector(new ModelIntrospector())
         .typeFactory(
             TypeFactory.defaultInstance()
-                .withCache(
-                    (com.fasterxml.jackson.databind.util.LookupCache<Object, JavaType>)
-                        new LRUMap<Object, JavaType>(16, 200)))
+                .withCache((LookupCache<Object, JavaType>) new LRUMap<Object, JavaType>(16, 200)))
         .addModule(new Jdk8Module())
         .addModule(new JavaTimeModule())
         .addModule(
@@ -70,21 +65,6 @@ final class Json {
       throw new IllegalArgumentException("The mapper must write JSON, not " + format);
     }
     return mapper;
-  }
-
-  /** Jackson writes names and numbers of any length, so it must read them too. */
-  private static JsonFactory factory() {
-    return JsonFactory.builder()
-        .streamReadConstraints(
-            StreamReadConstraints.builder()
-                .maxNameLength(Limits.MAX_VALUE_BYTES)
-                .maxNumberLength(Limits.MAX_VALUE_BYTES)
-                .build())
-        .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-        // Players choose map keys. If many collide, the table of names is dropped, and no read
-        // fails.
-        .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-        .build();
   }
 
   private static final class WellFormedText extends JsonSerializer<String> {
