@@ -3,6 +3,7 @@ package dev.leasehold.lab;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.lab.micro.CallsCommand;
+import dev.leasehold.lab.micro.CodecCommand;
 import dev.leasehold.lab.micro.CoordinatorCommand;
 import dev.leasehold.lab.micro.ReadCommand;
 import dev.leasehold.lab.micro.TransportCommand;
@@ -48,6 +49,7 @@ public final class Main {
         CoordinatorCommand.class,
         TransportCommand.class,
         CallsCommand.class,
+        CodecCommand.class,
         ReadCommand.class
       })
   static final class Lab {}
