@@ -41,6 +41,8 @@ public final class Node implements Env {
   private long timerNanos = NEVER;
   private long pausedUntil;
   private boolean turnComing;
+  private boolean inlineNext;
+  private boolean inline;
   private boolean listening = true;
   private boolean dead;
   private long turns;
@@ -156,6 +158,18 @@ public final class Node implements Env {
     }
   }
 
+  /** An idle actor's next turn may count as the caller's, and then holds this task alone. */
+  @Override
+  public void runOrExecute(Runnable task) {
+    inlineNext |= !turnComing && random.nextBoolean();
+    execute(task);
+  }
+
+  @Override
+  public boolean inline() {
+    return inline;
+  }
+
   void deliver(Consumer<Actor> delivery) {
     Actor receiver = actor;
     if (listening && receiver != null) {
@@ -182,6 +196,11 @@ public final class Node implements Env {
     }
     // A real shell reads only so much in a turn, so timers may run before all waiting mail is read.
     int count = world.chance(0.1) ? world.random().nextInt(inbox.size() + 1) : inbox.size();
+    inline = inlineNext;
+    inlineNext = false;
+    if (inline) {
+ count = 1;
+}
     for (int i = 0; i < count && !dead; i++) {
       step(inbox.remove());
     }
