@@ -1,7 +1,9 @@
 package dev.leasehold;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +128,11 @@ public interface Leasehold extends AutoCloseable {
    * servers does not make it false.
    */
   boolean isLive();
+
+  /**
+   * Returns when this process's TLS certificate expires; see {@link Security#certificateExpiry}.
+   */
+  Optional<Instant> certificateExpiry();
 
   /** Returns this process's counters. */
   Stats stats();

@@ -6,6 +6,8 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
@@ -56,6 +58,17 @@ public final class LeaseholdMetrics implements MeterBinder {
     Gauge.builder(PREFIX + "ready", member, m -> m.isReady() ? 1 : 0)
         .description("1 while this member holds a lease")
         .register(registry);
+    if (member.certificateExpiry().isPresent()) {
+      Gauge.builder(
+              PREFIX + "certificate.seconds.left",
+              member,
+              m ->
+                  (double)
+                      Duration.between(Instant.now(), m.certificateExpiry().orElseThrow())
+                          .toSeconds())
+          .description("Time until this member's TLS certificate expires")
+          .register(registry);
+    }
     for (Figure gauge : GAUGES) {
       Gauge.builder(
               PREFIX + gauge.name(), member, m -> (double) gauge.value().applyAsLong(m.stats()))

@@ -19,9 +19,11 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,8 @@ public final class Client implements Leasehold {
     boolean isReady();
 
     boolean isLive();
+
+    Optional<Instant> certificateExpiry();
 
     void close();
   }
@@ -161,6 +165,11 @@ public final class Client implements Leasehold {
   @Override
   public boolean isLive() {
     return lifecycle.isLive();
+  }
+
+  @Override
+  public Optional<Instant> certificateExpiry() {
+    return lifecycle.certificateExpiry();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.runtime;
 
 import dev.leasehold.Leasehold;
+import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
@@ -17,8 +18,10 @@ import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.store.Store;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,6 +47,7 @@ public final class Assembly {
   private final Client client;
   private final BooleanSupplier mustNotBlock;
   private final Executor spareThread;
+  private final Security security;
   private final Runnable closer;
   private final AtomicBoolean abandoning = new AtomicBoolean();
   private final CompletableFuture<Layout> admitted = new CompletableFuture<>();
@@ -65,7 +69,9 @@ public final class Assembly {
       MemberSettings settings,
       BooleanSupplier mustNotBlock,
       Executor spareThread,
+      Security security,
       Runnable closer) {
+    this.security = security;
     env = engineEnv;
     this.settings = settings;
     this.mustNotBlock = mustNotBlock;
@@ -167,6 +173,11 @@ public final class Assembly {
     @Override
     public boolean isLive() {
       return supervisor.hang() == null;
+    }
+
+    @Override
+    public Optional<Instant> certificateExpiry() {
+      return security.certificateExpiry();
     }
 
     @Override

@@ -55,6 +55,7 @@ public final class MemberProcess {
             launch.settings(),
             this::mustNotBlock,
             MemberProcess::runOnNewThread,
+            launch.security(),
             this::close);
   }
 

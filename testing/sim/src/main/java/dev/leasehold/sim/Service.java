@@ -5,6 +5,7 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
+import dev.leasehold.Security;
 import dev.leasehold.Stats;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.Lease;
@@ -87,6 +88,7 @@ final class Service implements Observer {
             settings,
             () -> false,
             Runnable::run,
+            Security.loopbackOnly(),
             () -> {});
     // An old build opens its tables as it uses them, so others' calls may find one missing.
     for (int key = 0; key < cluster.mix.keys() && !oldBuild; key++) {

@@ -199,8 +199,8 @@ public final class Node implements Env {
     inline = inlineNext;
     inlineNext = false;
     if (inline) {
- count = 1;
-}
+      count = 1;
+    }
     for (int i = 0; i < count && !dead; i++) {
       step(inbox.remove());
     }
