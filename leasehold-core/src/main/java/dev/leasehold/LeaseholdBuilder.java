@@ -173,7 +173,8 @@ public final class LeaseholdBuilder {
                 List.copyOf(procedures),
                 executor,
                 SideThread.newThreads(),
-                hooks.observer()),
+                hooks.observer(),
+                MemberSettings.READS_BEFORE_COPIES),
             hooks));
   }
 

@@ -31,6 +31,7 @@ final class BlockingTable<V> implements Table<V> {
   private final Clock clock;
   private final Codec<V> codec;
   private final Map<String, Entry> owned;
+  private final Map<String, Entry> copies;
   private final LongAdder localReads;
   private final AsyncTable<V> async;
 
@@ -38,6 +39,7 @@ final class BlockingTable<V> implements Table<V> {
     this.gate = gate;
     this.codec = codec;
     owned = table.entries;
+    copies = table.copies;
     localReads = gate.calls.localReads;
     clock = gate.clock;
     calls = new TableCalls<>(gate, table, codec);
@@ -48,6 +50,9 @@ final class BlockingTable<V> implements Table<V> {
   @SuppressWarnings("unchecked") // A process has one codec for each table.
   private @Nullable V local(String key) {
     Entry entry = owned.get(key);
+    if (entry == null) {
+      entry = copies.get(key);
+    }
     Object value = entry == null ? Entry.HIDDEN : entry.read(clock, codec);
     if (value != Entry.HIDDEN) {
       localReads.increment();

@@ -128,6 +128,16 @@ public final class Entry {
     }
   }
 
+  /** Shows another owner's value, for as long as its lease on that copy lasts. */
+  public void showUntil(Value copy, long untilNanos, long untilWallMillis) {
+    if (copy != value) {
+      hide();
+      value = copy;
+      ready = copy;
+    }
+    window = new Window(untilNanos, untilWallMillis);
+  }
+
   /** Holds reads back until the next {@link #publish}. */
   public void hide() {
     window = SHUT;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Acquiring → Claiming → Serving ⇄ Idle        any doubt → Gone, then Acquiring anew
- * Serving has:  hold     Free | Reserved | Lent | Computing
+ * Serving has:  hold     Free | Reserved | Lent | Computing | Shared
  *               commits  an open batch, a sent one, both or neither
  *               leaving  an heir, or none
  * </pre>
@@ -52,6 +52,7 @@ public final class KeyState extends Timer {
   private @Nullable Batch sent;
   private @Nullable Lent lent;
   private @Nullable Reservation reservation;
+  private @Nullable Sharing sharing;
   private @Nullable Heir heir;
   private boolean justLoaded;
 
@@ -88,7 +89,9 @@ public final class KeyState extends Timer {
     Invariant.check(taken || taking != null, "a key that is not served is being taken");
     Invariant.check(phase == Phase.SERVING || clean, "only a served key commits");
     Invariant.check((hold == Hold.LENT) == (lent != null), "a lent key knows its loan");
-    Invariant.check(hold != Hold.LENT || clean, "a lent key has no write under way");
+    Invariant.check((hold == Hold.SHARED) == (sharing != null), "a shared key knows its readers");
+    Invariant.check(
+        (lent == null && sharing == null) || clean, "a lent or shared key has no write under way");
     Invariant.check((taken && hold != Hold.LENT) || entry.hidden(), "only its holder shows a key");
   }
 
@@ -160,6 +163,18 @@ public final class KeyState extends Timer {
     if (phase != Phase.GONE) {
       make(Transition.END_COMPUTING);
     }
+  }
+
+  public Sharing share() {
+    Sharing begun = new Sharing();
+    sharing = begun;
+    make(Transition.SHARE);
+    return begun;
+  }
+
+  public void endSharing() {
+    sharing = null;
+    make(Transition.END_SHARING);
   }
 
   // Commits.
@@ -242,6 +257,10 @@ public final class KeyState extends Timer {
 
   public @Nullable Reservation reservation() {
     return reservation;
+  }
+
+  public @Nullable Sharing sharing() {
+    return sharing;
   }
 
   public @Nullable Heir heir() {

@@ -25,6 +25,9 @@ public final class OwnedKeys {
   private final Counters counters;
   private final Observer observer;
 
+  /** Until when any reader may show a copy of one of these keys. It outlasts a failed engine. */
+  public long copiesUntilNanos;
+
   public OwnedKeys(Counters counters, Observer observer) {
     this.counters = counters;
     this.observer = observer;
@@ -32,6 +35,7 @@ public final class OwnedKeys {
 
   /** Forgets every key without a word to anyone. The lease must have ended. */
   public void clear() {
+    tables.values().forEach(table -> table.copies.clear());
     for (Iterator<Key> all = iterator(); all.hasNext(); ) {
       Key key = all.next();
       remove(key, Objects.requireNonNull(get(key)));

@@ -19,6 +19,9 @@ public final class OwnedTable {
   /** Any thread may read it. */
   public final Map<String, Entry> entries = new ConcurrentHashMap<>();
 
+  /** The copies that this member keeps of others' keys. Any thread may read it. */
+  public final Map<String, Entry> copies = new ConcurrentHashMap<>();
+
   /** Whether keys that are read from the store tend to be used here again. */
   public final Tendency reused = new Tendency();
 
@@ -56,7 +59,7 @@ public final class OwnedTable {
   }
 
   /** Returns the heap that a value takes, with its decoding if readers will share one. */
-  long heapBytes(Value value) {
+  public long heapBytes(Value value) {
     Codec<?> opened = codec;
     if (gauge == null && opened != null) {
       gauge = new HeapGauge(opened);

@@ -9,6 +9,7 @@ import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
@@ -274,6 +275,7 @@ public final class Ownership {
     if (state == null) {
       return;
     }
+    Invariant.check(state.sharing() == null || !context.joined(), "copies end before a tenure");
     agenda.drop(state);
     Taking taking = state.taking();
     if (taking != null) {

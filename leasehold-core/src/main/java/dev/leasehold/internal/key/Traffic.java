@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class Traffic {
 
   private static final int WINDOW_CALLS = 64;
   private static final int TRACKED_CALLERS = 4;
+  private static final int MOST_QUICK_REVOCATIONS = 3;
 
   private long candidate;
   private int lead;
@@ -38,6 +40,16 @@ public final class Traffic {
   private long @Nullable [] callers;
 
   private boolean shared;
+
+  /** Others' reads of one version, and that version's lowest bits. */
+  private short readsOfVersion;
+
+  private byte readVersion;
+
+  /** How many times running its copies were revoked soon after the time before, and the last. */
+  private byte quickRevocations;
+
+  private int revokedMillis;
 
   /** Calls since the window was full. */
   private byte overtime;
@@ -112,6 +124,32 @@ public final class Traffic {
     remoteCalls = 0;
     overtime = 0;
     callers = null;
+  }
+
+  /** Counts another member's read, and returns whether there have been so many with no write. */
+  public boolean readAt(long version, int enough) {
+    if (readVersion != (byte) version) {
+      readVersion = (byte) version;
+      readsOfVersion = 0;
+    }
+    if (readsOfVersion < enough && ++readsOfVersion == enough) {
+      quickRevocations = 0;
+    }
+    return readsOfVersion == enough;
+  }
+
+  public void copiesRevoked(long nowNanos) {
+    int nowMillis = (int) (nowNanos / Timing.MILLISECOND_NANOS);
+    boolean quick =
+        Math.abs(nowMillis - revokedMillis)
+            < Tuning.COPY_WRITE_GAP_NANOS / Timing.MILLISECOND_NANOS;
+    quickRevocations = (byte) (quick ? Math.min(MOST_QUICK_REVOCATIONS, quickRevocations + 1) : 0);
+    revokedMillis = nowMillis;
+  }
+
+  /** Whether copies would cost its writers more than they save its readers. */
+  public boolean isWrittenOften() {
+    return quickRevocations == MOST_QUICK_REVOCATIONS;
   }
 
   /** How the running vote stands. */

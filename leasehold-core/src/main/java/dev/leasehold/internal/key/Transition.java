@@ -25,6 +25,9 @@ public enum Transition {
   COMPUTE(Phase.SERVING, null, Hold.FREE, Hold.COMPUTING),
   END_COMPUTING(Phase.SERVING, null, Hold.COMPUTING, Hold.FREE),
 
+  SHARE(Phase.SERVING, null, Hold.FREE, Hold.SHARED),
+  END_SHARING(Phase.SERVING, null, Hold.SHARED, Hold.FREE),
+
   OPEN_BATCH(Phase.SERVING, null, null, null),
   SEND_BATCH(Phase.SERVING, null, null, null),
   BATCH_LANDED(Phase.SERVING, null, null, null),
@@ -54,7 +57,9 @@ public enum Transition {
     /** A transaction elsewhere has the key. Reads wait too. */
     LENT,
     /** A write's code is on the side thread. */
-    COMPUTING
+    COMPUTING,
+    /** Other members may be showing copies. */
+    SHARED
   }
 
   final @Nullable Phase fromPhase;

@@ -25,6 +25,13 @@ public final class Lease {
     return nanos < untilNanos && wallMillis < untilWallMillis && !ended;
   }
 
+  /** Returns for how much longer it holds by both clocks, or 0. */
+  public long leftNanos(long nanos, long wallMillis) {
+    return holds(nanos, wallMillis)
+        ? Math.min(untilNanos - nanos, (untilWallMillis - wallMillis) * Timing.MILLISECOND_NANOS)
+        : 0;
+  }
+
   /** Counts the lease from the moment at which a renewal that was granted was sent. */
   public void renewed(long sentNanos, long sentWallMillis) {
     long lengthNanos = Timing.surelyWithin(Timing.LEASE_NANOS);

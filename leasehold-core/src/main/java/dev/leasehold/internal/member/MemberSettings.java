@@ -15,7 +15,14 @@ public record MemberSettings(
     List<Procedure<?, ?>> procedures,
     Executor callbacks,
     Executor sideThreads,
-    Observer observer) {
+    Observer observer,
+    int readsBeforeCopies) {
+  /**
+   * A key gets read copies once others have read one version of it this often. At 85% reads that
+   * happens to one version in a billion. The simulation asks for fewer, so that its short runs do.
+   */
+  public static final int READS_BEFORE_COPIES = 128;
+
   /** A call counts against {@link #maxInFlight} once, and once more for each of these. */
   public static final int BYTES_PER_CALL = 4096;
 

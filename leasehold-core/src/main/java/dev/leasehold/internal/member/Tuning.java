@@ -105,6 +105,22 @@ public final class Tuning {
   /** How long eviction takes to go round the keys unpressed. An idle key goes within four. */
   public static final long IDLE_ROUND_NANOS = 600_000 * MS;
 
+  // Read copies.
+
+  /** How often a reader renews its copies at each owner. */
+  public static final long COPY_RENEWAL_NANOS = 120 * MS;
+
+  /** A reader drops an owner's copies once it has renewed this many times more than it has read. */
+  public static final int UNPAID_RENEWALS = 50;
+
+  /** A reader drops a copy that it has not read for this long. */
+  public static final long COPY_IDLE_NANOS = 60_000 * MS;
+
+  /**
+   * A key loses its copies if they are revoked at shorter gaps than this, several times running.
+   */
+  public static final long COPY_WRITE_GAP_NANOS = 500 * MS;
+
   // The member.
 
   /** Code that has run for this long, or an engine that is this late, is taken to hang. */
@@ -114,6 +130,7 @@ public final class Tuning {
   public static final long LEAVING_NANOS = 1000 * MS;
 
   static {
+    ascending(COPY_RENEWAL_NANOS, Timing.COPY_LEASE_NANOS, COPY_WRITE_GAP_NANOS, COPY_IDLE_NANOS);
     ascending(PING_NANOS, QUIET_BORROWER_NANOS, SILENT_NANOS, RESEND_NANOS, Timing.LEASE_NANOS);
     ascending(Timing.SHOW_OLD_VALUE_MILLIS * MS, DIRECT_READ_NANOS, SILENT_NANOS);
     ascending(HOLDERS_TURN_NANOS, SHORTEST_RESERVATION_NANOS, LONGEST_RESERVATION_NANOS);

@@ -2,6 +2,7 @@ package dev.leasehold.internal.owner;
 
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.cluster.Hints;
+import dev.leasehold.internal.copy.CopyGrants;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Batch;
@@ -39,6 +40,7 @@ final class Dispatcher {
   private final Borrower borrower;
   private final Writer writer;
   private final Evictor evictor;
+  private final CopyGrants copyGrants;
   private final Committer committer;
   private final List<KeyState> toCommit = new ArrayList<>();
 
@@ -53,7 +55,9 @@ final class Dispatcher {
       Borrower borrower,
       Writer writer,
       Committer committer,
-      Evictor evictor) {
+      Evictor evictor,
+      CopyGrants copyGrants) {
+    this.copyGrants = copyGrants;
     this.evictor = evictor;
     this.context = context;
     this.hints = hints;
@@ -178,6 +182,9 @@ final class Dispatcher {
   private void advance(KeyState state) {
     if (state.queue.hasReads()) {
       answerReads(state);
+    }
+    if (state.hold() == Hold.SHARED && (state.queue.first() != null || state.heir() != null)) {
+      copyGrants.revoke(state);
     }
     runQueue(state);
     if (state.hold() == Hold.RESERVED && state.queue.size() > 1) {

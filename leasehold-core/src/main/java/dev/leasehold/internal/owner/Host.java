@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.cluster.Peers;
+import dev.leasehold.internal.copy.CopyGrants;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Committer;
@@ -49,6 +50,7 @@ public final class Host implements Directory.Listener {
   public final Mover mover;
   public final Evictor evictor;
   public final ColdKeys coldKeys;
+  public final CopyGrants copyGrants;
   public final Inspector inspector;
 
   private final Context context;
@@ -77,7 +79,8 @@ public final class Host implements Directory.Listener {
     mover = new Mover(context, keys, agenda, ownership);
     evictor = new Evictor(context, keys, ownership);
     coldKeys = new ColdKeys(context, keys, ownership, hints);
-    inspector = new Inspector(context, keys, agenda, ownership);
+    copyGrants = new CopyGrants(context, keys, agenda);
+    inspector = new Inspector(context, keys, agenda, ownership, copyGrants);
     procedures = new Procedures(context.settings.procedures(), keys);
     Committer committer = new Committer(context, keys, agenda, jobs, ownership, budgets);
     Writer writer = new Writer(context, keys, agenda, jobs, procedures, committer, sideThread);
@@ -93,7 +96,8 @@ public final class Host implements Directory.Listener {
             new Borrower(jobs, loans),
             writer,
             committer,
-            evictor);
+            evictor,
+            copyGrants);
     agenda.onRest(evictor::rested);
     agenda.onTimeout(this::timeOut);
   }
@@ -122,7 +126,13 @@ public final class Host implements Directory.Listener {
     if (result == null && entry != null) {
       account(from, forward, entry, local, nowNanos);
       Value value = ask == Ask.Plain.READ ? entry.peek(context.env.clock()) : null;
-      result = value == null ? null : new Result.Found(value);
+      if (value != null) {
+        context.respond(from, forward.call(), new Result.Found(value));
+        if (!local) {
+          copyGrants.read(from, forward.key(), entry);
+        }
+        return;
+      }
     }
     if (result == Result.Plain.NO_PROCEDURE && entry != null && !local) {
       mover.lacksProcedure(entry, from, forward, nowNanos);
@@ -243,7 +253,7 @@ public final class Host implements Directory.Listener {
 
   @Override
   public void recalled(Key key, long epoch) {
-    ownership.recalled(key, epoch, Reason.RECALLED);
+    copyGrants.whenUnshared(key, () -> ownership.recalled(key, epoch, Reason.RECALLED));
   }
 
   @Override
@@ -269,6 +279,7 @@ public final class Host implements Directory.Listener {
 
   private void timeOut(KeyState state, long nowNanos) {
     dispatcher.timeOut(state, nowNanos);
+    copyGrants.timeOut(state, nowNanos);
     lender.timeOut(state, nowNanos);
     if (state.phase() != Phase.GONE) {
       mover.timeOut(state, nowNanos);

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.owner;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.copy.CopyGrants;
 import dev.leasehold.internal.inspect.Departure;
 import dev.leasehold.internal.inspect.Holding;
 import dev.leasehold.internal.inspect.InspectMessages.Describe;
@@ -49,12 +50,15 @@ public final class Inspector {
   private final OwnedKeys owned;
   private final Agenda agenda;
   private final Ownership ownership;
+  private final CopyGrants copyGrants;
   private final Queue<Consumer<Message>> watchers = new ArrayDeque<>();
   private final Map<Long, Call> storeCalls = new LinkedHashMap<>();
   private final Timer samplerTimer = Timer.of(this::sample);
   private @Nullable HotKeySampler sampler;
 
-  Inspector(Context context, OwnedKeys owned, Agenda agenda, Ownership ownership) {
+  Inspector(
+      Context context, OwnedKeys owned, Agenda agenda, Ownership ownership, CopyGrants copyGrants) {
+    this.copyGrants = copyGrants;
     this.context = context;
     this.owned = owned;
     this.agenda = agenda;
@@ -69,10 +73,7 @@ public final class Inspector {
     } else if (body instanceof Explain explain) {
       reply.accept(explain(explain.key()));
     } else if (body instanceof Evict evict) {
-      if (member() != 0 && member() == evict.member()) {
-        ownership.recalled(evict.key(), evict.epoch(), Departure.Reason.EVICTED);
-      }
-      reply.accept(explain(evict.key()));
+      copyGrants.whenUnshared(evict.key(), () -> evict(evict, reply));
     } else if (body instanceof Watch) {
       watch(reply);
     } else if (body instanceof ReadKey read) {
@@ -88,6 +89,13 @@ public final class Inspector {
                   .findReceipt(
                       find.key(), find.id(), found -> done.accept(new ReceiptFound(found))));
     }
+  }
+
+  private void evict(Evict evict, Consumer<Message> reply) {
+    if (member() != 0 && member() == evict.member()) {
+      ownership.recalled(evict.key(), evict.epoch(), Departure.Reason.EVICTED);
+    }
+    reply.accept(explain(evict.key()));
   }
 
   void called(Key key, boolean local) {
@@ -183,7 +191,8 @@ public final class Inspector {
     return switch (state.hold()) {
       case LENT -> Holding.State.LENT;
       case RESERVED -> Holding.State.RESERVED;
-      case FREE, COMPUTING -> state.heir() == null ? Holding.State.SERVING : Holding.State.MOVING;
+      case FREE, COMPUTING, SHARED ->
+          state.heir() == null ? Holding.State.SERVING : Holding.State.MOVING;
     };
   }
 }

@@ -14,6 +14,9 @@ public final class Timing {
   /** How long an owner shows a key's old value after it first sent a commit for it. */
   public static final int SHOW_OLD_VALUE_MILLIS = 50;
 
+  /** The longest lease on a read copy, and so the most that a dead reader costs a writer. */
+  public static final long COPY_LEASE_NANOS = 200 * MILLISECOND_NANOS;
+
   private Timing() {}
 
   /** Returns a time on this clock within which {@code nanos} cannot have passed on any other. */

@@ -1,9 +1,13 @@
 package dev.leasehold.internal.runtime;
 
+import dev.leasehold.internal.copy.CopyMessages;
+
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.cluster.Peer;
+import dev.leasehold.internal.copy.Copies;
+import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.internal.inspect.InspectMessages;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.CoordinatorMessages;
@@ -38,9 +42,11 @@ import org.jspecify.annotations.Nullable;
 public final class Engine implements Actor {
   /** Reads every message that an engine or its lease keeper can get. */
   public static final Message.Reader READER =
-      PeerMessage.READER.or(
-          Envelopes.reader(
-              ShardMessages.READER.or(CoordinatorMessages.READER).or(InspectMessages.READER)));
+      PeerMessage.READER
+          .or(CopyMessages.READER)
+          .or(
+              Envelopes.reader(
+                  ShardMessages.READER.or(CoordinatorMessages.READER).or(InspectMessages.READER)));
 
   /** Bounds a turn, so that local calls cannot keep the sockets waiting. */
   private static final int MAX_ROUNDS = 16;
@@ -48,6 +54,7 @@ public final class Engine implements Actor {
   final Context context;
   final Router router;
   private final Host host;
+  private final Copies copies;
 
   /** The calls that do not end with an incarnation: the store's, and look-ups. */
   private final Rpc lastingRpc;
@@ -61,6 +68,7 @@ public final class Engine implements Actor {
     this.context = context;
     router = new Router(context, keys, callersKeepUp);
     host = router.host;
+    copies = new Copies(context, keys);
     lastingRpc = Rpc.yielding(context.env);
   }
 
@@ -80,6 +88,8 @@ public final class Engine implements Actor {
       } else {
         handle(peerMessage, nowNanos);
       }
+    } else if (message instanceof CopyMessage copyMessage) {
+      handle(from, copyMessage);
     } else if (message instanceof Request request) {
       host.inspector.receive(from, request);
     } else {
@@ -88,6 +98,20 @@ public final class Engine implements Actor {
       if (directory != null && !directory.rpc.receive(from, message)) {
         directory.client.receive(from, message);
       }
+    }
+  }
+
+  private void handle(Address from, CopyMessage message) {
+    if (message instanceof CopyMessage.Renew renew) {
+      host.copyGrants.renew(from, renew, host.member() != 0);
+    } else if (message instanceof CopyMessage.Renewed renewed) {
+      copies.renewed(from, renewed);
+    } else if (message instanceof CopyMessage.Invite invite) {
+      copies.invited(from, invite);
+    } else if (message instanceof CopyMessage.Revoke revoke) {
+      copies.revoke(from, revoke);
+    } else if (message instanceof CopyMessage.Revoked revoked) {
+      host.copyGrants.revoked(from, revoked);
     }
   }
 
@@ -176,5 +200,7 @@ public final class Engine implements Actor {
     }
     context.become(null);
     host.ownership.dropAll();
+    host.copyGrants.droppedAll();
+    copies.dropAll();
   }
 }

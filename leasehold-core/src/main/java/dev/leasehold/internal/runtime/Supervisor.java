@@ -146,7 +146,8 @@ final class Supervisor implements Actor {
     Runnable dropKeys =
         () -> {
           engine.left();
-          drain(() -> true, 0, done);
+          // The keys are free once the coordinator hears that this member has left.
+          drain(() -> engine.context.now() >= keys.copiesUntilNanos, Tuning.LEAVING_NANOS, done);
         };
     drain(
         calls::areAllAnswered,

@@ -27,7 +27,8 @@ public final class TestEnv implements Env, Clock {
             List.of(),
             Runnable::run,
             Runnable::run,
-            Observer.NONE);
+            Observer.NONE,
+            MemberSettings.READS_BEFORE_COPIES);
     return new Context(this, settings, new Counters());
   }
 

@@ -1,7 +1,11 @@
 package dev.leasehold.sim;
 
+import dev.leasehold.internal.copy.CopyMessages;
+
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.internal.lease.CoordinatorMessages;
+import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.wire.Message;
@@ -26,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Servers and members on one network, with the checks that watch them. */
 final class Cluster implements AutoCloseable {
   private static final Message.Reader READER =
-      Envelopes.reader(CoordinatorMessages.READER.or(ShardRole.READER).or(PeerMessage.READER));
+      Envelopes.reader(
+          CoordinatorMessages.READER
+              .or(ShardRole.READER)
+              .or(PeerMessage.READER)
+              .or(CopyMessages.READER));
 
   final World world;
   final Mix mix;
@@ -40,12 +48,19 @@ final class Cluster implements AutoCloseable {
   /** How often each thing of note has happened, to show that runs reach it. */
   final Map<String, Long> counts = new TreeMap<>();
 
+  /** A random run is too short for the usual number, so half of them ask for few. */
+  final int readsBeforeCopies;
+
   private int requests;
 
   Cluster(World world, Mix mix) {
     this.world = world;
     this.mix = mix;
     requests = mix.bulky() ? Trails.FIRST_BULKY_REQUEST : 0;
+    readsBeforeCopies =
+        !mix.calls().isEmpty() && world.chance(0.5)
+            ? world.random().nextInt(1, 4)
+            : MemberSettings.READS_BEFORE_COPIES;
     network = new Network(world, READER);
     servers = new Servers(world, network, mix);
     history = new History(world, servers.durable);

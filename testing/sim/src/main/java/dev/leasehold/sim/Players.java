@@ -4,6 +4,7 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules;
@@ -134,7 +135,11 @@ final class Players {
   /** Reads from the heap just after an answer, which is when a stale value would show. */
   private void echo(Request request) {
     int key = world.chance(0.7) ? world.pick(request.keys()) : world.random().nextInt(mix.keys());
-    for (Service server : cluster.serversOf(key)) {
+    // Any member may have a copy. Only a write is echoed at all of them, so that the echoes stay
+    // few.
+    boolean copied =
+        cluster.readsBeforeCopies < MemberSettings.READS_BEFORE_COPIES && request.kind().writes();
+    for (Service server : copied ? cluster.services : cluster.serversOf(key)) {
       sessions++;
       server.call(cluster.request(Kind.GET, Temper.WILLING, key), null, answer -> sessions--);
     }

@@ -7,6 +7,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.Security;
 import dev.leasehold.Stats;
+import dev.leasehold.TableKey;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
@@ -79,7 +80,8 @@ final class Service implements Observer {
             oldBuild ? List.of() : List.copyOf(Rules.ALL),
             Mishaps::spare,
             run -> world.after(world.between(1, 30 * MILLISECOND), run),
-            this);
+            this,
+            cluster.readsBeforeCopies);
     assembly =
         new Assembly(
             engine,
@@ -185,6 +187,12 @@ final class Service implements Observer {
     if (waiting.contains(call)) {
       call.watchDeadline();
     }
+  }
+
+  /** Reads a key as mere load. It takes no request number, since high ones make bulky values. */
+  void readUnrecorded(int key) {
+    TableKey<int[]> named = Request.open(leasehold(), key);
+    when(named.table().async().get(named.key()), value -> {});
   }
 
   void hangEngine(long nanos) {

@@ -64,11 +64,11 @@ class MovesTest {
   @Test
   void hotKeysSpreadOverTheMembersThatUseThem() {
     for (int second = 0; second < 9; second++) {
-      readHotKeysForASecond();
+      useHotKeysForASecond();
     }
     long[] before = served();
     long movesBefore = moves();
-    readHotKeysForASecond();
+    useHotKeysForASecond();
     long[] served = served();
     Arrays.setAll(served, member -> served[member] - before[member]);
 
@@ -107,7 +107,7 @@ class MovesTest {
   void theOnlyHotKeyStaysThroughPausesInItsTraffic() {
     for (int spell = 0; spell < 6; spell++) {
       for (int i = 0; i < 6_500; i++) {
-        start(i % MEMBERS, Kind.GET, 0);
+        use(i % MEMBERS, 0, i % 51 == 0);
         world.runFor(170 * MICROSECOND);
       }
       world.runFor(SECOND);
@@ -115,12 +115,23 @@ class MovesTest {
     assertThat(moves()).isZero();
   }
 
-  /** Reads 10,000 times, with the keys' shares falling as one over their rank. */
-  private void readHotKeysForASecond() {
+  /**
+   * Calls 10,000 times, with the keys' shares falling as one over their rank. Some calls write, or
+   * the keys would get copies.
+   */
+  private void useHotKeysForASecond() {
     for (int i = 0; i < 10_000; i++) {
       int key = (int) Math.pow(KEYS + 1, world.random().nextDouble()) - 1;
-      start(world.random().nextInt(MEMBERS), Kind.GET, key);
+      use(world.random().nextInt(MEMBERS), key, i % 11 == 0);
       world.runFor(100 * MICROSECOND);
+    }
+  }
+
+  private void use(int member, int key, boolean writes) {
+    if (writes) {
+      start(member, Kind.PUT, key);
+    } else {
+      cluster.services.get(member).readUnrecorded(key);
     }
   }
 

@@ -1,0 +1,154 @@
+package dev.leasehold.internal.copy;
+
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Key;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What owners and readers say about copies. A member of release 0.3.0 is sent none of it. */
+public sealed interface CopyMessage extends Message {
+  @Override
+  default @Nullable Message at(Level level) {
+    return level.has(Level.V0_4) ? this : null;
+  }
+
+  /** Tells a member that has just read a key that its owner would grant a copy. */
+  record Invite(long owner, Key key) implements CopyMessage {
+    static final int TAG = 25;
+
+    @Override
+    public int tag() {
+      return TAG;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Wire.putNumber(out, owner);
+      Encodings.putKey(out, key);
+    }
+  }
+
+  /** A key, and the version of it that a reader has; -1 if it has none. */
+  record Held(Key key, long version) {}
+
+  /**
+   * Asks for leases on copies.
+   *
+   * @param gatherer the owner at which the reader would rather renew all of its copies
+   */
+  record Renew(long number, long owner, Member gatherer, List<Held> copies) implements CopyMessage {
+    static final int TAG = 26;
+
+    @Override
+    public int tag() {
+      return TAG;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Wire.putNumber(out.writeLong(number), owner);
+      Member.put(out, gatherer);
+      Wire.putList(
+          out,
+          copies,
+          (to, held) -> {
+            Encodings.putKey(to, held.key);
+            to.writeLong(held.version);
+          });
+    }
+  }
+
+  /** The answer about one copy. Only a {@link Kind#CHANGED} one has a version and a value. */
+  record Grant(Kind kind, long version, Value value) {
+    static final Grant SAME = new Grant(Kind.SAME, 0, Value.ABSENT);
+    static final Grant LATER = new Grant(Kind.LATER, 0, Value.ABSENT);
+    static final Grant NEVER = new Grant(Kind.NEVER, 0, Value.ABSENT);
+
+    private static final List<Kind> KINDS = List.of(Kind.values());
+
+    /** The first two grant a lease. The ordinals are sent. */
+    public enum Kind {
+      SAME,
+      CHANGED,
+      /** The key is busy. */
+      LATER,
+      /** The key is elsewhere, or is written too often. */
+      NEVER
+    }
+
+    static void put(ByteBuf out, Grant grant) {
+      out.writeByte(grant.kind.ordinal());
+      if (grant.kind == Kind.CHANGED) {
+        Value.put(out.writeLong(grant.version), grant.value);
+      }
+    }
+
+    static Grant get(ByteBuf in) {
+      return switch (Wire.getEnum(in, KINDS)) {
+        case SAME -> SAME;
+        case CHANGED -> new Grant(Kind.CHANGED, in.readLong(), Value.get(in));
+        case LATER -> LATER;
+        case NEVER -> NEVER;
+      };
+    }
+  }
+
+  /**
+   * Answers a {@link Renew}, copy by copy. Each lease counts from when that was sent.
+   *
+   * @param gathers whether the owner has room for more keys that have copies
+   */
+  record Renewed(long number, long leaseMillis, boolean gathers, List<Grant> grants)
+      implements CopyMessage {
+    static final int TAG = 27;
+
+    @Override
+    public int tag() {
+      return TAG;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Wire.putNumber(out.writeLong(number), leaseMillis);
+      Wire.putList(out.writeBoolean(gathers), grants, Grant::put);
+    }
+  }
+
+  /** Ends the reader's lease on a copy, and any that is on its way to it. */
+  record Revoke(Key key, long number) implements CopyMessage {
+    static final int TAG = 28;
+
+    @Override
+    public int tag() {
+      return TAG;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      out.writeLong(number);
+    }
+  }
+
+  /** Answers a {@link Revoke}. */
+  record Revoked(Key key, long number) implements CopyMessage {
+    static final int TAG = 29;
+
+    @Override
+    public int tag() {
+      return TAG;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      out.writeLong(number);
+    }
+  }
+}
