@@ -1,21 +1,20 @@
 package dev.leasehold.internal.copy;
 
-import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.internal.protocol.Member;
-import dev.leasehold.internal.wire.Message;
-import dev.leasehold.internal.wire.Wire;
-
+import dev.leasehold.internal.copy.CopyMessage.Grant;
+import dev.leasehold.internal.copy.CopyMessage.Held;
 import dev.leasehold.internal.copy.CopyMessage.Invite;
 import dev.leasehold.internal.copy.CopyMessage.Renew;
 import dev.leasehold.internal.copy.CopyMessage.Renewed;
 import dev.leasehold.internal.copy.CopyMessage.Revoke;
 import dev.leasehold.internal.copy.CopyMessage.Revoked;
-import dev.leasehold.internal.copy.CopyMessage.Held;
-import dev.leasehold.internal.copy.CopyMessage.Grant;
+import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
 
 /** Reads each {@link CopyMessage}. */
 public final class CopyMessages {
- public static final  Message.Reader READER =
+  public static final Message.Reader READER =
       (tag, in) ->
           switch (tag) {
             case Invite.TAG -> new Invite(Wire.getNumber(in), Encodings.getKey(in));
@@ -36,5 +35,5 @@ public final class CopyMessages {
             default -> null;
           };
 
-private CopyMessages() {}
+  private CopyMessages() {}
 }

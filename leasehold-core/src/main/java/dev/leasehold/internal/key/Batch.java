@@ -28,6 +28,9 @@ public final class Batch {
   @Nullable Call call;
   long sentNanos;
 
+  /** Whether it also claims its owned key. */
+  boolean claims;
+
   /** What it holds besides the owned key's value. */
   private long bytes;
 

@@ -63,14 +63,16 @@ public final class Committer {
 
   private void send(Batch batch, @Nullable KeyState state) {
     List<Commit.Write> writes = new ArrayList<>(batch.loans.size() + 1);
+    // A lender that gives up reloads its key, and may show this commit before we hear of it.
+    boolean showsOld = batch.loans.isEmpty() && !batch.claims;
     Value value = state == null ? Value.ABSENT : state.draft().value;
     if (state != null) {
       Entry entry = state.entry;
-      writes.add(seal(state.draft(), entry.epoch, entry.version, entry.committed()));
-      if (batch.loans.isEmpty()) {
+      Commit.Write own = seal(state.draft(), entry.epoch, entry.version, entry.committed());
+      writes.add(batch.claims ? own.claiming() : own);
+      if (showsOld) {
         entry.showBriefly(context.env.clock());
       } else {
-        // A lender that gives up reloads its key, and may show this commit before we hear of it.
         entry.hide();
       }
     }
@@ -79,7 +81,7 @@ public final class Committer {
       writes.add(
           seal(borrowed.draft(), borrowed.loan().epoch(), row.version(), Value.of(row.value())));
     }
-    int showOldMillis = batch.loans.isEmpty() ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
+    int showOldMillis = showsOld ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
     Commit commit = new Commit(context.self().id(), context.nextNumber(), showOldMillis, writes);
     context.count(Counters.Counter.COMMITS);
     batch.sentNanos = context.now();

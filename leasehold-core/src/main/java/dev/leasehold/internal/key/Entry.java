@@ -119,6 +119,11 @@ public final class Entry {
     window = standsIn ? SHUT : OPEN;
   }
 
+  /** Takes a value that may be out of date. It is hidden, as it has been from the start. */
+  void keepHidden(Value presumed) {
+    value = presumed;
+  }
+
   /** Limits how long the old value shows. It is called before a commit is first sent. */
   public void showBriefly(Clock clock) {
     if (!standsIn) {

@@ -120,6 +120,15 @@ public final class KeyState extends Timer {
     make(Transition.CLAIMED);
   }
 
+  /**
+   * Opens a batch at once, so that the key does nothing that needs a clean state until it lands.
+   */
+  void presumed() {
+    taking = null;
+    make(Transition.PRESUMED);
+    openBatch().claims = true;
+  }
+
   // Holds.
 
   /** Returns when the reservation lapses. */

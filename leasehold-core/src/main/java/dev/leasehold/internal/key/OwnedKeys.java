@@ -77,18 +77,28 @@ public final class OwnedKeys {
     }
   }
 
-  /** Starts serving a key that has just been claimed. */
-  void load(KeyState state, Row row) {
+  /**
+   * Starts serving a key that has been granted. Its row is shown only if it is known to be current.
+   */
+  void load(KeyState state, Row row, boolean current) {
     Entry entry = state.entry;
     if (!entry.standsIn) {
       observer.serving(entry.member(), state.key, entry.epoch);
     }
     counters.add(Counter.OWNED_KEYS, 1);
-    publish(state, row);
-    state.table.saw(entry.committed());
+    entry.ledger = row.ledger();
+    entry.version = row.version();
+    Value value = Value.of(row.value());
+    if (current) {
+      entry.publish(value);
+    } else {
+      entry.keepHidden(value);
+    }
+    weigh(state);
+    state.table.saw(value);
   }
 
-  /** Takes up a row that the store or a borrower has sent. */
+  /** Takes up the row that a borrower has committed. */
   public void publish(KeyState state, Row row) {
     state.entry.ledger = row.ledger();
     publish(state, row.version(), Value.of(row.value()));

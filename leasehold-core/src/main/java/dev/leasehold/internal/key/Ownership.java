@@ -71,6 +71,19 @@ public final class Ownership {
     return state;
   }
 
+  /**
+   * Starts to take a key for a write. If it is likely to be free, its row is read meanwhile, so
+   * that the write can carry the claim: two synced rounds in place of three.
+   */
+  public void takeToWrite(Key key) {
+    KeyState state = take(key, null);
+    int bytes = state.table.likelyBytes();
+    if (state.table.granted.isLikely() && !Budgets.isLarge(bytes)) {
+      Taking taking = taking(state);
+      taking.read = context.store().read(key, reading -> taking.reading = reading);
+    }
+  }
+
   public void offered(PeerMessage.Offer offer) {
     Entry entry = keys.get(offer.key());
     if (entry != null && entry.epoch != 0) {
@@ -129,7 +142,19 @@ public final class Ownership {
       granted = begin(state.key);
     }
     granted.claim(placement.epoch(), true);
-    claimWithinBudget(granted);
+    Taking taking = taking(granted);
+    Store.Reading reading = taking.reading;
+    cancel(taking.read);
+    taking.read = null;
+    taking.reading = null;
+    if (reading != null && reading.claimable() && granted.queue.first() != null) {
+      context.count(Counters.Counter.CLAIMS);
+      keys.load(granted, withLedger(reading.row(), reading.horizonMillis()), false);
+      granted.presumed();
+      agenda.wake(granted);
+    } else {
+      claimWithinBudget(granted);
+    }
   }
 
   private void claimWithinBudget(KeyState state) {
@@ -167,12 +192,15 @@ public final class Ownership {
       }
       return;
     }
-    if (row.ledger().length == 0) {
-      row = new Row(row.version(), 0, Ledger.blank(claim.horizonMillis()), row.value());
-    }
-    keys.load(state, row);
+    keys.load(state, withLedger(row, claim.horizonMillis()), true);
     state.claimed(!entry.standsIn);
     agenda.wake(state);
+  }
+
+  private static Row withLedger(Row row, long horizonMillis) {
+    return row.ledger().length > 0
+        ? row
+        : new Row(row.version(), 0, Ledger.blank(horizonMillis), row.value());
   }
 
   private void endClaim(Taking taking) {
@@ -281,6 +309,7 @@ public final class Ownership {
     if (taking != null) {
       silentOwners.remove(state);
       cancel(taking.acquire);
+      cancel(taking.read);
       cancel(taking.claim);
       endClaim(taking);
     }

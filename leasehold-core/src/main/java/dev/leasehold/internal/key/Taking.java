@@ -2,6 +2,7 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Call;
+import dev.leasehold.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /** The requests with which a member is taking a key. */
@@ -16,6 +17,11 @@ public final class Taking {
   long acquiredNanos;
   @Nullable Call claim;
   long claimedNanos;
+
+  /** A read of the row beside the acquire, for a write that will carry its own claim. */
+  @Nullable Call read;
+
+  Store.@Nullable Reading reading;
 
   /** What the claim has taken of the budget for loads. */
   long claimBytes;

@@ -18,6 +18,9 @@ public enum Transition {
   OUTBID(Phase.CLAIMING, Phase.ACQUIRING, Hold.FREE, null),
   CLAIMED(Phase.CLAIMING, Phase.SERVING, Hold.FREE, null),
 
+  /** The row was read beside the grant. Nothing is shown or lent until a commit has claimed it. */
+  PRESUMED(Phase.CLAIMING, Phase.SERVING, Hold.FREE, null),
+
   RESERVE(Phase.SERVING, null, Hold.FREE, Hold.RESERVED),
   END_RESERVATION(Phase.SERVING, null, Hold.RESERVED, Hold.FREE),
   LEND(Phase.SERVING, null, Hold.FREE, Hold.LENT),

@@ -150,7 +150,11 @@ public final class Host implements Directory.Listener {
     }
     if (entry == null && !job.borrowsAll()) {
       coldKeys.usedAgain(forward.key(), table);
-      ownership.take(forward.key(), null);
+      if (ask instanceof Ask.Write || ask == Ask.Plain.RESERVE) {
+        ownership.takeToWrite(forward.key());
+      } else {
+        ownership.take(forward.key(), null);
+      }
     }
     dispatcher.submit(job);
   }

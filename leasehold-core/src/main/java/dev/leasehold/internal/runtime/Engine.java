@@ -1,13 +1,12 @@
 package dev.leasehold.internal.runtime;
 
-import dev.leasehold.internal.copy.CopyMessages;
-
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.copy.Copies;
 import dev.leasehold.internal.copy.CopyMessage;
+import dev.leasehold.internal.copy.CopyMessages;
 import dev.leasehold.internal.inspect.InspectMessages;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.CoordinatorMessages;

@@ -52,7 +52,7 @@ class KeyStateTest {
   }
 
   private void load(KeyState state) {
-    keys.load(state, new Row(1, 0, Ledger.blank(0), new byte[1]));
+    keys.load(state, new Row(1, 0, Ledger.blank(0), new byte[1]), true);
     state.claimed(true);
   }
 

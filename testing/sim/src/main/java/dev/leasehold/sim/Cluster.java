@@ -1,9 +1,7 @@
 package dev.leasehold.sim;
 
-import dev.leasehold.internal.copy.CopyMessages;
-
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.copy.CopyMessage;
+import dev.leasehold.internal.copy.CopyMessages;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.peer.PeerMessage;
