@@ -78,6 +78,15 @@ public interface AsyncTable<V> {
     return apply(key, command, argument, null);
   }
 
+  /** See {@link Table#putAll}. Until it completes, its puts are in no order with other writes. */
+  CompletableFuture<Void> putAll(Map<String, ? extends V> values);
+
+  /** See {@link Table#scan}. */
+  CompletableFuture<Page<Page.Item<V>>> scan(String prefix, @Nullable String after, int limit);
+
+  /** See {@link Table#keys}. */
+  CompletableFuture<Page<String>> keys(String prefix, @Nullable String after, int limit);
+
   /** See {@link Table#prefer}. */
   CompletableFuture<Void> prefer(String key);
 

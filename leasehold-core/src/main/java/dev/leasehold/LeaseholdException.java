@@ -10,6 +10,7 @@ public abstract sealed class LeaseholdException extends RuntimeException
         UpdateFailedException,
         AlreadyAppliedException,
         RequestIdReusedException,
+        PartlyAppliedException,
         CodecException {
   private static final long serialVersionUID = 1;
 

@@ -56,6 +56,16 @@ public interface Table<V> {
     put(key, value, null);
   }
 
+  /**
+   * Sets any number of keys, at a pace that the cluster sustains, and repeats a put that overload
+   * or a fault holds up. It is no transaction: the keys are written one by one, in any order, each
+   * at most once. It takes as long as it needs, and gives up when one put has failed for five
+   * timeouts.
+   *
+   * @throws PartlyAppliedException naming each key that was not written; all others were
+   */
+  void putAll(Map<String, ? extends V> values);
+
   /** Sets the key's value if it has none, and returns whether it did. */
   boolean putIfAbsent(String key, V value, @Nullable RequestId id);
 
@@ -122,6 +132,21 @@ public interface Table<V> {
   default <A, R> R apply(String key, Command<V, A, R> command, A argument) {
     return apply(key, command, argument, null);
   }
+
+  /**
+   * Reads a page of the keys that have a value, from the store, without owning or evicting any. The
+   * order is the store's own. From the first page to the last, a key that exists throughout comes
+   * exactly once. Each value is committed, and no older than this call; a page is not one snapshot.
+   *
+   * @param prefix what the keys start with; empty for the whole table
+   * @param after null for the first page, and then the last one's {@link Page#next}
+   * @param limit the most keys in the page, from 1 to 10,000. Large values make pages shorter.
+   * @throws NotAppliedException if no answer came in time; ask for the same page again
+   */
+  Page<Page.Item<V>> scan(String prefix, @Nullable String after, int limit);
+
+  /** As {@link #scan}, without the values. */
+  Page<String> keys(String prefix, @Nullable String after, int limit);
 
   /** A hint for a login: moves the key to this process, and returns once it is read from here. */
   void prefer(String key);

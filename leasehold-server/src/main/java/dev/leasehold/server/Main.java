@@ -1,11 +1,16 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Release;
 import dev.leasehold.server.inspect.EvictCommand;
 import dev.leasehold.server.inspect.ExplainCommand;
+import dev.leasehold.server.inspect.ExportCommand;
 import dev.leasehold.server.inspect.GetCommand;
 import dev.leasehold.server.inspect.HotKeysCommand;
+import dev.leasehold.server.inspect.ImportCommand;
+import dev.leasehold.server.inspect.KeysCommand;
 import dev.leasehold.server.inspect.MembersCommand;
+import dev.leasehold.server.inspect.RepairCommand;
 import dev.leasehold.server.inspect.RequestCommand;
 import dev.leasehold.server.inspect.StatusCommand;
 import dev.leasehold.server.inspect.Terminal;
@@ -19,6 +24,7 @@ import picocli.CommandLine;
 /** The servers' command line. */
 @CommandLine.Command(
     name = "leasehold",
+    version = "Leasehold " + Release.NAME,
     description = "Sets up, runs and inspects a Leasehold cluster's servers.",
     subcommands = {
       InitCommand.class,
@@ -30,6 +36,12 @@ import picocli.CommandLine;
       RequestCommand.class,
       HotKeysCommand.class,
       EvictCommand.class,
+      KeysCommand.class,
+      RepairCommand.Put.class,
+      RepairCommand.Delete.class,
+      RepairCommand.Erase.class,
+      ExportCommand.class,
+      ImportCommand.class,
       ReplaceCommand.class,
       AddShardCommand.class,
       RemoveShardCommand.class,
@@ -46,6 +58,12 @@ public final class Main {
       scope = CommandLine.ScopeType.INHERIT,
       description = "Shows this help.")
   boolean help;
+
+  @CommandLine.Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Shows the release.")
+  boolean version;
 
   private Main() {}
 

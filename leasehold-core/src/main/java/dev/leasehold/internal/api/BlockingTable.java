@@ -4,6 +4,7 @@ import dev.leasehold.AsyncTable;
 import dev.leasehold.Codec;
 import dev.leasehold.Command;
 import dev.leasehold.Owner;
+import dev.leasehold.Page;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
@@ -144,6 +145,21 @@ final class BlockingTable<V> implements Table<V> {
   @Override
   public <A, R> R apply(String key, Command<V, A, R> command, A argument, @Nullable RequestId id) {
     return gate.await(calls.invoke(command, List.of(calls.key(key)), argument, id));
+  }
+
+  @Override
+  public void putAll(Map<String, ? extends V> values) {
+    BulkPut.await(gate, calls, values);
+  }
+
+  @Override
+  public Page<Page.Item<V>> scan(String prefix, @Nullable String after, int limit) {
+    return gate.await(calls.scan(prefix, after, limit));
+  }
+
+  @Override
+  public Page<String> keys(String prefix, @Nullable String after, int limit) {
+    return gate.await(calls.keys(prefix, after, limit));
   }
 
   @Override

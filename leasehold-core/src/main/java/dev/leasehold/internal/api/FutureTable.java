@@ -4,6 +4,7 @@ import dev.leasehold.AsyncTable;
 import dev.leasehold.CodecException;
 import dev.leasehold.Command;
 import dev.leasehold.Owner;
+import dev.leasehold.Page;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Entry;
 import java.util.Collection;
@@ -116,6 +117,22 @@ final class FutureTable<V> implements AsyncTable<V> {
   public <A, R> CompletableFuture<R> apply(
       String key, Command<V, A, R> command, A argument, @Nullable RequestId id) {
     return gate.async(calls.invoke(command, List.of(calls.key(key)), argument, id));
+  }
+
+  @Override
+  public CompletableFuture<Void> putAll(Map<String, ? extends V> values) {
+    return BulkPut.async(gate, calls, values);
+  }
+
+  @Override
+  public CompletableFuture<Page<Page.Item<V>>> scan(
+      String prefix, @Nullable String after, int limit) {
+    return gate.async(calls.scan(prefix, after, limit));
+  }
+
+  @Override
+  public CompletableFuture<Page<String>> keys(String prefix, @Nullable String after, int limit) {
+    return gate.async(calls.keys(prefix, after, limit));
   }
 
   @Override

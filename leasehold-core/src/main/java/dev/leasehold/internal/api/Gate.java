@@ -46,7 +46,7 @@ public final class Gate {
   final CallsInFlight calls;
   final MemberSettings settings;
   final Env env;
-  private final long timeoutNanos;
+  final long timeoutNanos;
 
   public Gate(Env env, MemberSettings settings, CallsInFlight calls, Entrance entrance) {
     this(env, settings, calls, entrance, settings.timeoutNanos());
@@ -103,6 +103,13 @@ public final class Gate {
 
   <A> CallFuture<A, A> begin(PreparedCall<A, ?> call) {
     requireMayBlock();
+    return start(call);
+  }
+
+  /**
+   * Starts a call whose future completes on the thread that ends it, so no user code may follow.
+   */
+  <A> CallFuture<A, A> start(PreparedCall<A, ?> call) {
     return submit(call, Function.identity(), Runnable::run);
   }
 

@@ -4,12 +4,14 @@ import dev.leasehold.Cell;
 import dev.leasehold.Codec;
 import dev.leasehold.Limits;
 import dev.leasehold.Owner;
+import dev.leasehold.Page;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.call.Change;
 import dev.leasehold.internal.call.LocateCall;
 import dev.leasehold.internal.call.PlaceCall;
 import dev.leasehold.internal.call.ReadCall;
+import dev.leasehold.internal.call.ScanCall;
 import dev.leasehold.internal.call.WriteCall;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.peer.Puts;
@@ -19,6 +21,7 @@ import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Scan;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -133,6 +136,66 @@ final class TableCalls<V> {
     return write(
         Change.running(keys, codec, stamp, signature, encoded, Logic.of(procedure, encoded)),
         result -> result.decode(procedure.result()));
+  }
+
+  PreparedCall<Scan.Page, Page<Page.Item<V>>> scan(
+      String prefix, @Nullable String after, int limit) {
+    return page(
+        prefix, after, limit, true, item -> new Scanned<>(item.name(), item.row().value(), codec));
+  }
+
+  PreparedCall<Scan.Page, Page<String>> keys(String prefix, @Nullable String after, int limit) {
+    return page(prefix, after, limit, false, Scan.Item::name);
+  }
+
+  private <T> PreparedCall<Scan.Page, Page<T>> page(
+      String prefix,
+      @Nullable String after,
+      int limit,
+      boolean values,
+      Function<Scan.Item, T> shown) {
+    Scan scan =
+        new Scan(
+            table.name,
+            prefix.isEmpty() ? prefix : Text.check("A prefix", prefix, Limits.MAX_KEY_BYTES),
+            after == null
+                ? null
+                : Text.check("The key to go on after", after, Limits.MAX_KEY_BYTES),
+            limit,
+            values);
+    return new PreparedCall<>(
+        (router, done) -> new ScanCall(router, scan, done),
+        page -> new Page<>(page.items().stream().map(shown).toList(), page.next()),
+        0,
+        null);
+  }
+
+  /** Holds bytes until it is asked, so that one bad value spoils no page. */
+  private static final class Scanned<V> implements Page.Item<V> {
+    private final String key;
+    private final byte[] bytes;
+    private final Codec<V> codec;
+
+    Scanned(String key, byte[] bytes, Codec<V> codec) {
+      this.key = key;
+      this.bytes = bytes;
+      this.codec = codec;
+    }
+
+    @Override
+    public String key() {
+      return key;
+    }
+
+    @Override
+    public V value() {
+      return Value.of(bytes).decode(codec);
+    }
+
+    @Override
+    public String toString() {
+      return key;
+    }
   }
 
   PreparedCall<Value, Void> place(String name, boolean here) {

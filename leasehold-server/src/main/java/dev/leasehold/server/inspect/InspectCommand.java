@@ -3,13 +3,12 @@ package dev.leasehold.server.inspect;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.leasehold.server.ConfigOption;
 import dev.leasehold.server.config.ClusterFile;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -19,12 +18,7 @@ import picocli.CommandLine.Spec;
 abstract class InspectCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(
-      names = "--config",
-      paramLabel = "FILE",
-      defaultValue = "${env:LEASEHOLD_CONFIG}",
-      description = "The cluster file. Default: LEASEHOLD_CONFIG, or else that of 'cluster up'.")
-  @Nullable Path config;
+  @Mixin ConfigOption config;
 
   @Option(names = "--json", description = "Prints the answer as JSON.")
   boolean json;
@@ -33,8 +27,7 @@ abstract class InspectCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    ClusterFile cluster =
-        ClusterFile.read(config == null || config.toString().isEmpty() ? trialCluster() : config);
+    ClusterFile cluster = config.read();
     Report report;
     try (Calls calls = new Calls(cluster)) {
       report = ask(new Inquiry(cluster, calls));
@@ -58,19 +51,5 @@ abstract class InspectCommand implements Callable<Integer> {
     }
     out.flush();
     return report.exitStatus();
-  }
-
-  private static Path trialCluster() {
-    Path file =
-        Path.of(
-            System.getProperty("leasehold.home", ".leasehold"),
-            "cluster",
-            "data",
-            "cluster.properties");
-    if (!Files.exists(file)) {
-      throw new IllegalArgumentException(
-          "Which cluster? Name its file with --config or LEASEHOLD_CONFIG, or start one with './leasehold cluster up'");
-    }
-    return file;
   }
 }

@@ -19,12 +19,17 @@ final class Names {
           "'" + text + "' is not a key; write TABLE/KEY, such as inventory/ada");
     }
     return new Key(
-        Text.check(
-            "The table's name, before the slash,",
-            typed(text.substring(0, slash)),
-            Limits.MAX_NAME_BYTES),
-        Text.check(
-            "The key, after the slash,", typed(text.substring(slash + 1)), Limits.MAX_KEY_BYTES));
+        text(
+            "The table's name, before the slash,", text.substring(0, slash), Limits.MAX_NAME_BYTES),
+        text("The key, after the slash,", text.substring(slash + 1), Limits.MAX_KEY_BYTES));
+  }
+
+  static String text(String what, String argument, int maxBytes) {
+    return Text.check(what, typed(argument), maxBytes);
+  }
+
+  static String prefix(String argument) {
+    return argument.isEmpty() ? "" : text("--prefix", argument, Limits.MAX_KEY_BYTES);
   }
 
   static RequestId requestId(String text) {
@@ -39,12 +44,16 @@ final class Names {
         + (name.endsWith(" ") ? name.substring(0, name.length() - 1) + "\\u0020" : name);
   }
 
-  /** A garbled name would be taken for another one, of which the store then knows nothing. */
   private static String typed(String text) {
+    return Terminal.unescape(legible(text));
+  }
+
+  /** A garbled name would be taken for another one, and a garbled value would be stored. */
+  static String legible(String text) {
     if (text.indexOf(UNDECODABLE) >= 0) {
       throw new IllegalArgumentException(
           "An argument holds bytes that are not text in this locale. Set LC_ALL=C.UTF-8, or write such characters as escapes, like \\u00e9");
     }
-    return Terminal.unescape(text);
+    return text;
   }
 }

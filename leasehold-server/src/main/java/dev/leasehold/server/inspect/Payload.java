@@ -21,7 +21,7 @@ record Payload(int bytes, @Nullable String text, String base64) {
         : new Payload(bytes.length, asText(bytes), Base64.getEncoder().encodeToString(bytes));
   }
 
-  private static @Nullable String asText(byte[] bytes) {
+  static @Nullable String asText(byte[] bytes) {
     try {
       String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
       return text.indexOf(0) < 0 ? text : null;

@@ -1,0 +1,260 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.PartlyAppliedException;
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.callback.CallbackPool;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code putAll}. It keeps a few rounds of puts under way, whose size grows while they are
+ * quick and shrinks when they are slow, and repeats a put that overload or a fault has cost its
+ * answer.
+ */
+final class BulkPut<V> {
+  private static final int ROUNDS_AT_ONCE = 4;
+  private static final int FIRST_ROUND_KEYS = 16;
+  private static final int MOST_ROUND_KEYS = 1024;
+  private static final int MOST_ROUND_BYTES = 1 << 20;
+
+  /** A slower round has queued somewhere, and the game's calls queue behind it. */
+  private static final long QUICK_NANOS = 100 * Timing.MILLISECOND_NANOS;
+
+  private static final long PAUSE_MILLIS = 20;
+
+  /** For how many of the member's timeouts one put is repeated. */
+  private static final int PATIENCE = 5;
+
+  private final Gate gate;
+  private final TableCalls<V> calls;
+  private final Executor executor;
+  private final int keys;
+  private final Queue<Put<V>> fresh = new ArrayDeque<>();
+  private final Queue<Put<V>> again = new ArrayDeque<>();
+  private final Map<String, RuntimeException> failures = new LinkedHashMap<>();
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private int roundKeys = FIRST_ROUND_KEYS;
+  private int rounds;
+  private volatile @Nullable String stopped;
+
+  private static final class Put<V> {
+    final String key;
+    final V value;
+    long firstNanos;
+
+    /** The id of an attempt whose outcome is unknown. */
+    @Nullable RequestId id;
+
+    @Nullable RuntimeException failure;
+
+    Put(String key, V value) {
+      this.key = key;
+      this.value = value;
+    }
+  }
+
+  private BulkPut(
+      Gate gate, TableCalls<V> calls, Map<String, ? extends V> values, Executor executor) {
+    this.gate = gate;
+    this.calls = calls;
+    this.executor = executor;
+    values.forEach(
+        (key, value) ->
+            fresh.add(
+                new Put<>(
+                    calls.key(key).name(),
+                    Objects.requireNonNull(value, () -> "The value of '" + key + "' is null"))));
+    keys = fresh.size();
+  }
+
+  /** Runs it on the callbacks' threads. */
+  static <V> CompletableFuture<Void> async(
+      Gate gate, TableCalls<V> calls, Map<String, ? extends V> values) {
+    BulkPut<V> bulk =
+        new BulkPut<>(gate, calls, values, CallbackPool.forCall(gate.settings.callbacks()));
+    bulk.advance(List.of(), 0);
+    return NoWaitFuture.guard(bulk.done);
+  }
+
+  /** Runs it on the calling thread. An interrupt ends it once the puts under way have ended. */
+  static <V> void await(Gate gate, TableCalls<V> calls, Map<String, ? extends V> values) {
+    gate.requireMayBlock();
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    BulkPut<V> bulk = new BulkPut<>(gate, calls, values, tasks::add);
+    boolean interrupted = false;
+    bulk.advance(List.of(), 0);
+    while (!bulk.done.isDone()) {
+      try {
+        tasks.take().run();
+      } catch (InterruptedException e) {
+        interrupted = true;
+        bulk.stopped = "The calling thread was interrupted";
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    try {
+      bulk.done.join();
+    } catch (CompletionException e) {
+      throw (RuntimeException) Objects.requireNonNull(e.getCause());
+    }
+  }
+
+  /** Takes in a round that has ended, if there is one, and starts as many as there is room for. */
+  private void advance(List<Put<V>> ended, long tookNanos) {
+    int starts;
+    synchronized (this) {
+      if (!ended.isEmpty()) {
+        rounds--;
+        takeIn(ended, tookNanos);
+      }
+      starts = ROUNDS_AT_ONCE - rounds;
+    }
+    for (int i = 0; i < starts; i++) {
+      start(nextRound());
+    }
+    RuntimeException failure;
+    synchronized (this) {
+      if (rounds > 0 || (stopped == null && !(fresh.isEmpty() && again.isEmpty()))) {
+        return;
+      }
+      failure = failure();
+    }
+    var unused = failure == null ? done.complete(null) : done.completeExceptionally(failure);
+  }
+
+  private void takeIn(List<Put<V>> ended, long tookNanos) {
+    long nowNanos = gate.clock.nanos();
+    boolean quick = tookNanos < QUICK_NANOS;
+    for (Put<V> put : ended) {
+      if (put.failure instanceof OutcomeUnknownException unknown) {
+        put.id = unknown.requestId();
+      }
+      if (isPassing(put.failure)) {
+        quick = false;
+        again.add(put);
+        if (nowNanos - put.firstNanos > PATIENCE * gate.timeoutNanos || !gate.calls.isOpen()) {
+          stopped = "It was not tried, since the put of '" + put.key + "' kept failing";
+        }
+      } else if (put.failure != null) {
+        failures.put(put.key, put.failure);
+      }
+    }
+    int most = Math.min(MOST_ROUND_KEYS, gate.settings.maxInFlight() / (2 * ROUNDS_AT_ONCE));
+    roundKeys =
+        quick ? roundKeys + roundKeys / 8 + 1 : Math.max(FIRST_ROUND_KEYS, roundKeys * 7 / 8);
+    roundKeys = Math.max(1, Math.min(most, roundKeys));
+  }
+
+  private static boolean isPassing(@Nullable RuntimeException failure) {
+    return failure instanceof NotAppliedException || failure instanceof OutcomeUnknownException;
+  }
+
+  private synchronized List<Put<V>> nextRound() {
+    List<Put<V>> round = new ArrayList<>();
+    while (stopped == null
+        && rounds < ROUNDS_AT_ONCE
+        && round.size() < roundKeys
+        && !(fresh.isEmpty() && again.isEmpty())) {
+      round.add(again.isEmpty() ? fresh.remove() : again.remove());
+    }
+    rounds += round.isEmpty() ? 0 : 1;
+    return round;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Each put's failure is taken.
+  private void start(List<Put<V>> round) {
+    if (round.isEmpty()) {
+      return;
+    }
+    long startNanos = gate.clock.nanos();
+    AtomicInteger unanswered = new AtomicInteger(1);
+    int started = 0;
+    for (long bytes = 0; started < round.size() && bytes < MOST_ROUND_BYTES; started++) {
+      Put<V> put = round.get(started);
+      put.firstNanos = put.failure == null ? startNanos : put.firstNanos;
+      try {
+        PreparedCall<Value, Void> call = calls.put(put.key, put.value, put.id);
+        bytes += call.bytes();
+        unanswered.incrementAndGet();
+        gate.start(call)
+            .future
+            .whenComplete(
+                (result, failure) -> {
+                  put.failure = (RuntimeException) failure;
+                  answered(unanswered, round, startNanos);
+                });
+      } catch (RuntimeException e) {
+        put.failure = e;
+      }
+    }
+    List<Put<V>> noRoom = round.subList(started, round.size());
+    synchronized (this) {
+      again.addAll(noRoom);
+      roundKeys = noRoom.isEmpty() ? roundKeys : started;
+    }
+    noRoom.clear();
+    answered(unanswered, round, startNanos);
+  }
+
+  private void answered(AtomicInteger unanswered, List<Put<V>> round, long startNanos) {
+    if (unanswered.decrementAndGet() > 0) {
+      return;
+    }
+    long tookNanos = gate.clock.nanos() - startNanos;
+    Runnable next = () -> run(() -> advance(round, tookNanos));
+    // A full process refuses at once. An executor that runs tasks in place would recurse.
+    boolean pause = tookNanos < QUICK_NANOS && round.stream().allMatch(put -> put.failure != null);
+    if (pause) {
+      CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS).execute(next);
+    } else {
+      next.run();
+    }
+  }
+
+  private void run(Runnable step) {
+    Runnable guarded =
+        () -> {
+          try {
+            step.run();
+          } catch (RuntimeException | Error e) {
+            stopped = e.toString();
+            done.completeExceptionally(
+                new IllegalStateException(
+                    "putAll has broken off, with any number of its keys written", e));
+          }
+        };
+    try {
+      executor.execute(guarded);
+    } catch (RuntimeException shutDown) {
+      guarded.run();
+    }
+  }
+
+  private @Nullable RuntimeException failure() {
+    NotAppliedException untried = new NotAppliedException(String.valueOf(stopped));
+    for (Queue<Put<V>> left : List.of(again, fresh)) {
+      left.forEach(put -> failures.put(put.key, put.failure == null ? untried : put.failure));
+      left.clear();
+    }
+    return failures.isEmpty() ? null : new PartlyAppliedException(keys, failures);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.leasehold.server.inspect;
+
+import dev.leasehold.Page;
+import dev.leasehold.Table;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.disk.Folders;
+import dev.leasehold.store.Scan;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code export}. */
+@CommandLine.Command(
+    name = "export",
+    description =
+        "Writes a table to a file of JSON Lines. If it is interrupted, the same command goes on from there.")
+@SuppressWarnings("NullAway.Init") // picocli sets the options
+public final class ExportCommand extends MemberCommand {
+  @Parameters(index = "0", paramLabel = "TABLE", description = "Such as inventory.")
+  String tableName;
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "The file to create.")
+  Path file;
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "TEXT",
+      description = "Only the keys that start with this.")
+  String prefix = "";
+
+  record Exported(long keys, String file) implements Report {
+    @Override
+    public void print(Terminal terminal) {
+      terminal.line("Wrote " + keys + " keys to " + file + ".");
+    }
+  }
+
+  @Override
+  Report ask(Inquiry inquiry) throws IOException, InterruptedException {
+    String name = tableName(tableName);
+    String start = Names.prefix(prefix);
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    Path partial = file.resolveSibling(file.getFileName() + ".partial");
+    Progress saved =
+        Progress.load(
+            partial, "export " + name + "/" + start + " of " + inquiry.cluster.clusterId());
+    // It holds the table's values in the clear.
+    try (FileChannel channel =
+        FileChannel.open(
+            partial,
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+      if (channel.tryLock() == null) {
+        throw new IOException("Another export is writing " + partial);
+      }
+      Progress from = channel.size() < saved.offset() ? Progress.start(saved.job()) : saved;
+      channel.truncate(from.offset()).position(from.offset());
+      Report report = withTable(inquiry, name, table -> copy(table, start, from, partial, channel));
+      Files.deleteIfExists(Progress.fileOf(partial));
+      Files.move(partial, file);
+      Folders.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+      return report;
+    }
+  }
+
+  private Report copy(
+      Table<byte[]> table, String start, Progress from, Path partial, FileChannel channel)
+      throws IOException {
+    if (from.after() != null) {
+      say("Going on after " + from.keys() + " keys.");
+    }
+    OutputStream out = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 20);
+    long keys = from.keys();
+    long savedNanos = Clock.SYSTEM.nanos();
+    String after = from.after();
+    var coming = fetch(table, start, after);
+    while (coming != null) {
+      String at = after;
+      Page<Page.Item<byte[]>> page = coming.join();
+      if (page == null) {
+        page = patiently(() -> table.scan(start, at, Scan.MOST_KEYS));
+      }
+      after = page.next();
+      coming = after == null ? null : fetch(table, start, after);
+      for (Page.Item<byte[]> item : page.items()) {
+        JsonLines.write(out, item.key(), item.value());
+        keys++;
+      }
+      if (after == null || Clock.SYSTEM.nanos() - savedNanos >= Timing.SECOND_NANOS) {
+        out.flush();
+        channel.force(false);
+        if (after != null) {
+          from.at(channel.position(), keys, keys, 0, after).save(partial);
+          say(keys + " keys so far.");
+        }
+        savedNanos = Clock.SYSTEM.nanos();
+      }
+    }
+    return new Exported(keys, file.toString());
+  }
+
+  /** Reads a page while the one before is written. It completes with null if that fails. */
+  private static CompletableFuture<@Nullable Page<Page.Item<byte[]>>> fetch(
+      Table<byte[]> table, String start, @Nullable String after) {
+    return table.async().scan(start, after, Scan.MOST_KEYS).handle((page, failure) -> page);
+  }
+}

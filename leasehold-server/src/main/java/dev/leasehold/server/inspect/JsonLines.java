@@ -1,0 +1,166 @@
+package dev.leasehold.server.inspect;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.leasehold.Limits;
+import dev.leasehold.internal.wire.Text;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Base64;
+
+/**
+ * The lines that {@code export} writes and {@code import} reads. Each is an object of a key and one
+ * of {@code value}, {@code text}, {@code int64} and {@code base64}, and gives the stored bytes
+ * exactly.
+ */
+final class JsonLines {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final String FIELDS = "value, text, int64 or base64";
+
+  record Line(String key, byte[] value) {}
+
+  private JsonLines() {}
+
+  static void write(OutputStream out, String key, byte[] value) throws IOException {
+    writeString(out, "{\"key\":", key);
+    String text = Payload.asText(value);
+    if (text != null && text.indexOf('\n') < 0 && text.indexOf('\r') < 0 && isDocument(value)) {
+      out.write(ascii(",\"value\":"));
+      out.write(value);
+    } else if (text != null) {
+      writeString(out, ",\"text\":", text);
+    } else if (value.length == Long.BYTES) {
+      out.write(ascii(",\"int64\":" + ByteBuffer.wrap(value).getLong()));
+    } else {
+      out.write(ascii(",\"base64\":\""));
+      out.write(Base64.getEncoder().encode(value));
+      out.write('"');
+    }
+    out.write('}');
+    out.write('\n');
+  }
+
+  private static void writeString(OutputStream out, String before, String text) throws IOException {
+    out.write(ascii(before));
+    out.write('"');
+    out.write(JsonStringEncoder.getInstance().quoteAsUTF8(text));
+    out.write('"');
+  }
+
+  private static byte[] ascii(String text) {
+    return text.getBytes(StandardCharsets.US_ASCII);
+  }
+
+  /** Whether the bytes are one JSON object or array, with nothing around it. */
+  static boolean isDocument(byte[] bytes) {
+    if (bytes.length < 2 || (bytes[0] != '{' && bytes[0] != '[')) {
+      return false;
+    }
+    try (JsonParser parser = JSON.createParser(bytes)) {
+      parser.nextToken();
+      parser.skipChildren();
+      return parser.currentLocation().getByteOffset() == bytes.length;
+    } catch (IOException notJson) {
+      return false;
+    }
+  }
+
+  /**
+   * Reads a line.
+   *
+   * @throws IllegalArgumentException saying what is wrong with it
+   */
+  static Line read(byte[] line) {
+    if (Payload.asText(line) == null) {
+      throw new IllegalArgumentException("it is not UTF-8 text");
+    }
+    try (JsonParser parser = JSON.createParser(line)) {
+      require(
+          parser.nextToken() == JsonToken.START_OBJECT,
+          "it must be one object, such as {\"key\":\"ada\",\"value\":{...}}");
+      String key = null;
+      byte[] value = null;
+      for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+        JsonToken token = parser.nextToken();
+        if (field.equals("key")) {
+          require(key == null, "it has two keys");
+          require(
+              token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT,
+              "its key must be a string or a whole number");
+          key = Text.check("its key", parser.getText(), Limits.MAX_KEY_BYTES);
+        } else {
+          byte[] given = valueOf(field, parser, line);
+          require(value == null, "it must have only one of " + FIELDS);
+          value = given;
+        }
+      }
+      require(parser.nextToken() == null, "something follows its object");
+      if (key == null || value == null) {
+        throw new IllegalArgumentException("it has no " + (key == null ? "key" : FIELDS));
+      }
+      require(
+          value.length <= Limits.MAX_VALUE_BYTES,
+          "its value has over " + Limits.MAX_VALUE_BYTES + " bytes");
+      return new Line(key, value);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(
+          "it is not JSON of this form: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The commands have no codecs, so a bare number or string would not say which bytes to store. */
+  private static byte[] valueOf(String field, JsonParser parser, byte[] line) throws IOException {
+    JsonToken token = parser.currentToken();
+    switch (field) {
+      case "value" -> {
+        require(
+            token.isStructStart(),
+            "its value must be an object or an array; write a string as \"text\" and a number as \"int64\"");
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren();
+        return Arrays.copyOfRange(line, start, (int) parser.currentLocation().getByteOffset());
+      }
+      case "text" -> {
+        require(token == JsonToken.VALUE_STRING, "its text must be a string");
+        return Text.checkWellFormed("its text", parser.getText()).getBytes(StandardCharsets.UTF_8);
+      }
+      case "int64" -> {
+        require(token == JsonToken.VALUE_NUMBER_INT, "its int64 must be a whole number");
+        return ByteBuffer.allocate(Long.BYTES).putLong(parser.getLongValue()).array();
+      }
+      case "base64" -> {
+        require(token == JsonToken.VALUE_STRING, "its base64 must be a string");
+        return Base64.getMimeDecoder().decode(requireBase64(parser.getText()));
+      }
+      default ->
+          throw new IllegalArgumentException(
+              "it has the unknown field '" + field + "'; give a key, and " + FIELDS);
+    }
+  }
+
+  /**
+   * Databases break Base64 into lines, and the decoder that allows that skips any other character.
+   */
+  private static String requireBase64(String text) {
+    require(
+        text.chars()
+            .allMatch(c -> c < 0x80 && (Character.isLetterOrDigit(c) || "+/=\r\n".indexOf(c) >= 0)),
+        "its base64 holds other characters");
+    return text;
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

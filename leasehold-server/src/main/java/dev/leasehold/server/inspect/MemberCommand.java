@@ -1,0 +1,111 @@
+package dev.leasehold.server.inspect;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.LeaseholdBuilder;
+import dev.leasehold.LeaseholdException;
+import dev.leasehold.Limits;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.Table;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Protection;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * A command that joins the cluster for as long as it runs, so that its writes go through the owners
+ * and are fenced like any other. It sees values as bytes.
+ */
+abstract class MemberCommand extends InspectCommand {
+  /** Outlasts a dead owner's lease. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int PAGE_TRIES = 3;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description =
+          "Where members reach this command. Default: a free port of the address that reaches the coordinator.")
+  @Nullable String listen;
+
+  /** What a command does once its arguments are known to be good. */
+  interface Work {
+    Report run(Table<byte[]> table) throws IOException, InterruptedException;
+  }
+
+  final Report withTable(Inquiry inquiry, String table, Work work)
+      throws IOException, InterruptedException {
+    try (Leasehold member = join(inquiry.cluster)) {
+      return work.run(member.table(table, Codecs.bytes()));
+    } catch (LeaseholdException | UnsupportedOperationException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private Leasehold join(ClusterFile cluster) throws IOException {
+    LeaseholdBuilder builder =
+        Leasehold.builder()
+            .coordinators(
+                cluster.coordinators().stream()
+                    .map(Address::toString)
+                    .collect(Collectors.joining(",")))
+            .security(cluster.protection().load())
+            .startTimeout(TIMEOUT)
+            .timeout(TIMEOUT);
+    if (listen != null || cluster.protection().mode() != Protection.Mode.LOOPBACK) {
+      builder.listen(listen != null ? listen : ownAddress(cluster).toString());
+    }
+    try {
+      return builder.start();
+    } catch (IllegalStateException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Connecting a datagram socket sends nothing, and only picks the route. */
+  private static Address ownAddress(ClusterFile cluster) throws IOException {
+    for (Address coordinator : cluster.coordinators()) {
+      InetSocketAddress remote = new InetSocketAddress(coordinator.host(), coordinator.port());
+      if (!remote.isUnresolved()) {
+        try (DatagramSocket socket = new DatagramSocket()) {
+          socket.connect(remote);
+          return new Address(socket.getLocalAddress().getHostAddress(), 0);
+        }
+      }
+    }
+    throw new IOException("No name of a coordinator resolves: " + cluster.coordinators());
+  }
+
+  static String tableName(String typed) {
+    return Names.text("The table's name", typed, Limits.MAX_NAME_BYTES);
+  }
+
+  /** Reads a page, through a shard's election if need be. */
+  static <T> T patiently(Supplier<T> read) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return read.get();
+      } catch (NotAppliedException e) {
+        if (tries == PAGE_TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Tells the operator something while the command runs. */
+  final void say(String text) {
+    PrintWriter err = spec.commandLine().getErr();
+    err.println(Terminal.safe(text));
+    err.flush();
+  }
+}

@@ -1,0 +1,196 @@
+package dev.leasehold.server.inspect;
+
+import dev.leasehold.Limits;
+import dev.leasehold.RefusedException;
+import dev.leasehold.Table;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change one key by hand. No value is decoded, so a broken one can be mended. */
+@SuppressWarnings("NullAway.Init") // picocli sets the options
+public abstract class RepairCommand extends MemberCommand {
+  private static final String IF_VERSION =
+      "Only if the key is still at the version that get showed.";
+
+  @Parameters(index = "0", paramLabel = "TABLE/KEY", description = "Such as inventory/ada.")
+  String name;
+
+  record Repaired(String key, String outcome) implements Report {
+    @Override
+    public void print(Terminal terminal) {
+      terminal.line(key + " was " + outcome + ".");
+    }
+  }
+
+  /** A change of one key. */
+  interface Change {
+    void make(Table<byte[]> table, Key key) throws IOException;
+  }
+
+  final Report repair(Inquiry inquiry, String outcome, Change change)
+      throws IOException, InterruptedException {
+    Key key = Names.key(name);
+    return withTable(
+        inquiry,
+        key.table(),
+        table -> {
+          change.make(table, key);
+          return new Repaired(Names.of(key), outcome);
+        });
+  }
+
+  static void requireVersion(Row row, long version) throws IOException {
+    if (row.value() == null || row.version() != version) {
+      throw new IOException(
+          "Nothing was changed: the key "
+              + (row.value() == null
+                  ? "has no value"
+                  : "is at version " + row.version() + ", not " + version));
+    }
+  }
+
+  /** Writes a value only if the key still holds the bytes of a row that has just been read. */
+  static void replace(
+      Table<byte[]> table, Key key, byte @Nullable [] seen, byte @Nullable [] value) {
+    table.update(
+        key.name(),
+        present -> {
+          if (!Arrays.equals(present, seen)) {
+            throw new RefusedException(
+                "Nothing was changed: the key "
+                    + (seen == null ? "has a value" : "has just been written"));
+          }
+          return value;
+        });
+  }
+
+  /** {@code put}. */
+  @CommandLine.Command(name = "put", description = "Sets a key's value, through its owner.")
+  public static final class Put extends RepairCommand {
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "VALUE",
+        description = "JSON or other text, stored as typed.")
+    @Nullable String text;
+
+    @Option(names = "--int64", paramLabel = "N", description = "The value, for Codecs.int64().")
+    @Nullable Long number;
+
+    @Option(
+        names = "--base64",
+        paramLabel = "TEXT",
+        description = "The value's bytes, as get --json shows them.")
+    @Nullable String base64;
+
+    @Option(names = "--file", paramLabel = "FILE", description = "A file of the value's bytes.")
+    @Nullable Path file;
+
+    @Option(names = "--if-version", paramLabel = "N", description = IF_VERSION)
+    @Nullable Long version;
+
+    @Option(names = "--if-absent", description = "Only if the key has no value.")
+    boolean ifAbsent;
+
+    @Override
+    Report ask(Inquiry inquiry) throws IOException, InterruptedException {
+      if (Stream.of(text, number, base64, file).filter(Objects::nonNull).count() != 1) {
+        throw new IllegalArgumentException(
+            "Give the value once: as VALUE, --int64, --base64 or --file");
+      }
+      if (version != null && ifAbsent) {
+        throw new IllegalArgumentException("Give --if-version or --if-absent, not both");
+      }
+      byte[] value = value();
+      return repair(inquiry, "written", (table, key) -> put(table, key, inquiry.read(key), value));
+    }
+
+    private void put(Table<byte[]> table, Key key, Row row, byte[] value) throws IOException {
+      byte[] present = row.value();
+      if (text != null
+          && text.matches("-?\\d+")
+          && present != null
+          && present.length == Long.BYTES
+          && Payload.asText(present) == null) {
+        throw new IllegalArgumentException(
+            "The key holds an int64, and VALUE is stored as text. Write --int64 " + text);
+      }
+      if (version != null) {
+        requireVersion(row, version);
+        replace(table, key, present, value);
+      } else if (ifAbsent) {
+        replace(table, key, null, value);
+      } else {
+        table.put(key.name(), value);
+      }
+    }
+
+    private byte[] value() throws IOException {
+      if (number != null) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+      } else if (base64 != null) {
+        return Base64.getDecoder().decode(base64.strip());
+      } else if (file != null) {
+        if (Files.size(file) > Limits.MAX_VALUE_BYTES) {
+          throw new IllegalArgumentException(
+              file + " has over " + Limits.MAX_VALUE_BYTES + " bytes, the most in a value");
+        }
+        return Files.readAllBytes(file);
+      }
+      String typed = Names.legible(Objects.requireNonNull(text));
+      if (typed.strip().matches("(?s)[{\\[].*")
+          && !JsonLines.isDocument(typed.strip().getBytes(StandardCharsets.UTF_8))) {
+        throw new IllegalArgumentException(
+            "VALUE starts like JSON and is not; has the shell taken its quotes? To store it anyway, use --file");
+      }
+      return typed.getBytes(StandardCharsets.UTF_8);
+    }
+  }
+
+  /** {@code delete}. */
+  @CommandLine.Command(name = "delete", description = "Removes a key's value, through its owner.")
+  public static final class Delete extends RepairCommand {
+    @Option(names = "--if-version", paramLabel = "N", description = IF_VERSION)
+    @Nullable Long version;
+
+    @Override
+    Report ask(Inquiry inquiry) throws IOException, InterruptedException {
+      return repair(
+          inquiry,
+          "deleted",
+          (table, key) -> {
+            if (version == null) {
+              table.delete(key.name());
+            } else {
+              Row row = inquiry.read(key);
+              requireVersion(row, version);
+              replace(table, key, row.value(), null);
+            }
+          });
+    }
+  }
+
+  /** {@code erase}. */
+  @CommandLine.Command(
+      name = "erase",
+      description = "Removes a key's value, and its data in the receipts of its requests.")
+  public static final class Erase extends RepairCommand {
+    @Override
+    Report ask(Inquiry inquiry) throws IOException, InterruptedException {
+      return repair(inquiry, "erased", (table, key) -> table.erase(key.name()));
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.leasehold.server.inspect;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.RequestId;
+import dev.leasehold.Table;
+import dev.leasehold.server.config.Protection;
+import dev.leasehold.server.inspect.TestCluster.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that list, export, import and repair keys. */
+@Timeout(120)
+class DataCommandsTest {
+  private static TestCluster cluster;
+  private static Leasehold game;
+
+  @TempDir Path folder;
+
+  public record Purse(long gold) {}
+
+  @BeforeAll
+  static void startServers(@TempDir Path root) throws IOException {
+    cluster = new TestCluster(root, 1, Protection.LOOPBACK);
+    game = cluster.member(builder -> builder);
+  }
+
+  @AfterAll
+  static void stopServers() {
+    cluster.close();
+  }
+
+  @Test
+  void anExportAndAnImportKeepEveryByte() throws IOException {
+    Map<String, byte[]> values =
+        Map.of(
+            "json", "{\"a\": [1.50, \"\u00e9\"]}".getBytes(UTF_8),
+            "two lines", "{\n}".getBytes(UTF_8),
+            "nearly \"json\"\n", "{} x".getBytes(UTF_8),
+            "number", "500".getBytes(UTF_8),
+            "\ud83d\ude00", "\ufeff\r\u2028".getBytes(UTF_8),
+            "empty", new byte[0],
+            "int64", new byte[] {-1, 0, 0, 0, 0, 0, 1, 2},
+            "binary", new byte[] {'[', '"', -64, '"', ']'});
+    game.table("from", Codecs.bytes()).putAll(values);
+    String file = folder.resolve("from.jsonl").toString();
+
+    assertThat(cluster.run("export", "from", file).out()).contains("Wrote 8 keys");
+    assertThat(cluster.run("export", "from", file).err()).contains("exists already");
+    assertThat(Files.readAllLines(Path.of(file)))
+        .contains("{\"key\":\"json\",\"value\":{\"a\": [1.50, \"\u00e9\"]}}");
+    assertThat(cluster.run("import", "to", file).status()).isZero();
+
+    assertThat(game.table("to", Codecs.bytes()).getAll(values.keySet()))
+        .usingRecursiveComparison()
+        .isEqualTo(values);
+    assertThat(folder.toFile().list()).containsExactly("from.jsonl");
+  }
+
+  @Test
+  void anImportNamesEachBadLineAndKeepsTheOthers() throws IOException {
+    Path file = folder.resolve("typed.jsonl");
+    Files.writeString(
+        file,
+        String.join(
+            "\r\n",
+            "\ufeff{\"key\": \"ada\", \"value\": {\"gold\": 1}}",
+            "",
+            "{\"key\":\"cut\",\"value\":{\"gold\"",
+            "{\"key\":\"bare\",\"value\":500}",
+            "{\"key\":\"two\",\"value\":{}} {\"key\":\"more\",\"value\":{}}",
+            "{\"name\":\"nameless\",\"value\":{}}",
+            "{\"key\":\"bo\",\"value\":{\"gold\":2}}",
+            " { \"value\" : {\"gold\":3} , \"key\" : 17 } ",
+            "{\"key\":\"bo\",\"value\":{\"gold\":4}}"));
+
+    Outcome outcome = cluster.run("import", "typed", file.toString());
+
+    assertThat(outcome.status()).isEqualTo(Report.INCOMPLETE);
+    assertThat(
+            outcome
+                .err()
+                .lines()
+                .filter(line -> line.startsWith("Line"))
+                .map(line -> line.substring(0, 6)))
+        .containsExactly("Line 3", "Line 4", "Line 5", "Line 6");
+    assertThat(game.table("typed", Codecs.json(Purse.class)).scan("", null, 10).items())
+        .map(item -> item.key() + "=" + item.value().gold())
+        .containsExactlyInAnyOrder("ada=1", "bo=4", "17=3");
+
+    Files.writeString(file, "{\"key\":\"wide\",\"value\":{}}\n", UTF_16);
+    assertThat(cluster.run("import", "typed", file.toString()).err()).contains("not UTF-8");
+  }
+
+  @Test
+  void anImportGoesOnFromItsProgressFileAndOnlyForTheSameJob() throws IOException {
+    Path file = folder.resolve("half.jsonl");
+    String first = "{\"key\":\"first\",\"int64\":1}\n";
+    Files.writeString(file, first + "{\"key\":\"second\",\"int64\":2}\n");
+    Files.writeString(
+        Progress.fileOf(file),
+        """
+        {"format":1,"job":"import %d bytes of %s to half of %s","offset":%d,"lines":1,"keys":1,"badLines":0,"after":null}
+        """
+            .formatted(
+                Files.size(file),
+                Files.getLastModifiedTime(file),
+                cluster.file.clusterId(),
+                first.length()));
+
+    assertThat(cluster.run("import", "other", file.toString()).err())
+        .contains("another unfinished job");
+    assertThat(cluster.run("import", "half", file.toString()).out()).contains("2 keys");
+    assertThat(game.table("half", Codecs.int64()).getAll(List.of("first", "second")))
+        .isEqualTo(Map.of("second", 2L));
+  }
+
+  @Test
+  void anExportGoesOnFromItsLastSavedPage() throws IOException {
+    game.table("long", Codecs.string()).putAll(Map.of("a", "1", "b", "2", "c", "3"));
+    Path partial = folder.resolve("long.partial");
+    String saved = "{\"key\":\"a\",\"text\":\"saved\"}\n";
+    Files.writeString(partial, saved + "{\"key\":\"b\",\"te");
+    Progress.start("export long/ of " + cluster.file.clusterId())
+        .at(saved.length(), 1, 1, 0, "a")
+        .save(partial);
+
+    assertThat(cluster.run("export", "long", folder.resolve("long").toString()).out())
+        .contains("3 keys");
+    assertThat(folder.resolve("long"))
+        .hasContent(saved + "{\"key\":\"b\",\"text\":\"2\"}\n{\"key\":\"c\",\"text\":\"3\"}\n");
+  }
+
+  @Test
+  void keysListsAPrefixAndGoesOn() {
+    game.table("many", Codecs.int64())
+        .putAll(IntStream.range(0, 30).boxed().collect(toMap(i -> "k" + i, i -> 0L)));
+    var first = cluster.json("keys", "many", "--prefix=k1", "--limit=4");
+    Outcome rest =
+        cluster.run("keys", "many", "--prefix=k1", "--after=" + first.get("next").asText());
+    assertThat(first.get("keys")).hasSize(4);
+    assertThat(rest.out().lines()).hasSize(7).contains("many/k19");
+  }
+
+  @Test
+  void putMendsAValueThatDoesNotDecodeButOnlyAtTheVersionGiven() {
+    Table<Purse> purses = game.table("purses", Codecs.json(Purse.class));
+    purses.put("ada", new Purse(1));
+    assertThat(cluster.run("put", "purses/ada", "--base64=/wA=").status()).isZero();
+    assertThatThrownBy(() -> purses.get("ada")).isInstanceOf(CodecException.class);
+    long version = cluster.json("get", "purses/ada").get("version").asLong();
+
+    assertThat(cluster.run("put", "purses/ada", "{gold:9}").err()).contains("quotes");
+    assertThat(cluster.run("put", "purses/ada", "{}", "--if-version=" + (version - 1)).err())
+        .contains("is at version " + version);
+    assertThat(cluster.run("put", "purses/ada", "{\"gold\":9}", "--if-version=" + version).status())
+        .isZero();
+    assertThat(cluster.run("put", "purses/ada", "{}", "--if-absent").err()).contains("has a value");
+    assertThat(cluster.run("delete", "purses/ada", "--if-version=" + version).status()).isOne();
+    assertThat(purses.get("ada")).isEqualTo(new Purse(9));
+
+    assertThat(cluster.run("delete", "purses/ada").status()).isZero();
+    assertThat(purses.get("ada")).isNull();
+  }
+
+  @Test
+  void putStoresNoDigitsOverAnInt64() {
+    Table<Long> gold = game.table("gold", Codecs.int64());
+    gold.put("ada", 5L);
+    assertThat(cluster.run("put", "gold/ada", "500").err()).contains("--int64 500");
+    assertThat(cluster.run("put", "gold/ada", "--int64=-500").status()).isZero();
+    assertThat(gold.get("ada")).isEqualTo(-500);
+  }
+
+  @Test
+  void eraseLeavesNoResultOfARequest() {
+    Table<String> names = game.table("names", Codecs.string());
+    RequestId id = RequestId.of("rename", Instant.now());
+    names.update("ada", old -> "Ada Secret", id);
+    assertThat(cluster.run("erase", "names/ada").status()).isZero();
+    assertThat(names.get("ada")).isNull();
+    assertThat(cluster.run("request", "names/ada", id.toString()).out())
+        .contains("applied")
+        .doesNotContain("Secret");
+  }
+}
