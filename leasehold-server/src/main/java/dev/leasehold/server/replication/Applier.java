@@ -40,7 +40,25 @@ final class Applier<T> extends StateMachineAdapter {
   private final RoleHost<T> host;
   private final Executor background;
   private final Consumer<Throwable> onFailure;
-  private final Semaphore backlog = new Semaphore(BACKLOG_BYTES);
+  private final Room backlog = new Room();
+
+  /** The bytes that may yet be passed to the role's thread. */
+  private static final class Room extends Semaphore {
+    private static final long serialVersionUID = 1;
+
+    Room() {
+      super(BACKLOG_BYTES);
+    }
+
+    /** A step must not wait, and its entries are in memory anyway, so it may overdraw. */
+    void take(int bytes) {
+      if (Pipeline.isInStep()) {
+        reducePermits(bytes);
+      } else {
+        acquireUninterruptibly(bytes);
+      }
+    }
+  }
 
   private record Committed(long index, byte[] entry, @Nullable Closure proposal) {}
 
@@ -61,6 +79,10 @@ final class Applier<T> extends StateMachineAdapter {
     return backlog.hasQueuedThreads();
   }
 
+  boolean hasRoom() {
+    return backlog.availablePermits() >= BACKLOG_BYTES / 2;
+  }
+
   void caughtUp() {
     onRoleThread(host::caughtUp);
   }
@@ -76,7 +98,7 @@ final class Applier<T> extends StateMachineAdapter {
         bytes += entry.length + ENTRY_OVERHEAD_BYTES;
       }
       int permits = Math.min(bytes, BACKLOG_BYTES);
-      backlog.acquireUninterruptibly(permits);
+      backlog.take(permits);
       host.env.execute(
           () -> {
             host.guard(() -> batch.forEach(c -> host.apply(c.index, c.entry, c.proposal)));

@@ -4,10 +4,12 @@ import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -26,6 +28,12 @@ final class RaftCalls {
   private static final long REPEAT_NANOS =
       RaftSetup.REPEAT_INSTALL_MILLIS * Timing.MILLISECOND_NANOS;
 
+  /** Stands in a request for a vote, in place of a name that no replica compares. */
+  private static final String URGED = "urged-by-the-leader";
+
+  final LeaderLease lease;
+  final VotePromise promise;
+
   private final Env env;
   private final RestartRule rule;
   private final RoleWatch role;
@@ -33,6 +41,7 @@ final class RaftCalls {
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private @Nullable Round round;
   private long lastId;
+  private long urgedInTerm = -1;
   private long sweepNanos = Long.MAX_VALUE;
 
   private record Waiting(
@@ -40,11 +49,12 @@ final class RaftCalls {
       InvokeCallback callback,
       RaftMessages.RaftCall sent,
       long deadlineNanos,
+      LeaderLease.@Nullable Sent append,
       @Nullable Election<Runnable> election) {
     /** Appends go on at once, which saves a wake-up for each. The others may wait for a disk. */
     void end(@Nullable Message answer, @Nullable Throwable failure) {
       if (sent.body() instanceof AppendEntriesRequest) {
-        callback.complete(answer, failure);
+        Pipeline.step(() -> callback.complete(answer, failure));
       } else {
         callback.executor().execute(() -> callback.complete(answer, failure));
       }
@@ -61,23 +71,50 @@ final class RaftCalls {
     this.role = role;
     this.voters = voters;
     this.lastId = env.random().nextLong();
+    this.lease = new LeaderLease(env.clock(), voters);
+    this.promise = new VotePromise(env.clock().nanos());
+  }
+
+  /** The leader of a term has asked this replica to stand for the next. */
+  void urged(long term) {
+    urgedInTerm = term;
+  }
+
+  static boolean isUrged(RequestVoteRequest vote) {
+    return vote.getGroupId().equals(URGED);
   }
 
   void call(Address peer, Message request, InvokeCallback callback, long timeoutMillis) {
     long now = env.clock().nanos();
     Election<Runnable> election = null;
+    LeaderLease.Sent append = null;
+    Message body = request;
     if (request instanceof RequestVoteRequest vote) {
       // A pre-vote at or below the floor may go out: its answers raise this replica's term.
       LogPosition last = new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex());
       if (!(vote.getPreVote() ? rule.mayElect(last) : rule.mayVote(vote.getTerm(), last))) {
         return;
       }
+      boolean urged = vote.getTerm() == urgedInTerm + 1;
+      if (!vote.getPreVote() && !promise.allowsVote(vote.getTerm(), urged, now)) {
+        return;
+      }
+      body = urged ? vote.toBuilder().setGroupId(URGED).build() : vote;
       election = electionOf(vote, peer, now);
+    } else if (request instanceof AppendEntriesRequest entries) {
+      append = lease.sending(entries.getTerm());
+    } else if (request instanceof TimeoutNowRequest urging) {
+      lease.forfeit(urging.getTerm());
     }
     long deadlineNanos = now + timeoutMillis * Timing.MILLISECOND_NANOS;
     Waiting call =
         new Waiting(
-            peer, callback, new RaftMessages.RaftCall(++lastId, request), deadlineNanos, election);
+            peer,
+            callback,
+            new RaftMessages.RaftCall(++lastId, body),
+            deadlineNanos,
+            append,
+            election);
     if (request instanceof ReadIndexRequest) {
       // JRaft would have the new leader confirm a read for a replica that has stopped leading.
       call.end(null, new RemotingException("not the leader"));
@@ -112,6 +149,11 @@ final class RaftCalls {
     if (call == null) {
       return;
     }
+    if (call.append != null
+        && result.body() instanceof AppendEntriesResponse response
+        && response.getSuccess()) {
+      lease.accepted(call.peer, call.append);
+    }
     Runnable deliver = () -> call.end(result.body(), null);
     if (call.election != null
         && result.body() instanceof RequestVoteResponse vote
@@ -140,7 +182,9 @@ final class RaftCalls {
           .toList()
           .forEach(
               call ->
-                  send(new Waiting(call.peer, call.callback, call.sent, now + REPEAT_NANOS, null)));
+                  send(
+                      new Waiting(
+                          call.peer, call.callback, call.sent, now + REPEAT_NANOS, null, null)));
       fail(call -> now >= call.deadlineNanos, InvokeTimeoutException::new);
       sweepNanos =
           waiting.values().stream().mapToLong(Waiting::deadlineNanos).min().orElse(Long.MAX_VALUE);

@@ -1,6 +1,7 @@
 package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.RpcContext;
@@ -18,9 +19,11 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -34,15 +37,18 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftLink implements Actor {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLink.class);
+  private static final long SYNC_PATIENCE_NANOS = 2000 * Timing.MILLISECOND_NANOS;
   private static final long APPLY_GAP_NANOS = 10 * Timing.MILLISECOND_NANOS;
 
   final RaftCalls calls;
+  final LoopTimers timers;
   private final Env env;
   private final ReplicaSettings settings;
   private final NodeImpl raft;
   private final GroupFolder folder;
   private final Applier<?> applier;
   private final Executor background;
+  private final Executor raftThread;
   private final RestartRule rule;
   private final CatchUp catchUp;
   private final RoleWatch role;
@@ -50,7 +56,7 @@ final class RaftLink implements Actor {
   /** The calls to install a snapshot that are not answered yet. The leader repeats them. */
   private final Set<Long> installs = new HashSet<>();
 
-  private boolean started;
+  private @Nullable Pipeline pipeline;
   private long applyNanos;
 
   RaftLink(
@@ -60,6 +66,7 @@ final class RaftLink implements Actor {
       GroupFolder folder,
       Witness witness,
       Applier<?> applier,
+      Executor raftThread,
       Executor roleThread,
       Executor background) {
     this.env = env;
@@ -68,6 +75,8 @@ final class RaftLink implements Actor {
     this.folder = folder;
     this.applier = applier;
     this.background = background;
+    this.raftThread = raftThread;
+    this.timers = new LoopTimers(raftThread);
     long now = env.clock().nanos();
     this.rule =
         new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);
@@ -76,9 +85,24 @@ final class RaftLink implements Actor {
     this.catchUp = new CatchUp(env, settings, raft, folder.votes, rule, witness, applier::caughtUp);
   }
 
-  /** The JRaft node has loaded its disk, or is about to be shut down. */
-  void setStarted(boolean started) {
-    this.started = started;
+  /** The JRaft node has loaded its disk. */
+  void start(Pipeline started) {
+    pipeline = started;
+  }
+
+  /**
+   * A busy group's followers answer nothing while they sync. So their leader waits longer for them
+   * than JRaft would, and a stall that their disks share does not cost an election as well.
+   */
+  boolean mayStepDown() {
+    long sinceNanos = env.clock().nanos() - SYNC_PATIENCE_NANOS;
+    return pipeline == null
+        || !pipeline.wasBusySince(sinceNanos)
+        || !calls.lease.wasRenewedSince(sinceNanos);
+  }
+
+  void propose(List<Task> entries) {
+    Objects.requireNonNull(pipeline).propose(entries);
   }
 
   void trustDisk() {
@@ -100,7 +124,7 @@ final class RaftLink implements Actor {
       handle(call.body(), new Answerer(from, call.id(), rule.caughtUp()));
     } else if (message instanceof RaftMessages.Report report) {
       rule.reported(Peers.replicaAt(from), report);
-    } else if (message instanceof RaftMessages.Poll poll && started) {
+    } else if (message instanceof RaftMessages.Poll poll && pipeline != null) {
       env.send(from, report(poll.nonce()));
     }
   }
@@ -126,12 +150,12 @@ final class RaftLink implements Actor {
   private void handle(com.google.protobuf.Message request, Answerer answerer) {
     RpcRequestClosure done = new RpcRequestClosure(answerer);
     com.google.protobuf.Message answer = null;
-    if (!started || !rule.polled()) {
+    if (pipeline == null || !rule.polled()) {
       answer = busy("starting");
     } else if (request instanceof AppendEntriesRequest append) {
-      answer = append(append, done);
+      pipeline.follow(append.getData().size(), () -> append(append, done));
     } else if (request instanceof RequestVoteRequest vote) {
-      answer = vote(vote);
+      answer = vote(vote, answerer.caller);
     } else if (request instanceof GetFileRequest file) {
       applier.snapshots.beingCopied();
       inBackground(done, () -> FileService.getInstance().handleGetFile(file, done));
@@ -142,6 +166,7 @@ final class RaftLink implements Actor {
             done, () -> raft.handleInstallSnapshot(Peers.withParsableSource(install), done));
       }
     } else if (request instanceof TimeoutNowRequest succession && rule.caughtUp()) {
+      calls.urged(succession.getTerm());
       answer = raft.handleTimeoutNowRequest(succession, done);
     } else {
       answer = busy("catching up");
@@ -151,22 +176,28 @@ final class RaftLink implements Actor {
     }
   }
 
-  private com.google.protobuf.@Nullable Message append(
-      AppendEntriesRequest request, RpcRequestClosure done) {
-    if (!rule.mayFollow(request.getTerm())) {
-      return request.getTerm() >= rule.floorTerm()
-          ? busy("waiting for the right disks")
-          : AppendEntriesResponse.newBuilder().setSuccess(false).setTerm(rule.floorTerm()).build();
+  private void append(AppendEntriesRequest request, RpcRequestClosure done) {
+    com.google.protobuf.Message answer;
+    if (request.getTerm() < rule.floorTerm()) {
+      answer =
+          AppendEntriesResponse.newBuilder().setSuccess(false).setTerm(rule.floorTerm()).build();
+    } else if (!rule.mayFollow(request.getTerm())) {
+      answer = busy("waiting for the right disks");
+    } else if (request.getEntriesCount() > 0 && applier.isBacklogged()) {
+      // JRaft holds every entry in memory until it is applied.
+      answer = busy("applying");
+    } else {
+      if (request.getTerm() >= folder.term()) {
+        calls.promise.heardLeader(request.getTerm(), env.clock().nanos());
+      }
+      answer = raft.handleAppendEntriesRequest(withCommitsGathered(request), done);
     }
-    // JRaft holds every entry in memory until it is applied.
-    return request.getEntriesCount() > 0 && applier.isBacklogged()
-        ? busy("applying")
-        : raft.handleAppendEntriesRequest(withCommitsGathered(request), done);
+    if (answer != null) {
+      done.sendResponse(answer);
+    }
   }
 
-  /**
-   * A follower applies nothing that anyone waits for, so its two threads need not wake each round.
-   */
+  /** A follower applies nothing that anyone waits for, so its role need not wake each round. */
   private AppendEntriesRequest withCommitsGathered(AppendEntriesRequest request) {
     long now = env.clock().nanos();
     if (request.getEntriesCount() > 0 && now < applyNanos) {
@@ -176,10 +207,11 @@ final class RaftLink implements Actor {
     return request;
   }
 
-  private com.google.protobuf.Message vote(RequestVoteRequest request) {
+  private com.google.protobuf.Message vote(RequestVoteRequest request, Address candidate) {
     LogPosition last = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     // JRaft's leader can grant a pre-vote against itself, to a follower that wakes from a pause.
-    if (!rule.mayVote(request.getTerm(), last) || (request.getPreVote() && raft.isLeader())) {
+    if (!rule.mayVote(request.getTerm(), last)
+        || (request.getPreVote() ? raft.isLeader() : isPromised(request, candidate))) {
       long term = Math.max(rule.floorTerm(), folder.term());
       return RequestVoteResponse.newBuilder().setGranted(false).setTerm(term).build();
     }
@@ -187,9 +219,18 @@ final class RaftLink implements Actor {
       // JRaft would turn down a candidate that is not on its list, and it has no list yet.
       return RequestVoteResponse.newBuilder().setGranted(true).setTerm(folder.term()).build();
     }
-    return request.getPreVote()
-        ? raft.handlePreVoteRequest(request)
-        : raft.handleRequestVoteRequest(request);
+    if (request.getPreVote()) {
+      return raft.handlePreVoteRequest(request);
+    }
+    calls.lease.forfeit(request.getTerm() - 1);
+    return raft.handleRequestVoteRequest(request);
+  }
+
+  /** A candidate of 0.3.0 cannot say that it was urged. No lease is used while a group has one. */
+  private boolean isPromised(RequestVoteRequest request, Address candidate) {
+    return env.level(candidate).has(Level.V0_4)
+        && !calls.promise.allowsVote(
+            request.getTerm(), RaftCalls.isUrged(request), env.clock().nanos());
   }
 
   private void inBackground(
@@ -222,9 +263,16 @@ final class RaftLink implements Actor {
 
   @Override
   public long endTurn() {
-    role.turn(env.clock().nanos());
-    long callsNanos = calls.endTurn();
-    return started ? Math.min(callsNanos, catchUp.endTurn()) : callsNanos;
+    long now = env.clock().nanos();
+    role.turn(now);
+    if (pipeline == null) {
+      return calls.endTurn();
+    }
+    timers.run(now);
+    long nextNanos = Math.min(catchUp.endTurn(), calls.endTurn());
+    boolean more = pipeline.endTurn();
+    // The round has made calls, which have deadlines.
+    return more ? now : Math.min(Math.min(nextNanos, calls.endTurn()), timers.nextNanos());
   }
 
   /** Sends the answer to one call, from any thread. */
@@ -242,7 +290,7 @@ final class RaftLink implements Actor {
     @Override
     public void sendResponse(Object answer) {
       Message result = new RaftMessages.Result(id, caughtUp, (com.google.protobuf.Message) answer);
-      env.execute(
+      raftThread.execute(
           () -> {
             installs.remove(id);
             env.send(caller, result);

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,8 @@ final class Reign<T> {
   private static final long RETRY_NANOS = 5 * Timing.MILLISECOND_NANOS;
 
   /**
-   * A round of replication costs a dozen wake-ups and three syncs, whatever it carries, so a busy
-   * group starts them this far apart. It does not wait for one to end, which keeps a slow network's
-   * pipeline full.
+   * A round of replication costs three syncs, whatever it carries, so one starts when the last has
+   * ended. But it waits no longer than this, which keeps a slow network's pipeline full.
    */
   private static final long ROUND_GAP_NANOS = 1_500_000;
 
@@ -42,13 +42,16 @@ final class Reign<T> {
 
   final long term;
   private final NodeImpl raft;
+  private final Consumer<List<Task>> propose;
   private final LongSupplier nanos;
   private final Executor whileLeading;
   private final ArrayDeque<Task> held = new ArrayDeque<>();
   private final ArrayDeque<Proposal<T>> unapplied = new ArrayDeque<>();
   private List<Runnable> unconfirmed = new ArrayList<>();
   private @Nullable Configuration changingFrom;
-  private boolean sharedRound;
+  private boolean gathering;
+
+  private long steadyNanos;
   private boolean confirming;
   private long confirmNanos;
   private long proposedNanos;
@@ -60,9 +63,15 @@ final class Reign<T> {
   }
 
   /** Takes an executor that runs a task on the role's thread unless the term has ended. */
-  Reign(long term, NodeImpl raft, LongSupplier nanos, Executor whileLeading) {
+  Reign(
+      long term,
+      NodeImpl raft,
+      Consumer<List<Task>> propose,
+      LongSupplier nanos,
+      Executor whileLeading) {
     this.term = term;
     this.raft = raft;
+    this.propose = propose;
     this.nanos = nanos;
     this.whileLeading = whileLeading;
   }
@@ -88,6 +97,20 @@ final class Reign<T> {
     startRound();
   }
 
+  /** A lease that one list of replicas gave says nothing of elections among another. */
+  boolean hasSteadyReplicas() {
+    return changingFrom == null && (steadyNanos == 0 || nanos.getAsLong() >= steadyNanos);
+  }
+
+  boolean wouldHold() {
+    gathering = nanos.getAsLong() < nextRoundNanos();
+    return gathering;
+  }
+
+  private long nextRoundNanos() {
+    return unapplied.size() > held.size() ? proposedNanos + ROUND_GAP_NANOS : 0;
+  }
+
   void confirm(Runnable then) {
     unconfirmed.add(then);
   }
@@ -101,7 +124,11 @@ final class Reign<T> {
       raft.changePeers(
           replicas,
           outcome -> {
-            whileLeading.execute(() -> changingFrom = null);
+            whileLeading.execute(
+                () -> {
+                  changingFrom = null;
+                  steadyNanos = nanos.getAsLong() + VotePromise.NANOS;
+                });
             if (outcome.isOk()) {
               done.run();
             }
@@ -111,7 +138,11 @@ final class Reign<T> {
 
   /** Hands this turn's work to JRaft, and returns when another turn is needed. */
   long endTurn(long appliedButUnsynced) throws IOException {
-    long nextNanos = held.isEmpty() ? Long.MAX_VALUE : propose(appliedButUnsynced);
+    long nextNanos =
+        !held.isEmpty()
+            ? propose(appliedButUnsynced)
+            : gathering ? nextRoundNanos() : Long.MAX_VALUE;
+    gathering = false;
     if (confirming || unconfirmed.isEmpty()) {
       return nextNanos;
     }
@@ -125,16 +156,19 @@ final class Reign<T> {
   private long propose(long appliedButUnsynced) throws IOException {
     long now = nanos.getAsLong();
     int inRaft = unapplied.size() - held.size();
-    // One writer that waits for each answer has nobody to share a round with.
-    if ((inRaft > 0 || sharedRound) && now < proposedNanos + ROUND_GAP_NANOS) {
-      return proposedNanos + ROUND_GAP_NANOS;
+    if (now < nextRoundNanos()) {
+      return nextRoundNanos();
     }
-    sharedRound = held.size() > 1;
+
     if (appliedButUnsynced >= MAX_IN_RAFT && now - proposedNanos > HUNG_DISK_NANOS) {
       throw new IOException("This leader's disk is far behind its followers', and holds up writes");
     }
-    for (; !held.isEmpty() && inRaft + appliedButUnsynced < MAX_IN_RAFT; inRaft++) {
-      raft.apply(held.remove());
+    List<Task> round = new ArrayList<>();
+    while (!held.isEmpty() && inRaft + round.size() + appliedButUnsynced < MAX_IN_RAFT) {
+      round.add(held.remove());
+    }
+    if (!round.isEmpty()) {
+      propose.accept(round);
       proposedNanos = now;
     }
     return held.isEmpty() ? Long.MAX_VALUE : now + RETRY_NANOS;

@@ -2,6 +2,7 @@ package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.net.Node;
@@ -11,6 +12,7 @@ import dev.leasehold.server.replication.log.FileLog;
 import dev.leasehold.server.replication.log.VoteFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +48,7 @@ public final class Replica<T> implements AutoCloseable {
   private final FileLog log;
   private final RoleHost<T> host;
   private final Reception reception;
+  private final Applier<T> applier;
   private final RaftLink link;
   private final RaftSetup options;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -113,12 +116,29 @@ public final class Replica<T> implements AutoCloseable {
     ThreadPoolsFactory.registerThreadPool(name, pool);
     this.raft = new NodeImpl(name, Peers.id(settings.self()));
     this.host =
-        new RoleHost<>(roleNode.env(), settings, raft, disk, raftNode::requireLevel, this::fail);
+        new RoleHost<>(
+            roleNode.env(),
+            settings,
+            raft,
+            this::propose,
+            this::holdsLease,
+            disk,
+            raftNode::requireLevel,
+            this::fail);
     this.reception = new Reception(host, witness, this::trustDisk);
-    Applier<T> applier =
+    this.applier =
         new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), pool, this::fail);
     this.link =
-        new RaftLink(raftNode.env(), settings, raft, disk, witness, applier, host.env, pool);
+        new RaftLink(
+            raftNode.env(),
+            settings,
+            raft,
+            disk,
+            witness,
+            applier,
+            this::onRaftThread,
+            host.env,
+            pool);
     this.options = new RaftSetup(settings, log, votes, this::onRaftThread, link.calls);
     options.setFsm(applier);
   }
@@ -127,9 +147,9 @@ public final class Replica<T> implements AutoCloseable {
     host.createRole(role);
     roleNode.start(reception);
     raftNode.start(link);
-    pool.sendEntriesOn(raftNode.env());
+
     NodeManager.getInstance().addAddress(raft.getServerId().getEndpoint());
-    running = raft.init(options);
+    running = RaftTimers.start(link.timers, link::mayStepDown, () -> raft.init(options));
     Throwable cause = failure.get();
     if (cause != null) {
       throw cause instanceof IOException io ? io : new IOException(cause.toString(), cause);
@@ -138,7 +158,22 @@ public final class Replica<T> implements AutoCloseable {
       throw new DamagedDiskException(
           "The log and the snapshot in " + settings.folder() + " cannot be used together");
     }
-    raftNode.env().execute(() -> link.setStarted(true));
+    Pipeline pipeline;
+    try {
+      pipeline = new Pipeline(raftNode.env(), raft, pool, applier::hasRoom, this::fail);
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("This is not the version of JRaft that Leasehold was built for", e);
+    }
+    pool.sendEntriesOn(send -> onRaftThread(() -> pipeline.sendSoon(send)));
+    raftNode.env().execute(() -> link.start(pipeline));
+  }
+
+  private void propose(List<Task> entries) {
+    raftNode.env().execute(() -> link.propose(entries));
+  }
+
+  private boolean holdsLease(long term) {
+    return link.calls.lease.holds(term);
   }
 
   private void onRaftThread(Runnable task) {
@@ -222,7 +257,7 @@ public final class Replica<T> implements AutoCloseable {
   }
 
   /** Stays to vote, and to name the new leader to callers. */
-  private void handOver() {
+  void handOver() {
     host.env.execute(reception::leave);
     reception.left.completeOnTimeout(null, HAND_OVER_MILLIS, TimeUnit.MILLISECONDS).join();
   }

@@ -26,6 +26,24 @@ public interface ReplicatedLog<T> {
    */
   void confirm(Runnable then);
 
+  /**
+   * Whether it is certain, by the clocks, that no other replica can have been elected by now. The
+   * role's state then holds all that any leader has answered, so a read that has already arrived
+   * may be answered from it without {@link #confirm}.
+   */
+  default boolean holdsLease() {
+    return false;
+  }
+
+  /**
+   * Whether an entry appended in this turn would only wait for the next round. A role may then go
+   * on gathering, since one large entry costs less than many small ones. It gets a turn when that
+   * ends.
+   */
+  default boolean wouldHold() {
+    return false;
+  }
+
   /** Returns the replica that is believed to lead, if there is one. */
   @Nullable Address leader();
 

@@ -3,6 +3,7 @@ package dev.leasehold.server.replication;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,8 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   private final ReplicaSettings settings;
   private final NodeImpl raft;
+  private final Consumer<List<Task>> propose;
+  private final LongPredicate lease;
   private final GroupFolder disk;
   private final Consumer<Throwable> onFailure;
   private @Nullable Role<T> role;
@@ -50,6 +54,8 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
       Env env,
       ReplicaSettings settings,
       NodeImpl raft,
+      Consumer<List<Task>> propose,
+      LongPredicate lease,
       GroupFolder disk,
       Consumer<Level> levelRaised,
       Consumer<Throwable> onFailure) {
@@ -57,6 +63,8 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     this.env = env;
     this.settings = settings;
     this.raft = raft;
+    this.propose = propose;
+    this.lease = lease;
     this.disk = disk;
     this.onFailure = onFailure;
     this.replicas = settings.replicas();
@@ -114,7 +122,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     }
     LOG.info("{} leads in term {}", settings.name(), Terms.elections(term));
     leader = settings.self();
-    reign = new Reign<>(term, raft, env.clock()::nanos, task -> whileLeading(term, task));
+    reign = new Reign<>(term, raft, propose, env.clock()::nanos, task -> whileLeading(term, task));
     succession.startedLeading(term);
     groupLevel.startedLeading();
     role().startedLeading();
@@ -273,6 +281,19 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     if (reign != null) {
       reign.confirm(then);
     }
+  }
+
+  @Override
+  public boolean holdsLease() {
+    // A replica of 0.3.0 makes no promise.
+    return reign != null
+        && (replicas.size() == 1
+            || (level().has(Level.V0_4) && reign.hasSteadyReplicas() && lease.test(reign.term)));
+  }
+
+  @Override
+  public boolean wouldHold() {
+    return reign != null && !succession.holdsCalls() && reign.wouldHold();
   }
 
   @Override

@@ -71,7 +71,7 @@ final class Proposals {
   }
 
   void endTurn() {
-    if (!gathered.isEmpty()) {
+    if (!gathered.isEmpty() && !log.wouldHold()) {
       append();
     }
   }

@@ -33,6 +33,10 @@ final class Queries {
 
   /** Answers this turn's share, and returns whether more could be answered at once. */
   boolean endTurn() {
+    if (!unconfirmed.isEmpty() && log.holdsLease()) {
+      confirmed.addAll(unconfirmed);
+      unconfirmed.clear();
+    }
     for (int left = MOST_IN_A_TURN; left > 0 && !confirmed.isEmpty(); left--) {
       waiting--;
       confirmed.remove().run();

@@ -27,6 +27,7 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
   private List<Long> numbers = new ArrayList<>();
   volatile boolean leading;
   volatile boolean restored;
+  volatile Runnable onLeading = () -> {};
 
   NumbersRole(Env env, ReplicatedLog<CompletableFuture<Boolean>> log) {
     this.env = env;
@@ -45,6 +46,10 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
 
   Level level() {
     return CompletableFuture.supplyAsync(log::level, env).join();
+  }
+
+  boolean holdsLease() {
+    return CompletableFuture.supplyAsync(log::holdsLease, env).join();
   }
 
   CompletableFuture<List<Long>> numbers() {
@@ -85,6 +90,7 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
 
   @Override
   public void startedLeading() {
+    onLeading.run();
     leading = true;
   }
 

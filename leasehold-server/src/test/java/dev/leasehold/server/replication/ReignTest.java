@@ -31,10 +31,6 @@ class ReignTest {
       new Reign<>(
           7,
           new NodeImpl() {
-            @Override
-            public void apply(Task task) {
-              proposed.add(task);
-            }
 
             @Override
             public Configuration getCurrentConf() {
@@ -52,6 +48,7 @@ class ReignTest {
               rounds.add(done);
             }
           },
+          proposed::addAll,
           () -> now,
           Runnable::run);
 

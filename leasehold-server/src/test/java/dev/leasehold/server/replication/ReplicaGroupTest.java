@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.LinkFilter;
 import dev.leasehold.server.TestPorts;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -258,6 +261,53 @@ class ReplicaGroupTest {
     assertThat(leader.confirm().join()).isTrue();
     group.followers().forEach(group::kill);
     assertThat(leader.confirm().join()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+  void aLeaseIsOverBeforeTheNextLeaderStarts(int size, boolean handedOver) throws Exception {
+    group = new TestGroup(root, size);
+    Address old = group.leader();
+    NumbersRole oldRole = group.role(old);
+    List<Address> followers = group.followers();
+    while (!oldRole.holdsLease()) {
+      Thread.sleep(10);
+    }
+    CompletableFuture<Boolean> overlapped = new CompletableFuture<>();
+    followers.forEach(
+        follower ->
+            group.role(follower).onLeading = () -> overlapped.complete(oldRole.holdsLease()));
+    if (handedOver) {
+      group.handOver(old);
+    } else {
+      LinkFilter.set((peer, outgoing) -> !peer.equals(Peers.raftAddress(old)));
+    }
+    assertThat(overlapped.join()).isFalse();
+    NumbersRole next = group.role(group.client.awaitLeader(followers, PATIENCE));
+    while (!next.holdsLease()) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void aLateRequestForAVoteDoesNotUnseatALeaderThatIsHeard() throws Exception {
+    group = new TestGroup(root, 3);
+    add(1, SMALL);
+    Address follower = group.followers().get(0);
+    long term = group.client.status(follower).orElseThrow().term();
+    String candidate = Peers.id(group.followers().get(1)).toString();
+    RequestVoteRequest request =
+        RequestVoteRequest.newBuilder()
+            .setGroupId("numbers")
+            .setServerId(candidate)
+            .setPeerId(Peers.id(follower).toString())
+            .setPreVote(false)
+            .setTerm(term + 1)
+            .setLastLogTerm(term)
+            .setLastLogIndex(Long.MAX_VALUE)
+            .build();
+    assertThat(((RequestVoteResponse) group.call(follower, request)).getGranted()).isFalse();
+    assertThat(group.client.status(follower).orElseThrow().term()).isEqualTo(term);
   }
 
   @Test

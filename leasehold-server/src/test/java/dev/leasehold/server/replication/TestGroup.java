@@ -3,7 +3,11 @@ package dev.leasehold.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Security;
+import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.TestPorts;
 import java.io.File;
 import java.io.IOException;
@@ -80,6 +84,40 @@ final class TestGroup implements AutoCloseable {
 
   void stop(Address address) {
     running.remove(address).close();
+  }
+
+  /** Has a leader pass its leadership on, and leaves it running. */
+  void handOver(Address address) {
+    running.get(address).handOver();
+  }
+
+  /** Sends a replica one of Raft's requests, as a peer would, and returns the answer. */
+  Object call(Address replica, com.google.protobuf.Message request) {
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    try (Node node =
+        Node.bind(new NodeSettings("peer", RaftMessages.READER).clusterId("test/numbers/1"))) {
+      node.start(
+          new Actor() {
+            @Override
+            public void receive(Address from, Message message) {
+              answer.complete(((RaftMessages.Result) message).body());
+            }
+
+            @Override
+            public void disconnected(Address peer) {}
+
+            @Override
+            public long endTurn() {
+              return Long.MAX_VALUE;
+            }
+          });
+      node.env()
+          .execute(
+              () ->
+                  node.env()
+                      .send(Peers.raftAddress(replica), new RaftMessages.RaftCall(1, request)));
+      return answer.join();
+    }
   }
 
   void killAll() {

@@ -11,6 +11,7 @@ import dev.leasehold.sim.world.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,9 @@ public final class Group<T> {
       return;
     }
     Replica<T> winner = world.pick(candidates);
+    if (!gathersVotes(winner)) {
+      return;
+    }
     int surviving = world.random().nextInt(proposed.size() + 1);
     world.trace(
         () ->
@@ -120,6 +124,20 @@ public final class Group<T> {
     leader = winner;
     electionAtNanos = 0;
     winner.catchUpSoon(world.between(roundNanos / 10, 20 * roundNanos));
+  }
+
+  /** A leader that has its quorum urges the candidate. Otherwise the followers' promises hold. */
+  private boolean gathersVotes(Replica<T> candidate) {
+    boolean urged = leader != null && hasQuorum(leader) && connected(leader, candidate);
+    List<Replica<T>> voters =
+        replicas.stream()
+            .filter(voter -> connected(candidate, voter) && voter.mayVote(term + 1, urged))
+            .toList();
+    if (voters.size() <= replicas.size() / 2) {
+      return false;
+    }
+    voters.forEach(voter -> voter.forfeitLease(term));
+    return true;
   }
 
   long term() {
@@ -186,6 +204,9 @@ public final class Group<T> {
 
   private void heartbeat() {
     if (leader != null && hasQuorum(leader)) {
+      leader.renewLease(
+          term,
+          replicas.stream().filter(r -> connected(Objects.requireNonNull(leader), r)).toList());
       electionAtNanos = 0;
       if (!proposed.isEmpty() || !confirmations.isEmpty()) {
         startRound();

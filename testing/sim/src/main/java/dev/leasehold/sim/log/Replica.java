@@ -2,8 +2,10 @@ package dev.leasehold.sim.log;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Level;
+import dev.leasehold.server.replication.LeaderLease;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.replication.VotePromise;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Node;
 import dev.leasehold.sim.world.World;
@@ -85,6 +87,26 @@ public final class Replica<T> {
     return life != null && (life.applied < group.log.size() || life.knownTerm < group.term());
   }
 
+  void renewLease(long term, List<Replica<T>> reached) {
+    LeaderLease lease = Objects.requireNonNull(life).lease;
+    for (Replica<T> follower : reached) {
+      if (!follower.equals(this)) {
+        Objects.requireNonNull(follower.life).promise.heardLeader(term, follower.machine.nanos());
+        lease.accepted(follower.address, lease.sending(term));
+      }
+    }
+  }
+
+  boolean mayVote(long term, boolean urged) {
+    // No promise can come before a group's first leader.
+    return term == 1
+        || Objects.requireNonNull(life).promise.allowsVote(term, urged, machine.nanos());
+  }
+
+  void forfeitLease(long term) {
+    Objects.requireNonNull(life).lease.forfeit(term);
+  }
+
   void catchUpSoon(long delayNanos) {
     world.after(delayNanos, () -> catchUp(List.of()));
   }
@@ -126,6 +148,11 @@ public final class Replica<T> {
   private final class Life implements ReplicatedLog<T> {
     final Node node = new Node(world, group.network, machine, address);
     final Role<T> role = group.factory.create(node, this, group::applyingFirst);
+    final VotePromise promise = new VotePromise(machine.nanos());
+    final LeaderLease lease =
+        new LeaderLease(
+            machine,
+            () -> group.addresses.stream().filter(other -> !other.equals(address)).toList());
     @Nullable Address believedLeader;
     long knownTerm;
     long leadingTerm;
@@ -153,6 +180,11 @@ public final class Replica<T> {
               then.run();
             }
           });
+    }
+
+    @Override
+    public boolean holdsLease() {
+      return leadingTerm != 0 && group.level.has(Level.V0_4) && lease.holds(leadingTerm);
     }
 
     @Override
