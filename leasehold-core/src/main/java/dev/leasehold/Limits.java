@@ -12,7 +12,7 @@ public final class Limits {
   public static final int MAX_VALUE_BYTES = 4 << 20;
 
   /** The most keys in one transaction. */
-  public static final int MAX_TRANSACTION_KEYS = 16;
+  public static final int MAX_TRANSACTION_KEYS = 64;
 
   /** The most bytes in one transaction's values together, with its result counted for each key. */
   public static final int MAX_TRANSACTION_BYTES = 16 << 20;

@@ -1,26 +1,26 @@
 package dev.leasehold.internal.call;
 
-import dev.leasehold.internal.key.Borrowed;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.store.Key;
 import java.util.Objects;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Asks a key's owner for a loan, for a transaction that runs in this member. */
 final class BorrowCall extends PendingCall {
-  private final Consumer<@Nullable Borrowed> listener;
+  private final Ask.Plain ask;
+  private final Borrower.Reply listener;
 
-  BorrowCall(Router router, Key key, Consumer<@Nullable Borrowed> listener) {
+  BorrowCall(Router router, Key key, Ask.Plain ask, Borrower.Reply listener) {
     super(router, key);
+    this.ask = ask;
     this.listener = listener;
   }
 
   @Override
   Ask ask(Member owner) {
-    return Ask.Plain.BORROW;
+    return ask;
   }
 
   /** The first copy's loan would go unused, and stall the key until it timed out. */
@@ -37,7 +37,7 @@ final class BorrowCall extends PendingCall {
   void answered(Result result) {
     router.end(this);
     if (result instanceof Result.Lent lent) {
-      listener.accept(new Borrowed(Objects.requireNonNull(callee).address(), lent.loan()));
+      listener.lent(Objects.requireNonNull(callee).address(), lent.loan());
 
     } else {
       throw unexpected(result);
@@ -52,6 +52,6 @@ final class BorrowCall extends PendingCall {
 
   @Override
   void giveUp(String reason) {
-    listener.accept(null);
+    listener.lent(null, null);
   }
 }

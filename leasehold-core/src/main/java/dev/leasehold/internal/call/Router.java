@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.cluster.Peers;
-import dev.leasehold.internal.key.Borrowed;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.member.Budgets;
@@ -19,6 +18,7 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.RunnerChoice;
 import dev.leasehold.store.Key;
 import java.util.Comparator;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,8 +86,8 @@ public final class Router {
     }
   }
 
-  private void borrow(Key key, long deadlineNanos, Consumer<@Nullable Borrowed> reply) {
-    start(new BorrowCall(this, key, reply), deadlineNanos);
+  private void borrow(Key key, Ask.Plain ask, long deadlineNanos, Borrower.Reply reply) {
+    start(new BorrowCall(this, key, ask, reply), deadlineNanos);
   }
 
   /** Starts a call that the engine makes for another. */

@@ -2,7 +2,6 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
-import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Call;
@@ -50,8 +49,8 @@ public final class Batch {
         loans = new ArrayList<>(job.loans.size());
       }
       for (Borrowed borrowed : job.loans) {
-        bytes += borrowed.draft().value.size() + borrowed.loan().row().ledger().length;
-        loans.add(borrowed);
+        carry(borrowed);
+        borrowed.foreignUses += borrowed.lender.equals(job.from) ? -1 : 1;
       }
       job.loans = List.of();
     }
@@ -59,6 +58,19 @@ public final class Batch {
     budgetBytes = bytes + ownValueBytes;
     budget = budgets.forSize(ownValueBytes);
     budget.take(budgetBytes);
+  }
+
+  /** The batch is one user of a loan, however many of its jobs were. */
+  private void carry(Borrowed borrowed) {
+    if (borrowed.batch == this) {
+      borrowed.users--;
+      bytes -= borrowed.batchBytes;
+    } else {
+      borrowed.batch = this;
+      loans.add(borrowed);
+    }
+    borrowed.batchBytes = (long) borrowed.draft.value.size() + borrowed.loan.row().ledger().length;
+    bytes += borrowed.batchBytes;
   }
 
   void leaveBudget() {
@@ -80,14 +92,14 @@ public final class Batch {
    * Gives up on the commit. If it was sent it may still land, so every key in it must be claimed
    * anew; the callers then try again, and the receipts tell whether they have run.
    */
-  void abandon(Context context, Jobs all, @Nullable Member nextOwner) {
+  void abandon(Jobs all, @Nullable Member nextOwner) {
     leaveBudget();
     boolean inDoubt = call != null;
     if (call != null) {
       call.cancel();
     }
     for (Borrowed borrowed : loans) {
-      borrowed.end(context, inDoubt, null);
+      all.loans.end(borrowed, inDoubt);
     }
     for (Job job : jobs) {
       all.answer(job, new Result.Redirect(nextOwner, false, inDoubt));

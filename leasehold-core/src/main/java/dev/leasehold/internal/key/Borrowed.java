@@ -1,30 +1,68 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.Loan;
-import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import org.jspecify.annotations.Nullable;
 
-/** A key that this member holds on loan. */
-public record Borrowed(Address lender, Loan loan, Draft draft) {
-  public Borrowed(Address lender, Loan loan) {
-    this(lender, loan, new Draft(loan.key(), Value.of(loan.row().value()), loan.row().ledger()));
+/** A key that this member holds on loan, for the transactions that run on one of its own keys. */
+public final class Borrowed {
+  public final Draft draft;
+
+  final Address lender;
+  final Loan loan;
+
+  /** The owned key whose commits carry it, or null if its transaction has borrowed every key. */
+  final @Nullable Key lead;
+
+  final long sinceNanos;
+
+  /** The waiting jobs and the batches that have it. The last to let go ends the loan. */
+  int users;
+
+  boolean ended;
+
+  /** The {@link Job#arrival} of the latest job that has had it. */
+  long lastArrival;
+
+  /** How many more of its transactions came from other members than from its lender. */
+  int foreignUses;
+
+  /** The newest batch that has it, and how much of that batch's size is its. */
+  @Nullable Batch batch;
+
+  long batchBytes;
+  int commits;
+
+  /** The value that the store has, and the one in the commit that is out. */
+  Value stored;
+
+  Value sent;
+
+  /** The row of its last commit that has landed; null if none has. */
+  @Nullable Row landed;
+
+  Borrowed(Address lender, Loan loan, @Nullable Key lead, long nowNanos) {
+    this.lender = lender;
+    this.loan = loan;
+    this.lead = lead;
+    sinceNanos = nowNanos;
+    stored = Value.of(loan.row().value());
+    sent = stored;
+    draft = new Draft(loan.key(), stored, loan.row().ledger());
   }
 
-  /** Gives the key back with the row that was committed, which may have held only a patch. */
-  void landed(Context context, Row sent) {
-    end(
-        context,
-        false,
-        new Row(sent.version(), sent.newestRequestMillis(), sent.ledger(), draft.value.bytes()));
+  /** Returns the version that the store has. */
+  long version() {
+    return (landed == null ? loan.row() : landed).version();
   }
 
-  /** Gives the key back, with its new row if a commit has landed. */
-  void end(Context context, boolean inDoubt, @Nullable Row committed) {
-    context.send(
-        lender, new PeerMessage.LoanEnd(loan.key(), loan.epoch(), loan.id(), inDoubt, committed));
+  /** Notes that the commit which is out has landed. Its row may have held only a patch. */
+  void landed(Row row) {
+    stored = sent;
+    landed = new Row(row.version(), row.newestRequestMillis(), row.ledger(), stored.bytes());
+    draft.ledger.committed();
   }
 }

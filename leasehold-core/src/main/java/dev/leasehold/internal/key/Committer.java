@@ -9,7 +9,6 @@ import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
-import dev.leasehold.store.Row;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -77,9 +76,9 @@ public final class Committer {
       }
     }
     for (Borrowed borrowed : batch.loans) {
-      Row row = borrowed.loan().row();
-      writes.add(
-          seal(borrowed.draft(), borrowed.loan().epoch(), row.version(), Value.of(row.value())));
+      borrowed.sent = borrowed.draft.value;
+      borrowed.commits++;
+      writes.add(seal(borrowed.draft, borrowed.loan.epoch(), borrowed.version(), borrowed.stored));
     }
     int showOldMillis = showsOld ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
     Commit commit = new Commit(context.self().id(), context.nextNumber(), showOldMillis, writes);
@@ -97,7 +96,7 @@ public final class Committer {
                   if (landed) {
                     landed(batch, state, value, writes);
                   } else if (state == null) {
-                    batch.abandon(context, jobs, null);
+                    batch.abandon(jobs, null);
                   } else {
                     ownership.fence(state);
                   }
@@ -114,7 +113,8 @@ public final class Committer {
     }
     int firstLoan = sent.size() - batch.loans.size();
     for (int i = 0; i < batch.loans.size(); i++) {
-      batch.loans.get(i).landed(context, sent.get(firstLoan + i).row());
+      batch.loans.get(i).landed(sent.get(firstLoan + i).row());
+      jobs.loans.release(batch.loans.get(i));
     }
     for (int i = 0; i < batch.jobs.size(); i++) {
       jobs.answer(batch.jobs.get(i), batch.results.get(i));

@@ -9,6 +9,7 @@ import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,18 @@ public final class Job extends Timer {
 
   /** The keys that a transaction has borrowed so far. */
   public List<Borrowed> loans = List.of();
+
+  /** The loans that it has asked for without waiting, and that have not been answered. */
+  public int triesOut;
+
+  /** Whether one of those was refused, so that it must wait for its next key in their order. */
+  public boolean metConflict;
+
+  /** Whether it is a transaction that has been at the front of its key's queue. */
+  public boolean hadTurn;
+
+  /** Numbers the jobs in the order in which they came. */
+  long arrival;
 
   public long queuedNanos;
 
@@ -129,17 +142,23 @@ public final class Job extends Timer {
     return ask() instanceof Ask.Run run && run.logic() != null;
   }
 
-  /** Returns the first key, in the keys' order, that it has yet to borrow. */
-  public @Nullable Key missingLoan() {
+  /** Returns the keys that it has yet to borrow. */
+  public List<Key> missingLoans() {
     if (!isTransaction()) {
-      return null;
+      return List.of();
     }
-    Key missing = null;
-    for (Key key : ((Ask.Run) ask()).keys()) {
-      if ((borrowsAll() || !key.equals(key()))
-          && loan(key) == null
-          && (missing == null || key.compareTo(missing) < 0)) {
-        missing = key;
+    if (!loans.isEmpty()) {
+      loans.removeIf(borrowed -> borrowed.ended);
+    }
+    List<Key> keys = ((Ask.Run) ask()).keys();
+    int count = keys.size() - (borrowsAll() ? 0 : 1) - loans.size();
+    if (count == 0) {
+      return List.of();
+    }
+    List<Key> missing = new ArrayList<>(count);
+    for (Key key : keys) {
+      if ((borrowsAll() || !key.equals(key())) && loan(key) == null) {
+        missing.add(key);
       }
     }
     return missing;
@@ -147,7 +166,7 @@ public final class Job extends Timer {
 
   public @Nullable Borrowed loan(Key key) {
     for (Borrowed borrowed : loans) {
-      if (borrowed.loan().key().equals(key)) {
+      if (!borrowed.ended && borrowed.loan.key().equals(key)) {
         return borrowed;
       }
     }

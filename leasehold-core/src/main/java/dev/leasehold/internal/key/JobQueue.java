@@ -33,7 +33,7 @@ public final class JobQueue {
       }
       reads.add(job);
     } else {
-      borrowers += job.ask() == Ask.Plain.BORROW ? 1 : 0;
+      borrowers += job.ask().borrows() ? 1 : 0;
       jobs.add(job);
     }
   }
@@ -62,7 +62,7 @@ public final class JobQueue {
   }
 
   public void removeFirst() {
-    borrowers -= jobs.remove().ask() == Ask.Plain.BORROW ? 1 : 0;
+    borrowers -= jobs.remove().ask().borrows() ? 1 : 0;
     passed++;
   }
 
@@ -97,7 +97,7 @@ public final class JobQueue {
     List<Job> holders = new ArrayList<>();
     for (int left = jobs.size(); left > 0; left--) {
       Job job = jobs.remove();
-      (job.ask() == ask ? holders : jobs).add(job);
+      (job.ask() == ask || (ask.borrows() && job.ask().borrows()) ? holders : jobs).add(job);
     }
     jobs.addAll(holders);
   }

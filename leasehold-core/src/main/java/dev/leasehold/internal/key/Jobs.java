@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * one has, in the same chain of commits, and is turned away if that one is.
  */
 public final class Jobs {
+  public final Loans loans;
+
   private final Context context;
   private final Agenda agenda;
   private final Peers peers;
@@ -35,6 +37,7 @@ public final class Jobs {
   private final Map<Long, Job> writes = new HashMap<>();
 
   private final Queue<Job> resumed = new ArrayDeque<>();
+  private long arrivals;
   private int size;
   private long bytes;
 
@@ -42,6 +45,7 @@ public final class Jobs {
     this.context = context;
     this.agenda = agenda;
     this.peers = peers;
+    loans = new Loans(context);
   }
 
   /** Whether there is no room for another member's call. */
@@ -55,6 +59,7 @@ public final class Jobs {
 
   public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
     Job job = new Job(this, from, forward, table, expiresNanos);
+    job.arrival = ++arrivals;
     size++;
     bytes += carriedBytes(job);
     context.timers.set(job, expiresNanos);
@@ -64,7 +69,9 @@ public final class Jobs {
     }
     if (forward.ask() instanceof Ask.Run run) {
       for (Loan loan : run.loans()) {
-        addLoan(job, new Borrowed(from, loan));
+        Borrowed borrowed = loans.receive(from, loan, job);
+        addLoan(job, borrowed);
+        loans.release(borrowed);
       }
     }
     return job;
@@ -86,6 +93,8 @@ public final class Jobs {
         earlier.later = new ArrayList<>(1);
       }
       earlier.later.add(job);
+      // The earlier one may have to queue behind a borrower, which would wait for this hold.
+      unhold(job);
       return false;
     }
     return true;
@@ -135,7 +144,13 @@ public final class Jobs {
     }
   }
 
+  /** Gives a waiting job a share of a loan. */
   public void addLoan(Job job, Borrowed borrowed) {
+    if (job.isAnswered() || job.loan(borrowed.loan.key()) != null) {
+      return;
+    }
+    borrowed.users++;
+    borrowed.lastArrival = Math.max(borrowed.lastArrival, job.arrival);
     notePossession(job);
     if (job.loans.isEmpty()) {
       job.loans = new ArrayList<>(2);
@@ -186,13 +201,26 @@ public final class Jobs {
     }
   }
 
+  /**
+   * Gives back the keys after a job's own, for which it is about to queue behind a loan. The writes
+   * that must follow it are in effect waiting for that key too.
+   */
+  public void giveBackForOwnKey(Job job) {
+    giveBackAfter(job, job.key());
+    Job next = job;
+    while (!next.later.isEmpty() && next.later.get(0).hasKeys()) {
+      next = next.later.get(0);
+      giveBackAfter(next, job.key());
+    }
+  }
+
   private void giveBack(Job job, Predicate<Key> which) {
     if (which.test(job.key())) {
       unhold(job);
     }
     for (int i = job.loans.size() - 1; i >= 0; i--) {
-      if (which.test(job.loans.get(i).loan().key())) {
-        job.loans.remove(i).end(context, false, null);
+      if (which.test(job.loans.get(i).loan.key())) {
+        loans.release(job.loans.remove(i));
       }
     }
   }
@@ -207,7 +235,10 @@ public final class Jobs {
     if (job.hasKeys() && !(job.held != null && job.held.hold() == Hold.COMPUTING)) {
       long keepsNanos =
           Math.min(
-              job.lastKeyNanos + Tuning.NEXT_KEY_NANOS + peers.slownessNanos(nowNanos),
+              // A request that waits for no transaction is in no cycle, however slow it is.
+              (job.triesOut > 0 ? nowNanos : job.lastKeyNanos)
+                  + Tuning.NEXT_KEY_NANOS
+                  + peers.slownessNanos(nowNanos),
               job.firstKeyNanos + Tuning.ALL_KEYS_NANOS);
       if (nowNanos >= keepsNanos) {
         giveBackKeys(job);

@@ -315,7 +315,7 @@ public final class Ownership {
     }
     for (Batch batch : new Batch[] {state.sent(), state.open()}) {
       if (batch != null) {
-        batch.abandon(context, jobs, next);
+        batch.abandon(jobs, next);
       }
     }
     Result redirect = new Result.Redirect(next, confirmed, false);

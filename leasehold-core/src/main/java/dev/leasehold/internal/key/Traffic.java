@@ -197,4 +197,9 @@ public final class Traffic {
     }
     return 0;
   }
+
+  /** Whether it is {@link #shared}, and another member has called in the last second or two. */
+  public boolean isContended(long nowNanos) {
+    return shared && nowNanos - halvedNanos < 2 * Timing.SECOND_NANOS;
+  }
 }

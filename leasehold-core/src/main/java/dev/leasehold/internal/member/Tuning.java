@@ -64,6 +64,9 @@ public final class Tuning {
   /** A key with many borrowers refuses more once the first has waited this long. */
   public static final long BACKED_UP_NANOS = 50 * MS;
 
+  /** How long a loan takes on further transactions, if its commits do not end that sooner. */
+  public static final long SHARED_LOAN_NANOS = 50 * MS;
+
   /** A lender takes its key back from a borrower that is quiet for this long. */
   public static final long QUIET_BORROWER_NANOS = 100 * MS;
 

@@ -76,10 +76,9 @@ final class Dispatcher {
     Entry entry = job.entry();
     if (!context.joined() || (entry == null && !job.borrowsAll())) {
       jobs.answer(job, new Result.Redirect(hints.use(job.key()), false, false));
-    } else if (Borrower.borrowsBeforeQueueing(job)) {
-      if (jobs.isInOrder(job)) {
-        borrower.borrowNext(job);
-      }
+    } else if ((job.borrowsAll() || (entry != null && entry.loaded())) && !borrower.gather(job)) {
+      // A key that is only being taken may be elsewhere, so no loan is asked for before it is here.
+      return;
     } else if (entry == null || job.borrowsAll()) {
       writer.run(job, null);
     } else {
@@ -93,9 +92,9 @@ final class Dispatcher {
     if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && takeResult(job, swap, state)) {
       return;
     }
-    if (job.holds(state) || (job.resumed && !job.isTransaction())) {
+    if (job.holds(state) || (job.resumed && (!job.isTransaction() || keepsItsTurn(job, state)))) {
       state.queue.addFirst(job);
-    } else if (job.ask() == Ask.Plain.BORROW && Lender.refuses(state, nowNanos)) {
+    } else if (job.ask().borrows() && Lender.refuses(job, state, nowNanos)) {
       jobs.answer(job, Result.Plain.OVERLOADED);
     } else {
       if (job.ask() == Ask.Plain.RESERVE) {
@@ -103,14 +102,19 @@ final class Dispatcher {
       }
       // A hold that it still has is on an entry that has since been dropped.
       jobs.unhold(job);
-      if (state.hold() == Hold.LENT || state.queue.borrowers() > 0) {
-        jobs.giveBackAfter(job, job.key());
+      if (Lender.isInDemand(state)) {
+        jobs.giveBackForOwnKey(job);
       }
       state.queue.add(job);
       if (job.ask() == Ask.Plain.READ) {
         agenda.lookBy(state, nowNanos + Tuning.DIRECT_READ_NANOS);
       }
     }
+  }
+
+  /** One that only waited for its thread's earlier write does not queue again behind borrowers. */
+  private static boolean keepsItsTurn(Job job, KeyState state) {
+    return job.hadTurn && state.lent() == null && job.missingLoans().isEmpty();
   }
 
   /** Runs a lambda's result at once, and returns true, if the key is reserved for its caller. */
@@ -265,8 +269,8 @@ final class Dispatcher {
       Batch open = state.open();
       return open == null ? hasRoomToCommit(state) : !open.isFull();
     }
-    if (job.ask() == Ask.Plain.BORROW) {
-      return Lender.canLend(state);
+    if (job.ask().borrows()) {
+      return Lender.canAnswer(job, state);
     }
     return job.ask() == Ask.Plain.RESERVE
         || state.isClean()
@@ -290,25 +294,16 @@ final class Dispatcher {
       if (job.isTransaction()) {
         // It keeps its place while it is away for a loan.
         jobs.hold(job, state);
+        job.hadTurn = true;
       }
-      if (!jobs.isInOrder(job)) {
-        return;
-      }
-      if (job.missingLoan() == null) {
+      if (borrower.gather(job) && jobs.isInOrder(job)) {
         writer.run(job, state);
-      } else {
-        borrower.borrowNext(job);
       }
       return;
     }
     switch ((Ask.Plain) job.ask()) {
       case RESERVE -> reserve(job, state);
-      case BORROW ->
-          jobs.answer(
-              job,
-              state.entry.standsIn()
-                  ? Result.Plain.OVERLOADED
-                  : new Result.Lent(lender.lend(state, job.from)));
+      case BORROW, TRY_BORROW -> jobs.answer(job, lender.answer(job, state));
       case TAKE -> take(job, state);
       case RELEASE -> {
         evictor.releaseUnwanted(state);

@@ -207,7 +207,7 @@ public final class Host implements Directory.Listener {
     if (!local) {
       context.count(Counters.Counter.SERVED);
     }
-    if (ask == Ask.Plain.BORROW || (ask instanceof Ask.Swap swap && swap.after() != 0)) {
+    if (ask.borrows() || (ask instanceof Ask.Swap swap && swap.after() != 0)) {
       entry.addCredit(1);
     } else if (local) {
       entry.calledLocally();

@@ -213,7 +213,7 @@ final class Writer {
     List<Draft> drafts = new ArrayList<>(keys.size());
     for (Key key : keys) {
       Borrowed borrowed = job.loan(key);
-      drafts.add(borrowed != null ? borrowed.draft() : Objects.requireNonNull(state).draft());
+      drafts.add(borrowed != null ? borrowed.draft : Objects.requireNonNull(state).draft());
     }
     return drafts;
   }

@@ -19,6 +19,11 @@ public sealed interface Ask {
     return this;
   }
 
+  /** Whether it asks for a loan. */
+  default boolean borrows() {
+    return this == Plain.BORROW || this == Plain.TRY_BORROW;
+  }
+
   static Ask get(ByteBuf in) {
     int kind = in.readUnsignedByte();
     return switch (kind) {
@@ -47,9 +52,16 @@ public sealed interface Ask {
     /** The key itself. */
     TAKE,
     /** That the owner give the key up. */
-    RELEASE;
+    RELEASE,
+    /** A loan, unless that means waiting for another transaction. */
+    TRY_BORROW;
 
     private static final List<Plain> ALL = List.of(values());
+
+    @Override
+    public Ask plain() {
+      return this == TRY_BORROW ? BORROW : this;
+    }
 
     @Override
     public void put(ByteBuf out) {

@@ -30,6 +30,9 @@ public sealed interface PeerMessage extends Message {
                     in.readBoolean(),
                     in.readBoolean() ? Encodings.getRow(in) : null);
             case Settled.TAG -> new Settled(Encodings.getKey(in), Encodings.getRequestId(in));
+            case UsedTogether.TAG ->
+                new UsedTogether(
+                    Encodings.getKey(in), Wire.getNumber(in), (int) Wire.getNumber(in));
             case Ping.TAG -> new Ping();
             case Pong.TAG -> new Pong(Wire.getNumber(in));
             default -> null;
@@ -212,6 +215,32 @@ public sealed interface PeerMessage extends Message {
       if (committed != null) {
         Encodings.putRow(out, committed);
       }
+    }
+  }
+
+  /**
+   * Tells a lender that its key would be better off with the borrower.
+   *
+   * @param calls how many more of the loan's transactions came from others than from the lender
+   */
+  record UsedTogether(Key key, long member, int calls) implements PeerMessage {
+    static final int TAG = 151;
+
+    @Override
+    public int tag() {
+      return TAG;
+    }
+
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_4) ? this : null;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      Wire.putNumber(out, member);
+      Wire.putNumber(out, calls);
     }
   }
 

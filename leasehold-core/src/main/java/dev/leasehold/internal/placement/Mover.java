@@ -32,6 +32,7 @@ public final class Mover {
 
   private static final int BACKLOG_JOBS = 500;
   private static final int QUEUED_LOANS = 3;
+  private static final int MOST_CALLS_OF_A_LOAN = 256;
   private static final int MAX_SHED_KEYS_PER_SECOND = 200;
 
   private final Context context;
@@ -101,11 +102,7 @@ public final class Mover {
   }
 
   private @Nullable Reason reasonToMove(Entry entry, PeerMessage.Forward forward, long nowNanos) {
-    Traffic traffic = entry.traffic;
-    if (traffic == null) {
-      traffic = new Traffic(0, nowNanos);
-      entry.traffic = traffic;
-    }
+    Traffic traffic = trafficOf(entry, nowNanos);
     entry.addCredit(1);
     entry.takeUses();
     boolean won = traffic.remote(forward.fromMember(), nowNanos);
@@ -153,6 +150,35 @@ public final class Mover {
       // One thread's transactions queue at their caller, and loans are not counted as traffic.
       called(entry, from, forward, nowNanos);
     }
+  }
+
+  /**
+   * Counts the transactions that shared a loan as their runner's calls. Once both keys have one
+   * owner, a loan costs no round trip.
+   */
+  public void usedTogether(Address from, PeerMessage.UsedTogether used, long nowNanos) {
+    Entry entry = keys.get(used.key());
+    if (entry == null
+        || !entry.loaded()
+        || context.settings.movePolicy() == MovePolicy.NEVER_MOVE) {
+      return;
+    }
+    Traffic traffic = trafficOf(entry, nowNanos);
+    entry.takeUses();
+    boolean won = false;
+    for (int calls = Math.min(used.calls(), MOST_CALLS_OF_A_LOAN); calls > 0; calls--) {
+      won |= traffic.remote(used.member(), nowNanos);
+    }
+    if (won && context.hearsCoordinator(nowNanos)) {
+      bequeath(used.key(), entry, new Member(used.member(), from), Reason.TRAFFIC);
+    }
+  }
+
+  private static Traffic trafficOf(Entry entry, long nowNanos) {
+    if (entry.traffic == null) {
+      entry.traffic = new Traffic(0, nowNanos);
+    }
+    return entry.traffic;
   }
 
   /** A key is shed only if the caller would still be the less busy, so it does not come back. */

@@ -78,6 +78,8 @@ public final class Engine implements Actor {
       Peer peer = router.peers.heard(from, nowNanos);
       if (message instanceof PeerMessage.Forward forward) {
         host.receive(peer, forward, nowNanos);
+      } else if (message instanceof PeerMessage.UsedTogether used) {
+        host.mover.usedTogether(from, used, nowNanos);
       } else if (message instanceof PeerMessage.Ping) {
         context.send(from, new PeerMessage.Pong(host.member()));
       } else if (message instanceof PeerMessage.Pong pong) {

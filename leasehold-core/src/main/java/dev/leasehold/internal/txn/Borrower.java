@@ -1,58 +1,173 @@
 package dev.leasehold.internal.txn;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.key.Borrowed;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.store.Key;
-import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers the keys of a transaction that runs here, one after another in their order. */
+/**
+ * Gathers the keys of a transaction that runs here.
+ *
+ * <p>A transaction waits for a key only while all that it has sorts before that key, its own key
+ * included, so no cycle forms. It may take any key that needs no waiting. So it first asks for all
+ * at once, on those terms. If one is refused, it waits for the first that it lacks, and then asks
+ * for all the rest again.
+ *
+ * <p>A transfer that must follow an earlier write of its thread keeps its loan meanwhile, so that a
+ * thread's transfers wait for their loans side by side. That can close a cycle, which a timeout
+ * ends. With one key each it is rare; a wider transaction waits with none.
+ */
 public final class Borrower {
   /** Finds a key's owner and asks it for a loan. The calling half of the member does that. */
   @FunctionalInterface
   public interface Requests {
-    /** {@code reply} gets null if no loan came in time. */
-    void borrow(Key key, long deadlineNanos, Consumer<@Nullable Borrowed> reply);
+    void borrow(Key key, Ask.Plain ask, long deadlineNanos, Reply reply);
   }
+
+  /** Hears how a request ended. */
+  @FunctionalInterface
+  public interface Reply {
+    /** Both are null if the loan was refused, or did not come in time. */
+    void lent(@Nullable Address lender, @Nullable Loan loan);
+  }
+
+  /** A key that the transactions on one owned key are waiting for, with one request for all. */
+  private record Wanted(Key lead, Key key) {}
 
   private final Jobs jobs;
   private final Requests requests;
+  private final Map<Wanted, List<Job>> waiting = new HashMap<>();
 
   public Borrower(Jobs jobs, Requests requests) {
     this.jobs = jobs;
     this.requests = requests;
   }
 
-  /** Keys are taken in their order, the owned one too: later ones are borrowed once it is held. */
-  public static boolean borrowsBeforeQueueing(Job job) {
-    Key missing = job.missingLoan();
-    return missing != null
-        && (job.borrowsAll() || job.holdsItsKey() || missing.compareTo(job.key()) < 0);
+  /**
+   * Returns true if a job has all of its loans, or must next get to the front of its own key's
+   * queue. Otherwise it has asked for some, and is resumed when they are answered.
+   */
+  public boolean gather(Job job) {
+    if (job.ask() instanceof Ask.Run run && run.keys().size() > 2 && !jobs.isInOrder(job)) {
+      jobs.giveBackKeys(job);
+      return false;
+    }
+    List<Key> missing = job.missingLoans();
+    if (!missing.isEmpty() && shareWhatIsHere(job, missing)) {
+      missing = job.missingLoans();
+    }
+    if (missing.isEmpty()) {
+      return true;
+    }
+    if (missing.size() > 1 && !job.metConflict) {
+      tryAll(job, missing);
+      return false;
+    }
+    Key first = Collections.min(missing);
+    if (!job.borrowsAll() && !job.holdsItsKey() && first.compareTo(job.key()) > 0) {
+      return true;
+    }
+    await(job, first);
+    return false;
   }
 
-  /** Borrows a transaction's next key. The key that it runs on goes on working meanwhile. */
-  public void borrowNext(Job job) {
-    Key key = Objects.requireNonNull(job.missingLoan());
+  private boolean shareWhatIsHere(Job job, List<Key> missing) {
+    boolean any = false;
+    for (Key key : missing) {
+      Borrowed borrowed = jobs.loans.shareable(key, job);
+      if (borrowed != null) {
+        jobs.addLoan(job, borrowed);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private void tryAll(Job job, List<Key> missing) {
+    job.triesOut = missing.size();
+    for (Key key : missing) {
+      requests.borrow(
+          key,
+          Ask.Plain.TRY_BORROW,
+          deadline(job),
+          (lender, loan) -> {
+            job.metConflict |= !shareOut(lender, loan, List.of(job));
+            if (--job.triesOut == 0) {
+              jobs.resume(job);
+            }
+          });
+    }
+  }
+
+  /** The key that the job runs on goes on working meanwhile. */
+  private void await(Job job, Key key) {
     jobs.giveBackAfter(job, key);
-    // The request outlasts its job, since a loan that nobody gives back stalls its key.
+    job.metConflict = false;
+    Wanted wanted = new Wanted(job.key(), key);
+    List<Job> others = job.borrowsAll() ? null : waiting.get(wanted);
+    if (others != null) {
+      others.add(job);
+      return;
+    }
+    List<Job> sharers = new ArrayList<>(List.of(job));
+    if (!job.borrowsAll()) {
+      waiting.put(wanted, sharers);
+    }
     requests.borrow(
         key,
-        job.expiresNanos + Tuning.LONGEST_LOAN_NANOS,
-        borrowed -> {
-          if (borrowed == null) {
-            jobs.answer(job, Result.Plain.OVERLOADED);
-            return;
+        Ask.Plain.BORROW,
+        deadline(job),
+        (lender, loan) -> {
+          if (!job.borrowsAll()) {
+            waiting.remove(wanted);
           }
-          jobs.addLoan(job, borrowed);
-          if (job.isAnswered()) {
-            jobs.giveBackKeys(job);
+          if (shareOut(lender, loan, sharers)) {
+            resumeInOrder(sharers);
           } else {
-            jobs.resume(job);
+            sharers.forEach(sharer -> jobs.answer(sharer, Result.Plain.OVERLOADED));
           }
         });
+  }
+
+  /** Those that hold their key return to the front of its queue, so the last must go first. */
+  private void resumeInOrder(List<Job> sharers) {
+    for (int i = sharers.size() - 1; i >= 0; i--) {
+      if (sharers.get(i).holdsItsKey()) {
+        jobs.resume(sharers.get(i));
+      }
+    }
+    for (Job sharer : sharers) {
+      if (!sharer.holdsItsKey()) {
+        jobs.resume(sharer);
+      }
+    }
+  }
+
+  private boolean shareOut(@Nullable Address lender, @Nullable Loan loan, List<Job> sharers) {
+    if (lender == null || loan == null) {
+      return false;
+    }
+    Borrowed borrowed = jobs.loans.receive(lender, loan, sharers.get(0));
+    for (Job sharer : sharers) {
+      jobs.addLoan(sharer, borrowed);
+    }
+    jobs.loans.release(borrowed);
+    return true;
+  }
+
+  /** A request outlasts its job, since a loan that nobody gives back stalls its key. */
+  private static long deadline(Job job) {
+    return job.expiresNanos + Tuning.LONGEST_LOAN_NANOS;
   }
 }

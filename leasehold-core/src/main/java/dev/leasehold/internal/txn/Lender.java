@@ -11,8 +11,10 @@ import dev.leasehold.internal.key.Ownership;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import org.jspecify.annotations.Nullable;
@@ -38,21 +40,37 @@ public final class Lender {
     this.peers = peers;
   }
 
-  /** Whether nothing that is under way keeps a key from being lent. */
-  public static boolean canLend(KeyState state) {
-    return state.isClean() && !state.queue.hasJobsAway();
+  /** Whether a key is lent, or about to be. */
+  public static boolean isInDemand(KeyState state) {
+    return state.lent() != null || state.queue.borrowers() > 0;
+  }
+
+  /** Whether a request for a loan that is first in its key's queue need wait no longer. */
+  public static boolean canAnswer(Job request, KeyState state) {
+    return state.queue.hasJobsAway() ? request.ask() == Ask.Plain.TRY_BORROW : state.isClean();
+  }
+
+  /** Lends the key to a request that {@linkplain #canAnswer can be answered}, or refuses it. */
+  public Result answer(Job request, KeyState state) {
+    return state.entry.standsIn() || state.queue.hasJobsAway()
+        ? Result.Plain.OVERLOADED
+        : new Result.Lent(lend(state, request.from));
   }
 
   /** A key is lent once for each commit, so its queue can grow while all else is idle. */
-  public static boolean refuses(KeyState state, long nowNanos) {
+  public static boolean refuses(Job request, KeyState state, long nowNanos) {
+    if (state.entry.standsIn()) {
+      return true;
+    } else if (request.ask() == Ask.Plain.TRY_BORROW) {
+      return isInDemand(state);
+    }
     Job first = state.queue.first();
-    return state.entry.standsIn()
-        || (state.queue.borrowers() > BACKED_UP_BORROWERS
-            && first != null
-            && nowNanos - first.queuedNanos > Tuning.BACKED_UP_NANOS);
+    return state.queue.borrowers() > BACKED_UP_BORROWERS
+        && first != null
+        && nowNanos - first.queuedNanos > Tuning.BACKED_UP_NANOS;
   }
 
-  public Loan lend(KeyState state, Address borrower) {
+  private Loan lend(KeyState state, Address borrower) {
     Entry entry = state.entry;
     KeyState.Lent lent = new KeyState.Lent(context.nextNumber(), borrower, context.now());
     state.lend(lent);

@@ -57,17 +57,27 @@ public final class RunnerChoice {
   public Key choose(List<Key> keys) {
     cool();
     Key chosen = keys.get(0);
+    boolean chosenIsHere = false;
     int best = -1;
     for (Key key : keys) {
       Entry entry = owned.get(key);
-      int rank = entry != null && entry.loaded() ? rankHere(key, entry) : rankElsewhere(key);
-      warm(key, 1);
-      if (rank >= best) {
+      boolean here = entry != null && entry.loaded();
+      int rank = entry != null && here ? rankHere(key, entry) : rankElsewhere(key);
+      boolean tied = best >= 0 && here == chosenIsHere && areEquallyHot(key, chosen);
+      if (tied ? key.compareTo(chosen) < 0 : rank >= best) {
         best = rank;
         chosen = key;
+        chosenIsHere = here;
       }
     }
+    keys.forEach(key -> warm(key, 1));
     return chosen;
+  }
+
+  /** Keys that are always used together go by their order, so that every member picks the same. */
+  private boolean areEquallyHot(Key first, Key second) {
+    int least = Math.min(heat[slot(first)], heat[slot(second)]);
+    return least >= HOT && Math.max(heat[slot(first)], heat[slot(second)]) - least <= least / 8;
   }
 
   /** Hears that a key had too many borrowers, so that its transactions now go to it. */
@@ -76,7 +86,7 @@ public final class RunnerChoice {
   }
 
   private int rankHere(Key key, Entry entry) {
-    if (entry.traffic != null && entry.traffic.shared()) {
+    if (entry.traffic != null && entry.traffic.isContended(context.now())) {
       return CONTENDED_HERE;
     }
     KeyState state = entry.state();

@@ -2,6 +2,7 @@ package dev.leasehold.audit.member;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Limits;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RequestId;
@@ -62,7 +63,9 @@ final class LimitProbe {
     rejects("a long request id", () -> RequestId.of("r".repeat(129), Instant.now()));
 
     persist(() -> leasehold.transact(FILL, keys(16), 1L));
-    rejects("a wide transaction", () -> leasehold.transact(FILL, keys(17), 2L));
+    rejects(
+        "a wide transaction",
+        () -> leasehold.transact(FILL, keys(Limits.MAX_TRANSACTION_KEYS + 1), 2L));
     rejects(
         "a key that is listed twice",
         () -> leasehold.transact(FILL, List.of(table.key("0"), table.key("0")), 2L));

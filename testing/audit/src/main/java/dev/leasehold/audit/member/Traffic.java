@@ -1,6 +1,5 @@
 package dev.leasehold.audit.member;
 
-import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
 import dev.leasehold.audit.record.Call;
 import dev.leasehold.audit.record.Kind;
@@ -19,6 +18,7 @@ import java.util.stream.IntStream;
 
 /** Draws a member's requests: uneven over the keys, and half of them in worlds that it favours. */
 final class Traffic {
+  private static final int WIDEST_CALL = 16;
   private static final long ROAM_MICROS = 20_000_000;
   private static final List<Kind> DECK =
       Arrays.stream(Kind.values())
@@ -97,7 +97,7 @@ final class Traffic {
     int count =
         switch (kind) {
           case TRANSFER, THROW -> 2;
-          case GET_ALL, SNAPSHOT, MARKET -> 3 + skewed(Limits.MAX_TRANSACTION_KEYS - 2, 6, random);
+          case GET_ALL, SNAPSHOT, MARKET -> 3 + skewed(WIDEST_CALL - 2, 6, random);
           default -> 1;
         };
     int bound = kind.isOnSlot() ? Request.SLOTS : Request.PURSES;

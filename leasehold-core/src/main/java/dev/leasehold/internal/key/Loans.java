@@ -1,0 +1,110 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Loan;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.store.Key;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that this member has on loan. All transactions that run on one owned key share a loan:
+ * each sees what the one before it left, as with the owned key, and that key's chain of commits
+ * carries both. To the lender it is one loan, which ends with the newest row.
+ */
+public final class Loans {
+  /** The lender's reads wait for the loan, so it takes on no more transactions after so many. */
+  private static final int SHARED_COMMITS = 2;
+
+  private final Context context;
+  private final Map<Key, Borrowed> newest = new LinkedHashMap<>();
+  private final Timer reminder = Timer.of(this::remindLenders);
+
+  Loans(Context context) {
+    this.context = context;
+  }
+
+  /** Takes a loan for a job's key. The caller is its first user, and must {@link #release} it. */
+  public Borrowed receive(Address lender, Loan loan, Job job) {
+    Borrowed borrowed =
+        new Borrowed(lender, loan, job.borrowsAll() ? null : job.key(), context.now());
+    borrowed.users = 1;
+    newest.put(loan.key(), borrowed);
+    if (!reminder.isSet()) {
+      context.timers.set(reminder, borrowed.sinceNanos + Tuning.PING_NANOS);
+    }
+    return borrowed;
+  }
+
+  /**
+   * Tells the lenders of slow loans that this member lives. Over a long link, the answers to their
+   * own pings come after they have taken their keys back.
+   */
+  private void remindLenders(long nowNanos) {
+    if (newest.isEmpty() || !context.joined()) {
+      return;
+    }
+    Set<Address> told = new HashSet<>();
+    for (Borrowed borrowed : newest.values()) {
+      if (nowNanos - borrowed.sinceNanos >= Tuning.PING_NANOS / 2
+          && !context.isSelf(borrowed.lender)
+          && told.add(borrowed.lender)) {
+        context.send(borrowed.lender, new PeerMessage.Ping());
+      }
+    }
+    context.timers.set(reminder, nowNanos + Tuning.PING_NANOS);
+  }
+
+  /** Returns a loan of the key that a job may share, if there is one. */
+  public @Nullable Borrowed shareable(Key key, Job job) {
+    Borrowed borrowed = newest.get(key);
+    if (borrowed == null || job.borrowsAll() || !job.key().equals(borrowed.lead)) {
+      return null;
+    }
+    // A later job that has it may be waiting for this one, and would never let it go.
+    return job.arrival < borrowed.lastArrival
+            || (borrowed.commits < SHARED_COMMITS
+                && context.now() - borrowed.sinceNanos < Tuning.SHARED_LOAN_NANOS)
+        ? borrowed
+        : null;
+  }
+
+  /** Lets go of a loan, which goes back if nothing else uses it. */
+  public void release(Borrowed borrowed) {
+    if (--borrowed.users == 0) {
+      end(borrowed, false);
+    }
+  }
+
+  /**
+   * Gives a key back, whoever still has it. Changes that have not landed are lost.
+   *
+   * @param inDoubt whether a commit with it is out, and may still land
+   */
+  void end(Borrowed borrowed, boolean inDoubt) {
+    if (borrowed.ended) {
+      return;
+    }
+    borrowed.ended = true;
+    Loan loan = borrowed.loan;
+    newest.remove(loan.key(), borrowed);
+    if (newest.isEmpty()) {
+      context.timers.cancel(reminder);
+    }
+    if (borrowed.foreignUses > 1 && context.joined() && !context.isSelf(borrowed.lender)) {
+      context.send(
+          borrowed.lender,
+          new PeerMessage.UsedTogether(loan.key(), context.self().id(), borrowed.foreignUses));
+    }
+    context.send(
+        borrowed.lender,
+        new PeerMessage.LoanEnd(
+            loan.key(), loan.epoch(), loan.id(), inDoubt, inDoubt ? null : borrowed.landed));
+  }
+}
