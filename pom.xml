@@ -12,10 +12,11 @@
   <modules>
     <module>testing/processes</module>
     <module>leasehold-core</module>
+    <module>leasehold-postgres</module>
     <module>leasehold-server</module>
     <module>leasehold-testkit</module>
     <module>testing/local-postgres</module>
-    <module>leasehold-postgres</module>
+    <module>testing/postgres-tests</module>
     <module>leasehold-spring</module>
     <module>leasehold-protobuf</module>
     <module>testing/compatibility</module>

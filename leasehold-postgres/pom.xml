@@ -13,6 +13,8 @@
 
   <properties>
     <javadoc.skip>false</javadoc.skip>
+    <!-- Its tests are in testing/postgres-tests. -->
+    <maven.test.skip>true</maven.test.skip>
   </properties>
 
   <dependencies>
@@ -31,23 +33,6 @@
       <artifactId>checker-qual</artifactId>
       <version>4.3.1</version>
       <scope>provided</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.leasehold</groupId>
-      <artifactId>leasehold-testkit</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.leasehold</groupId>
-      <artifactId>leasehold-local-postgres</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

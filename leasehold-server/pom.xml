@@ -17,6 +17,13 @@
       <artifactId>leasehold-core</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- For gateways. Optional, so that the test kit does not bring its users the driver. -->
+    <dependency>
+      <groupId>dev.leasehold</groupId>
+      <artifactId>leasehold-postgres</artifactId>
+      <version>${project.version}</version>
+      <optional>true</optional>
+    </dependency>
     <dependency>
       <groupId>com.alipay.sofa</groupId>
       <artifactId>jraft-core</artifactId>

@@ -11,6 +11,8 @@ import java.util.List;
  *     sent
  */
 public record Commit(long member, long sequence, int showOldMillis, List<Write> writes) {
+  private static final int RECEIPT_BYTES = 256;
+
   /**
    * One key's part.
    *
@@ -78,6 +80,20 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
       }
     }
     return false;
+  }
+
+  /** Returns about how many bytes it holds, apart from its keys. */
+  public long bytes() {
+    long bytes = 0;
+    for (Write write : writes) {
+      byte[] value = write.row().value();
+      bytes += write.row().ledger().length + (value == null ? 0 : value.length);
+      for (Receipt receipt : write.archive()) {
+        byte[] result = receipt.result();
+        bytes += RECEIPT_BYTES + (result == null ? 0 : result.length);
+      }
+    }
+    return bytes;
   }
 
   public boolean hasPatch() {

@@ -1,12 +1,20 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.store.Row;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A batch travels as one array for each column, which the driver sends in binary. */
+/**
+ * A batch travels as one array for each column, which the driver sends in binary. Its answer comes
+ * as one string of bytes.
+ */
 final class Columns {
   private Columns() {}
 
@@ -16,9 +24,27 @@ final class Columns {
     return numbers;
   }
 
+  static <T> boolean[] flags(List<T> rows, Predicate<T> column) {
+    boolean[] flags = new boolean[rows.size()];
+    for (int i = 0; i < flags.length; i++) {
+      flags[i] = column.test(rows.get(i));
+    }
+    return flags;
+  }
+
   static <T> byte[][] bytes(List<T> rows, Function<T, byte @Nullable []> column) {
     byte[][] bytes = new byte[rows.size()][];
     Arrays.setAll(bytes, i -> column.apply(rows.get(i)));
     return bytes;
+  }
+
+  static Row getRow(ByteBuf in) {
+    return new Row(
+        in.readLong(), in.readLong(), Objects.requireNonNull(getSized(in)), getSized(in));
+  }
+
+  static byte @Nullable [] getSized(ByteBuf in) {
+    int length = in.readInt();
+    return length < 0 ? null : ByteBufUtil.getBytes(in.readSlice(length));
   }
 }

@@ -12,10 +12,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Sends commits through the procedure {@code commit}. */
+/** Sends commits through the procedure {@code commit_2}. */
 final class Commits implements Lane.Work<Commits.Pending> {
+  private final RowAges ages;
+
+  Commits(RowAges ages) {
+    this.ages = ages;
+  }
+
   @Override
   public void send(Session session, List<Pending> offered) throws SQLException {
     List<Pending> batch = withDistinctKeys(offered);
@@ -35,10 +40,14 @@ final class Commits implements Lane.Work<Commits.Pending> {
         }
       }
     }
-    steps.sort(Comparator.comparing(step -> step.write.key()));
+    // If a commit has a key twice, the newer epoch's claim must come before the older one's check.
+    steps.sort(
+        Comparator.comparing((Step step) -> step.write.key())
+            .thenComparingLong(step -> -step.write.epoch()));
     steps.addAll(lateWrites);
     List<Step> erasures =
         steps.stream().filter(step -> step.writes && step.write.erases()).toList();
+    RowAges.Moment sent = ages.now();
     String outcomes =
         session.call(
             String.class,
@@ -53,6 +62,9 @@ final class Commits implements Lane.Work<Commits.Pending> {
             Columns.numbers(steps, step -> step.write.row().newestRequestMillis()),
             Columns.bytes(steps, step -> step.writes ? step.write.row().ledger() : null),
             Columns.bytes(steps, step -> step.writes ? step.write.row().value() : null),
+            Columns.numbers(steps, step -> step.write.margins().head()),
+            Columns.numbers(steps, step -> step.write.margins().tail()),
+            Columns.flags(steps, step -> step.write.claims()),
             Columns.numbers(receipts, Archived::commit),
             Columns.bytes(receipts, Archived::key),
             Columns.numbers(receipts, archived -> archived.receipt.id().issuedAtMillis()),
@@ -60,6 +72,7 @@ final class Commits implements Lane.Work<Commits.Pending> {
             Columns.bytes(receipts, Archived::encoded),
             Columns.numbers(erasures, Step::commit),
             Columns.bytes(erasures, Step::key));
+    ages.saw(outcomes.substring(batch.size()), sent);
     for (int i = 0; i < batch.size(); i++) {
       Pending pending = batch.get(i);
       pending.answer(pending.caller, outcomes.charAt(i) != 'F');
@@ -100,18 +113,7 @@ final class Commits implements Lane.Work<Commits.Pending> {
 
     @Override
     long bytes() {
-      long bytes = 0;
-      for (Commit.Write write : commit.writes()) {
-        bytes += Lane.ROW_BYTES + write.row().ledger().length + length(write.row().value());
-        for (Receipt receipt : write.archive()) {
-          bytes += Lane.ROW_BYTES + length(receipt.result());
-        }
-      }
-      return bytes;
-    }
-
-    private static int length(byte @Nullable [] bytes) {
-      return bytes == null ? 0 : bytes.length;
+      return commit.bytes() + (long) Lane.ROW_BYTES * commit.writes().size();
     }
 
     @Override

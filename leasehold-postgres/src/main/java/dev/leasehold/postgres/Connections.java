@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,8 @@ final class Connections {
   /** While others work, a missing connection is not worth filling the server's log for. */
   private static final long LONGEST_SPARE_PAUSE_MILLIS = 3000;
 
-  /** A lane gets a second connection only for a batch that is worth a transaction of its own. */
-  private static final int WORTH_ANOTHER = 200;
+  /** A batch that has been out for this long holds up its lane no longer. */
+  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
@@ -40,17 +41,16 @@ final class Connections {
   private static final class Turn {
     final Lane<?> lane;
     int out;
+    long startedNanos;
 
     Turn(Lane<?> lane) {
       this.lane = lane;
     }
   }
 
-  private record Taken(Turn turn, Lane.Batch batch) {}
-
   /** Adds a lane, before the start. */
-  <R extends Request> Lane<R> lane(Lane.Work<R> work, Executor replies, boolean isUrgent) {
-    Lane<R> lane = new Lane<>(work, replies, isUrgent);
+  <R extends Request> Lane<R> lane(Lane.Work<R> work, Executor replies, Lane.Kind kind) {
+    Lane<R> lane = new Lane<>(work, replies, kind);
     turns.add(new Turn(lane));
     return lane;
   }
@@ -113,12 +113,12 @@ final class Connections {
   private void serve(Session session) throws SQLException {
     locked(() -> connected++);
     try {
-      for (Taken taken = take(); taken != null; taken = take()) {
+      for (Turn turn = take(); turn != null; turn = take()) {
         long startedNanos = System.nanoTime();
         try {
-          taken.batch.send(session);
+          turn.lane.send(session);
         } finally {
-          finished(taken.turn, session.answeredSince(startedNanos));
+          finished(turn, session.answeredSince(startedNanos));
         }
       }
     } finally {
@@ -130,7 +130,7 @@ final class Connections {
     }
   }
 
-  private @Nullable Taken take() {
+  private @Nullable Turn take() {
     lock.lock();
     try {
       while (!closed) {
@@ -140,10 +140,10 @@ final class Connections {
           turns.remove(turn);
           turns.add(turn);
           turn.out++;
-          unhurriedOut += turn.lane.isUrgent ? 0 : 1;
-          Taken taken = new Taken(turn, turn.lane.take());
+          unhurriedOut += turn.lane.kind.isUrgent ? 0 : 1;
+          turn.startedNanos = System.nanoTime();
           wakeIfWanted();
-          return taken;
+          return turn;
         }
         changed.awaitUninterruptibly();
       }
@@ -155,8 +155,12 @@ final class Connections {
 
   private @Nullable Turn next() {
     for (Turn turn : turns) {
-      if (turn.lane.waiting() >= (turn.out == 0 ? 1 : WORTH_ANOTHER)
-          && (turn.lane.isUrgent ? turn.out : unhurriedOut) < Math.max(1, connected - 1)) {
+      int waiting = turn.lane.waiting();
+      if (waiting > 0
+          && (turn.lane.kind.isUrgent ? turn.out : unhurriedOut) < Math.max(1, connected - 1)
+          && (turn.out == 0
+              || waiting >= Lane.WORTH_A_CALL
+              || System.nanoTime() - turn.startedNanos > SLOW_NANOS)) {
         return turn;
       }
     }
@@ -173,7 +177,7 @@ final class Connections {
     locked(
         () -> {
           turn.out--;
-          unhurriedOut -= turn.lane.isUrgent ? 0 : 1;
+          unhurriedOut -= turn.lane.kind.isUrgent ? 0 : 1;
           if (answered) {
             answeredNanos = System.nanoTime();
             if (trouble != null && connected == sessions.size()) {

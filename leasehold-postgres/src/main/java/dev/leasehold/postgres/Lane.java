@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,13 +24,15 @@ final class Lane<R extends Request> {
   /** What a row counts for beyond its content, which keeps a batch to about 2,000 rows. */
   static final int ROW_BYTES = 1024;
 
+  /** So many requests are worth a call at once, on another connection if need be. */
+  static final int WORTH_A_CALL = 100;
+
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
   /** Classes of error that one request's content can cause: data, constraint, limit, trigger. */
   private static final Set<String> CONTENT_ERRORS = Set.of("22", "23", "54", "P0", "XX");
 
-  /** Whether a connection is kept free for this lane, whatever waits in the others. */
-  final boolean isUrgent;
+  final Kind kind;
 
   private final Work<R> work;
   private final Executor replies;
@@ -40,12 +43,35 @@ final class Lane<R extends Request> {
   private final Set<R> setAside = new LinkedHashSet<>();
 
   private long retryAtNanos;
+  private volatile long dueNanos = System.nanoTime();
   private volatile boolean closed;
 
-  Lane(Work<R> work, Executor replies, boolean isUrgent) {
+  /** What a lane carries. */
+  enum Kind {
+    COMMITS(true, 1000),
+    QUICK_READS(true, 400),
+    LOADS(false, 1000),
+    CHORES(false, 0);
+
+    /** Whether a connection is kept free for it, whatever waits in the lanes that are not. */
+    final boolean isUrgent;
+
+    /**
+     * The least time between the starts of its batches, while they are shared. Most of what a call
+     * costs the database is the same however few rows it has.
+     */
+    final long gapNanos;
+
+    Kind(boolean isUrgent, long gapMicros) {
+      this.isUrgent = isUrgent;
+      this.gapNanos = TimeUnit.MICROSECONDS.toNanos(gapMicros);
+    }
+  }
+
+  Lane(Work<R> work, Executor replies, Kind kind) {
     this.work = work;
     this.replies = replies;
-    this.isUrgent = isUrgent;
+    this.kind = kind;
   }
 
   /** Only one thread adds and flushes. */
@@ -82,21 +108,31 @@ final class Lane<R extends Request> {
     queue.removeIf(Request::isCancelled);
   }
 
-  /** Takes the oldest requests out of the queue. */
-  synchronized Batch take() {
+  /** Returns the requests that are next, once it is time for them. */
+  private List<R> take() {
+    long earlyNanos = dueNanos - System.nanoTime();
+    if (earlyNanos > 0 && waiting() < WORTH_A_CALL) {
+      LockSupport.parkNanos(earlyNanos);
+    }
     List<R> requests = new ArrayList<>();
     long bytes = 0;
-    while (bytes < BATCH_BYTES && !queue.isEmpty()) {
-      R next = queue.remove();
-      if (!next.isCancelled()) {
-        requests.add(next);
-        bytes += next.bytes();
+    synchronized (this) {
+      while (bytes < BATCH_BYTES && !queue.isEmpty()) {
+        R next = queue.remove();
+        if (!next.isCancelled()) {
+          requests.add(next);
+          bytes += next.bytes();
+        }
       }
     }
-    return session -> send(session, requests);
+    // A lone caller that waits for each answer would gain nothing from a gap.
+    dueNanos = System.nanoTime() + (requests.size() > 1 ? kind.gapNanos : 0);
+    return requests;
   }
 
-  private void send(Session session, List<R> batch) throws SQLException {
+  /** Sends a batch, gives out its answers, and puts back whatever has none. */
+  void send(Session session) throws SQLException {
+    List<R> batch = take();
     if (batch.isEmpty()) {
       return;
     }
@@ -156,12 +192,5 @@ final class Lane<R extends Request> {
   interface Work<R> {
     /** Answers at least one of the requests. */
     void send(Session session, List<R> batch) throws SQLException;
-  }
-
-  /** Requests that travel together. */
-  @FunctionalInterface
-  interface Batch {
-    /** Sends them, gives out their answers, and puts back whatever has none. */
-    void send(Session session) throws SQLException;
   }
 }

@@ -4,17 +4,14 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
-import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +33,8 @@ final class Loads implements Lane.Work<Loads.Ask> {
         answer(
             caller,
             in.readBoolean()
-                ? new Store.Claim(getRow(in.skipBytes(1 + Integer.BYTES)), epoch, horizonMillis)
+                ? new Store.Claim(
+                    Columns.getRow(in.skipBytes(1 + Integer.BYTES)), epoch, horizonMillis)
                 : new Store.Claim(null, in.readLong(), horizonMillis));
       }
     };
@@ -48,7 +46,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
       void read(ByteBuf in, long horizonMillis, long oldNanos) {
         long ageNanos = in.skipBytes(1).readBoolean() ? oldNanos : 0;
         long waitNanos = Math.max(0, TimeUnit.MILLISECONDS.toNanos(in.readInt()) - ageNanos);
-        answer(caller, new Store.Reading(getRow(in), waitNanos));
+        answer(caller, new Store.Reading(Columns.getRow(in), waitNanos, horizonMillis));
       }
     };
   }
@@ -57,7 +55,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
     return new Ask(key, id.issuedAtMillis(), Schema.requestBytes(id), false) {
       @Override
       void read(ByteBuf in, long horizonMillis, long oldNanos) {
-        byte[] found = getSized(in);
+        byte[] found = Columns.getSized(in);
         Receipt receipt =
             found == null ? null : Encodings.getReceipt(Unpooled.wrappedBuffer(found));
         answer(caller, new Store.Lookup(receipt, horizonMillis));
@@ -65,24 +63,11 @@ final class Loads implements Lane.Work<Loads.Ask> {
     };
   }
 
-  private static Row getRow(ByteBuf in) {
-    return new Row(
-        in.readLong(), in.readLong(), Objects.requireNonNull(getSized(in)), getSized(in));
-  }
-
-  private static byte @Nullable [] getSized(ByteBuf in) {
-    int length = in.readInt();
-    return length < 0 ? null : ByteBufUtil.getBytes(in.readSlice(length));
-  }
-
   @Override
   public void send(Session session, List<Ask> offered) throws SQLException {
     List<Ask> batch = offered.stream().sorted(Comparator.comparing(ask -> ask.key)).toList();
-    boolean[] claims = new boolean[batch.size()];
-    for (int i = 0; i < claims.length; i++) {
-      claims[i] = batch.get(i).isClaim;
-    }
     RowAges.Old old = ages.old();
+    RowAges.Moment sent = ages.now();
     ByteBuf in =
         Unpooled.wrappedBuffer(
             session.call(
@@ -95,9 +80,9 @@ final class Loads implements Lane.Work<Loads.Ask> {
                 Columns.bytes(batch, ask -> Schema.keyBytes(ask.key)),
                 Columns.numbers(batch, ask -> ask.number),
                 Columns.bytes(batch, ask -> ask.request),
-                claims));
+                Columns.flags(batch, ask -> ask.isClaim)));
     long horizonMillis = in.readLong();
-    ages.saw(in.readString(in.readInt(), StandardCharsets.US_ASCII));
+    ages.saw(in.readString(in.readInt(), StandardCharsets.US_ASCII), sent);
     for (int i = 0; in.isReadable(); i++) {
       batch.get(i).read(in, horizonMillis, old.nanos());
     }

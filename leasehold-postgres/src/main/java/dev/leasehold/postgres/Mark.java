@@ -24,8 +24,9 @@ record Mark(UUID lineage, String server, long wallMillis, Progress.Answered call
         remembered == null
             ? new long[0]
             : new long[] {remembered.call.lane(), remembered.call.call()};
+    RowAges.Moment sent = ages.now();
     String[] words = session.call(String.class, "describe", (Object) wanted).split(" ", -1);
-    ages.saw(words[4] + " " + words[5]);
+    ages.saw(words[4] + " " + words[5], sent);
     return new Fresh(
         new Mark(
             UUID.fromString(words[0]), words[4], Long.parseLong(words[1]), session.lastAnswered()),

@@ -5,6 +5,7 @@ import dev.leasehold.store.Call;
 import dev.leasehold.store.ClusterMemory;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -17,6 +18,8 @@ final class OpenStore implements Store {
   private final Connections connections = new Connections();
   private final Lane<Commits.Pending> commits;
   private final Lane<Loads.Ask> loads;
+  private final Lane<QuickReads.Read> reads;
+  private final Lane<Scans.Ask> scans;
   private final Upkeep upkeep;
   private final ReceiptIndex index;
 
@@ -28,8 +31,12 @@ final class OpenStore implements Store {
       Executor engine)
       throws SQLException {
     index = new ReceiptIndex(database, sessions.get(0));
-    commits = connections.lane(new Commits(), engine, true);
-    loads = connections.lane(new Loads(database.ages, retention), engine, false);
+    commits = connections.lane(new Commits(database.ages), engine, Lane.Kind.COMMITS);
+    loads = connections.lane(new Loads(database.ages, retention), engine, Lane.Kind.LOADS);
+    reads =
+        connections.lane(
+            new QuickReads(database, retention, this::readDurably), engine, Lane.Kind.QUICK_READS);
+    scans = connections.lane(new Scans(), engine, Lane.Kind.CHORES);
     upkeep = new Upkeep(database, connections, memory, retention);
     connections.start(sessions);
     upkeep.start();
@@ -47,7 +54,23 @@ final class OpenStore implements Store {
 
   @Override
   public Call read(Key key, Consumer<Reading> reply) {
-    return loads.add(Loads.read(key, reply));
+    return reads.add(new QuickReads.Read(key, reply));
+  }
+
+  private Call readDurably(Key key, Consumer<Reading> reply) {
+    Call call = loads.add(Loads.read(key, reply));
+    connections.flush(loads);
+    return call;
+  }
+
+  @Override
+  public Call scan(Scan scan, Consumer<Scan.Page> reply) {
+    return scans.add(new Scans.Ask(scan, reply));
+  }
+
+  @Override
+  public boolean takesPatches() {
+    return true;
   }
 
   @Override
@@ -68,13 +91,14 @@ final class OpenStore implements Store {
   @Override
   public void flush() {
     connections.flush(commits);
+    connections.flush(reads);
+    connections.flush(scans);
     connections.flush(loads);
   }
 
   @Override
   public void close() {
-    commits.close();
-    loads.close();
+    List.of(commits, reads, loads, scans).forEach(Lane::close);
     index.close();
     upkeep.close();
     connections.close();

@@ -26,7 +26,7 @@ abstract class Request implements Call {
   }
 
   @Override
-  public final void cancel() {
+  public void cancel() {
     cancelled = true;
   }
 

@@ -8,16 +8,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells how old a row is at least, with no wall clock. A snapshot names the transactions that had
  * ended when it was taken. So a row that one of them wrote is older than the snapshot, whose age
- * this process has on its own monotonic clock.
+ * this process has on its own monotonic clock. It also knows for how long the server is surely the
+ * primary, which reads that do not wait for the standby depend on.
  */
 final class RowAges {
   private static final long WANTED_NANOS =
       Timing.surelyAfter(Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS);
   private static final long GAP_NANOS = 10 * Timing.MILLISECOND_NANOS;
 
+  /** Less than the 250 ms that the function {@code await_predecessor} surely waits. */
+  private static final long PRIMARY_NANOS = 200 * Timing.MILLISECOND_NANOS;
+
   private final LongSupplier clock;
   private final ArrayDeque<Seen> recent = new ArrayDeque<>();
   private @Nullable Seen old;
+
+  private @Nullable Confirmed confirmed;
+
+  /** Both clocks, since the monotonic one stands still while a machine is suspended. */
+  record Moment(long nanos, long wallMillis) {}
+
+  /** The newest call that the standby has taken. */
+  private record Confirmed(String snapshot, Moment sent) {}
 
   private record Seen(String snapshot, long atNanos) {}
 
@@ -28,9 +40,17 @@ final class RowAges {
     this.clock = clock;
   }
 
-  /** Takes the snapshot from an answer that has just come. */
-  synchronized void saw(String snapshot) {
+  /** Returns the time at which a call is sent, for {@link #saw}. */
+  Moment now() {
+    return new Moment(clock.getAsLong(), System.currentTimeMillis());
+  }
+
+  /** Takes the snapshot from a durable answer that has just come. */
+  synchronized void saw(String snapshot, Moment sent) {
     long now = clock.getAsLong();
+    if (confirmed == null || sent.nanos - confirmed.sent.nanos > 0) {
+      confirmed = new Confirmed(snapshot, sent);
+    }
     age(now);
     if (recent.isEmpty() || now - recent.getLast().atNanos >= GAP_NANOS) {
       recent.add(new Seen(snapshot, now));
@@ -44,6 +64,20 @@ final class RowAges {
     return old == null
         ? new Old(null, 0)
         : new Old(old.snapshot, Timing.surelyWithin(now - old.atNanos));
+  }
+
+  /**
+   * Whether the server of that snapshot still has every commit. Its standby was following it a
+   * moment ago, and would commit nothing for longer than that after a promotion.
+   */
+  synchronized boolean isStillPrimary(Old taken) {
+    String snapshot = taken.snapshot;
+    return snapshot != null
+        && confirmed != null
+        && clock.getAsLong() - confirmed.sent.nanos < PRIMARY_NANOS
+        && confirmed.snapshot.regionMatches(0, snapshot, 0, snapshot.indexOf(' ') + 1)
+        && System.currentTimeMillis() - confirmed.sent.wallMillis
+            < PRIMARY_NANOS / Timing.MILLISECOND_NANOS;
   }
 
   private void age(long now) {

@@ -48,7 +48,7 @@ final class Schema {
 
   static void install(Session session) throws SQLException {
     String procedures =
-        Stream.of("calls.sql", "batches.sql", "purge.sql", "view.sql", "migration.sql")
+        Stream.of("calls.sql", "batches.sql", "reads.sql", "purge.sql", "view.sql", "migration.sql")
             .map(Schema::script)
             .collect(Collectors.joining("\n"));
     try {

@@ -49,7 +49,9 @@ final class Upkeep {
     this.connections = connections;
     this.memory = memory;
     this.retention = retention;
-    chores = connections.lane((session, batch) -> batch.get(0).run(session), Runnable::run, false);
+    chores =
+        connections.lane(
+            (session, batch) -> batch.get(0).run(session), Runnable::run, Lane.Kind.CHORES);
     thread.setDaemon(true);
   }
 

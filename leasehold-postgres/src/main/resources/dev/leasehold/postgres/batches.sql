@@ -53,7 +53,8 @@ BEGIN
 END $$;
 
 -- Runs steps in the order given, and answers for each commit L (landed now), E (landed earlier)
--- or F (failed). A step with no ledger only locks and checks its row: a commit of several keys
+-- or F (failed), and then a snapshot. A new value keeps so many bytes of the old one's head and
+-- tail. A step with no ledger only locks and checks its row: a commit of several keys
 -- does that to all of them before it writes any. Every batch takes its locks in the order of its
 -- keys, so no two can deadlock.
 CREATE PROCEDURE leasehold.commit_2(
@@ -61,6 +62,7 @@ CREATE PROCEDURE leasehold.commit_2(
   members bigint[], sequences bigint[], show_olds bigint[],
   step_commits bigint[], keys bytea[], epochs bigint[], versions bigint[],
   newest_requests bigint[], ledgers bytea[], new_values bytea[],
+  heads bigint[], tails bigint[], claims boolean[],
   receipt_commits bigint[], receipt_keys bytea[], receipt_issues bigint[], requests bytea[],
   new_receipts bytea[], erasing_commits bigint[], erased_keys bytea[],
   INOUT answer text) LANGUAGE plpgsql
@@ -69,36 +71,55 @@ DECLARE
   outcomes "char"[] := array_fill('L'::"char", ARRAY[cardinality(members)]);
   step record;
   stored record;
+  purged leasehold.store;
+  seen text;
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  seen := leasehold.snapshot();
   PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  IF true = ANY (claims) THEN
+    PERFORM pg_advisory_xact_lock_shared(1818583411, 2);
+    SELECT * INTO purged FROM leasehold.store WHERE only_row;
+  END IF;
+  <<steps>>
   FOR step IN
-    SELECT * FROM unnest(step_commits, keys, epochs, versions, newest_requests, ledgers, new_values)
-      AS s(n, key, epoch, version, newest_request, ledger, value)
+    SELECT * FROM unnest(step_commits, keys, epochs, versions, newest_requests, ledgers, new_values,
+                         heads, tails, claims)
+      AS s(n, key, epoch, version, newest_request, ledger, value, head, tail, claims)
   LOOP
-    IF step.ledger IS NOT NULL THEN
-      CONTINUE WHEN outcomes[step.n] <> 'L';
-      UPDATE leasehold.rows r SET
-        version = step.version,
-        newest_request_millis = step.newest_request,
-        commit_member = members[step.n],
-        commit_sequence = sequences[step.n],
-        empty_since_millis = CASE WHEN step.value IS NULL
-          THEN greatest(leasehold.now_millis(), step.newest_request) END,
-        show_old_millis = show_olds[step.n],
-        ledger = step.ledger,
-        value = step.value
-      WHERE key = step.key AND r.era = (step.version - 1) >> 7
-        AND epoch = step.epoch AND version = step.version - 1;
-      CONTINUE WHEN FOUND;
-    END IF;
-    SELECT epoch, version, commit_member, commit_sequence INTO stored
+    CONTINUE WHEN step.ledger IS NOT NULL AND outcomes[step.n] <> 'L';
+    -- A write that claims needs a second try only if its key had no row.
+    FOR try IN 1 .. 2 LOOP
+      IF step.ledger IS NOT NULL THEN
+        UPDATE leasehold.rows r SET
+          epoch = step.epoch,
+          version = step.version,
+          newest_request_millis = step.newest_request,
+          commit_member = members[step.n],
+          commit_sequence = sequences[step.n],
+          empty_since_millis = CASE WHEN step.value IS NULL
+            THEN greatest(leasehold.now_millis(), step.newest_request) END,
+          show_old_millis = show_olds[step.n],
+          ledger = step.ledger,
+          value = CASE WHEN step.head + step.tail = 0 THEN step.value ELSE overlay(
+            value PLACING step.value FROM step.head::integer + 1
+            FOR (octet_length(value) - step.head - step.tail)::integer) END
+        WHERE key = step.key AND r.era = (step.version - 1) >> 7 AND version = step.version - 1
+          AND (epoch = step.epoch OR step.claims AND epoch < step.epoch)
+          AND coalesce(octet_length(value), 0) >= greatest(step.head, step.tail);
+        CONTINUE steps WHEN FOUND;
+      END IF;
+      EXIT WHEN try = 2 OR NOT step.claims;
+      PERFORM leasehold.claim(step.key, step.epoch, purged);
+    END LOOP;
+    SELECT epoch, version, commit_member, commit_sequence, octet_length(value) AS bytes INTO stored
       FROM leasehold.rows r WHERE key = step.key ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE;
     IF stored.commit_member = members[step.n] AND stored.commit_sequence = sequences[step.n] THEN
       outcomes[step.n] := 'E';
     ELSIF outcomes[step.n] = 'L' AND (step.ledger IS NOT NULL OR NOT FOUND
-        OR stored.epoch <> step.epoch OR stored.version <> step.version - 1) THEN
+        OR stored.epoch <> step.epoch OR stored.version <> step.version - 1
+        OR coalesce(stored.bytes, 0) < greatest(step.head, step.tail)) THEN
       outcomes[step.n] := 'F';
     END IF;
   END LOOP;
@@ -114,7 +135,7 @@ BEGIN
       WHERE outcomes[r.n] = 'L'
       ON CONFLICT DO NOTHING;
   END IF;
-  answer := array_to_string(outcomes, '');
+  answer := array_to_string(outcomes, '') || seen;
   COMMIT;
 END $$;
 
@@ -178,8 +199,7 @@ BEGIN
     EXIT WHEN size >= max_bytes;
   END LOOP;
   -- Read last, so that it covers every receipt that was found missing.
-  SELECT int8send(greatest(horizon_millis,
-                           least(caller_now_millis, leasehold.now_millis()) - retention_millis))
+  SELECT int8send(leasehold.horizon(horizon_millis, caller_now_millis, retention_millis))
       || leasehold.sized(seen::bytea)
       || (SELECT string_agg(p, '') FROM unnest(parts) p) INTO answer
     FROM leasehold.store WHERE only_row;

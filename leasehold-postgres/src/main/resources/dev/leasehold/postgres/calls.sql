@@ -29,6 +29,41 @@ AS $$ SELECT extract(epoch FROM pg_postmaster_start_time())::text || '/'
 CREATE FUNCTION leasehold.snapshot() RETURNS text LANGUAGE sql STABLE
 AS $$ SELECT leasehold.server() || ' ' || pg_current_snapshot()::text $$;
 
+CREATE FUNCTION leasehold.horizon(stored bigint, caller_now_millis bigint, retention_millis bigint)
+RETURNS bigint LANGUAGE sql STABLE
+AS $$ SELECT greatest(stored, least(caller_now_millis, leasehold.now_millis()) - retention_millis) $$;
+
+CREATE TABLE leasehold.last_server (
+  only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row),
+  name     text NOT NULL
+);
+INSERT INTO leasehold.last_server (name) VALUES (leasehold.server());
+
+-- A primary whose standby has been promoted may go on answering read_old for a moment. So a server
+-- that is new to this data commits nothing until that moment is over. It sleeps in parts, since one
+-- jump of the wall clock can cut a sleep short.
+CREATE FUNCTION leasehold.await_predecessor() RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+AS $$
+BEGIN
+  IF (SELECT name FROM leasehold.last_server WHERE only_row) <> leasehold.server() THEN
+    PERFORM pg_sleep(0.05) FROM generate_series(1, 6);
+    UPDATE leasehold.last_server SET name = leasehold.server() WHERE only_row;
+  END IF;
+END $$;
+
+-- An owner would not notice a change that was made by hand, and would go on from what it has.
+CREATE FUNCTION leasehold.refuse_change() RETURNS trigger LANGUAGE plpgsql
+AS $$
+BEGIN
+  RAISE object_not_in_prerequisite_state USING MESSAGE =
+    'Members cache these rows, and would not notice this change. Make it through a member.';
+END $$;
+
+CREATE TRIGGER only_by_members BEFORE UPDATE OR DELETE OR TRUNCATE ON leasehold.rows
+FOR EACH STATEMENT WHEN (current_setting('leasehold.entered', true) IS DISTINCT FROM 'yes')
+EXECUTE FUNCTION leasehold.refuse_change();
+
 -- Takes pairs of a lane and a call that was answered on it. A promoted standby, a backup or a copy
 -- that lacks one of those calls is behind.
 CREATE FUNCTION leasehold.lacks(answered bigint[]) RETURNS boolean LANGUAGE plpgsql STABLE
@@ -83,11 +118,13 @@ BEGIN
     || set_config('plan_cache_mode', 'force_generic_plan', true)
     -- In a table of format 1, era is a function that is called as if it were a column.
     || set_config('search_path', 'leasehold', true)
+    || set_config('leasehold.entered', 'yes', true)
     || set_config('jit', 'off', true)
     || set_config('lock_timeout', '2s', true)
     -- A server process that waits for its standby does not notice that its caller has hung up.
     -- Resends queue behind it here, so that they do not leave one more such process each.
-    || pg_advisory_xact_lock(ticket[1])::text;
+    || pg_advisory_xact_lock(ticket[1])::text
+    || leasehold.await_predecessor()::text;
   SELECT * INTO store FROM leasehold.store WHERE only_row;
   IF known_lineage <> store.lineage THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE =

@@ -1,6 +1,7 @@
 -- Processes of format 1 go on calling their own procedures, and may meet a receipt whose fingerprint
 -- has marks that they cannot read. So their procedure "load" gets one more step: it takes the marks
--- off, or hides the receipt behind the horizon if its result is gone, which means "unknown".
+-- off, or hides the receipt behind the horizon if its result is gone, which means "unknown". And their
+-- calls too must wait after a promotion, and pass the trigger on the rows.
 IF (SELECT format FROM leasehold.store) = 1 THEN
   -- Stands in for the column, which cannot be added while those processes run.
   CREATE FUNCTION leasehold.era(r leasehold.rows) RETURNS bigint LANGUAGE sql IMMUTABLE
@@ -39,6 +40,9 @@ IF (SELECT format FROM leasehold.store) = 1 THEN
       || substring(receipt FROM last + 2);
   END $$;
 
+  EXECUTE replace(pg_get_functiondef('leasehold.enter'::regproc),
+    'SELECT * INTO store', 'PERFORM leasehold.await_predecessor(), set_config(''leasehold.entered'', ''yes'', true);
+  SELECT * INTO store');
   EXECUTE replace(replace(pg_get_functiondef('leasehold.load'::regproc),
     'part := leasehold.sized(part);',
     'IF part IS NOT NULL AND leasehold.unmarked(ask.request, part) IS NULL THEN

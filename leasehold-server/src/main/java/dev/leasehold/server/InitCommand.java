@@ -36,6 +36,12 @@ final class InitCommand implements Callable<Integer> {
   List<String> shards = new ArrayList<>();
 
   @Option(
+      names = "--gateways",
+      paramLabel = "HOST:PORT,...",
+      description = "In place of shards: the servers through which members reach PostgreSQL.")
+  @Nullable String gateways;
+
+  @Option(
       names = "--directories",
       paramLabel = "N",
       description = "Directory partitions, on the ports after each coordinator's. Default: 1.")
@@ -83,7 +89,8 @@ final class InitCommand implements Callable<Integer> {
                 Address.parseList(coordinators),
                 directories,
                 shards.stream().map(Address::parseList).toList())
-            .withProtection(protection());
+            .withProtection(protection())
+            .withGateways(gateways == null ? List.of() : Address.parseList(gateways));
     cluster.write(config);
     System.out.println("Wrote " + config + " for the new cluster " + cluster.clusterId());
     return 0;

@@ -3,6 +3,7 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.gateway.Gateway;
 import dev.leasehold.server.monitor.Monitor;
 import dev.leasehold.server.process.Server;
 import java.io.IOException;
@@ -28,8 +29,13 @@ final class ServerCommand implements Callable<Integer> {
       description = "This server's address, as the cluster file lists it.")
   Address listen;
 
-  @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its own folder.")
-  Path data;
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "Its own folder. A gateway needs none.")
+  @Nullable Path data;
+
+  @Mixin DatabaseOptions database;
 
   @Option(
       names = "--bind",
@@ -58,22 +64,44 @@ final class ServerCommand implements Callable<Integer> {
             : new Monitor(
                 Address.parse(http.strip().matches("\\d+") ? "127.0.0.1:" + http.strip() : http),
                 data);
+    if (cluster.gateways().contains(listen)) {
+      Gateway gateway =
+          new Gateway(cluster, listen, bindHost, database.store(cluster.gateways().size()));
+      if (monitor != null) {
+        monitor.watch(gateway);
+      }
+      return run("gateway", gateway.ready(), gateway.failure(), gateway::close);
+    }
+    if (database.isGiven()) {
+      throw new IllegalArgumentException(
+          "Only a gateway takes a database, and the cluster file's are " + cluster.gateways());
+    }
+    if (data == null) {
+      throw new IllegalArgumentException(
+          "Give this server a folder with --data; only a gateway needs none");
+    }
     Server server = Server.start(cluster, listen, data, bindHost, audit);
     if (monitor != null) {
       monitor.watch(server);
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "stop"));
-    CompletableFuture<Throwable> failure = server.failure();
-    CompletableFuture.anyOf(
-            server.ready().exceptionallyCompose(e -> new CompletableFuture<>()), failure)
+    String groups =
+        cluster.groupsOf(listen).stream().map(Group::name).collect(Collectors.joining(", "));
+    return run(groups, server.ready(), server.failure(), server::close);
+  }
+
+  private int run(
+      String roles,
+      CompletableFuture<Void> ready,
+      CompletableFuture<Throwable> failure,
+      Runnable stop) {
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
+    CompletableFuture.anyOf(ready.exceptionallyCompose(e -> new CompletableFuture<>()), failure)
         .join();
     if (!failure.isDone()) {
-      String groups =
-          cluster.groupsOf(listen).stream().map(Group::name).collect(Collectors.joining(", "));
-      System.out.println("ready " + listen + " " + groups);
+      System.out.println("ready " + listen + " " + roles);
     }
     Throwable cause = failure.join();
-    LoggerFactory.getLogger(Server.class).error("A replica failed", cause);
+    LoggerFactory.getLogger(Server.class).error("This server has failed", cause);
     System.err.println("error: this server stops: " + Main.describe(cause));
     // No clean stop: it would need the disk or the role that has just failed.
     Runtime.getRuntime().halt(1);

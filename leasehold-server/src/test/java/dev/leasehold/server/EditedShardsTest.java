@@ -117,7 +117,8 @@ class EditedShardsTest {
         IntStream.of(order).mapToObj(i -> List.of(shards.get(i))).toList(),
         order.length,
         cluster.receiptRetention(),
-        cluster.protection());
+        cluster.protection(),
+        List.of());
   }
 
   private Server start(ClusterFile file, Address address, String folder) throws IOException {

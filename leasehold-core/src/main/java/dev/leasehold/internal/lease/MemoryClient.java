@@ -4,6 +4,8 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.DirectoryMessages.CountKeys;
 import dev.leasehold.internal.lease.DirectoryMessages.KeyCounts;
+import dev.leasehold.internal.lease.GatewayMessages.Gateways;
+import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.protocol.Layout;
@@ -69,6 +71,25 @@ public final class MemoryClient implements ClusterMemory, AutoCloseable {
         .anyMatch(partition -> ((KeyCounts) ask(partition, new CountKeys())).keys() > 0);
   }
 
+  /**
+   * Makes sure that a store gateway serves.
+   *
+   * @throws UncheckedIOException if none does yet
+   * @throws IllegalStateException if the cluster has none
+   */
+  public void requireGateway() {
+    Gateways gateways = Gateways.of(ask(layout.coordinators(), new ListGateways()));
+    if (!gateways.expected()) {
+      throw new IllegalStateException(
+          "This cluster has no bundled store and no gateway, so the builder needs store(...)");
+    }
+    if (gateways.serving().isEmpty()) {
+      throw new UncheckedIOException(
+          "None of the cluster's gateways runs and has its database.",
+          new IOException("no gateway"));
+    }
+  }
+
   private Message ask(List<Address> group, Message question) {
     if (closed) {
       throw new UncheckedIOException(new IOException("This process has stopped."));
@@ -85,7 +106,7 @@ public final class MemoryClient implements ClusterMemory, AutoCloseable {
       }
       env.execute(() -> Objects.requireNonNull(call.get()).cancel());
       throw new UncheckedIOException(
-          "The coordinator did not say which database is this cluster's.", new IOException(e));
+          "The coordinator did not answer a question about the store.", new IOException(e));
     }
   }
 

@@ -21,8 +21,8 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.RemoteStore;
 import dev.leasehold.internal.shard.ShardMessages;
-import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Store;
 import java.util.function.BooleanSupplier;
@@ -177,7 +177,7 @@ public final class Engine implements Actor {
   }
 
   Store bundledStore(Layout layout) {
-    return new ShardedStore(lastingRpc, layout);
+    return RemoteStore.of(lastingRpc, layout);
   }
 
   void joined(Lease lease, Layout layout) {

@@ -98,22 +98,26 @@ public final class MemberProcess {
     keeperNode.setClusterId(layout.clusterId());
     Store.Provider provider = launch.store();
     // Two stores in one cluster would each have their own idea of a key.
-    if ((provider == null) == layout.shards().isEmpty()) {
+    if (provider != null && !layout.shards().isEmpty()) {
       throw new IllegalStateException(
-          provider == null
-              ? "This cluster has no bundled store, so the builder needs store(...)"
-              : "This cluster has a bundled store, so the builder must not be given store(...)");
+          "This cluster has a bundled store, so the builder must not be given store(...)");
     }
-    Store opened = provider == null ? null : open(provider, layout, deadlineNanos);
+    Store opened = layout.shards().isEmpty() ? open(provider, layout, deadlineNanos) : null;
     external = opened;
     assembly.useStore(() -> hooks.wrap(opened != null ? opened : assembly.bundledStore(layout)));
   }
 
-  private Store open(Store.Provider provider, Layout layout, long deadlineNanos) {
+  /** Opens the member's own store, or else waits for a gateway and returns null. */
+  private @Nullable Store open(
+      Store.@Nullable Provider provider, Layout layout, long deadlineNanos) {
     MemoryClient client = assembly.keeper().memory(layout);
     memory = client;
     while (true) {
       try {
+        if (provider == null) {
+          client.requireGateway();
+          return null;
+        }
         return provider.open(
             layout.clusterId(), layout.receiptRetention(), engineNode.env(), client);
       } catch (UncheckedIOException outage) {

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  * @param shards the processes of each shard of the bundled store; none if another store is used. A
  *     shard that has been removed keeps its number, and has no process
  * @param foundingShards how many of them the cluster began with
+ * @param gateways the servers through which members reach PostgreSQL; perhaps none
  */
 public record ClusterFile(
     String clusterId,
@@ -40,10 +41,15 @@ public record ClusterFile(
     List<List<Address>> shards,
     int foundingShards,
     Duration receiptRetention,
-    Protection protection) {
+    Protection protection,
+    List<Address> gateways) {
   /** The most directory partitions, so that a process stays within ten ports. */
   public static final int MAX_DIRECTORIES = Replica.RAFT_PORT_OFFSET - 1;
 
+  /** Together they hold 32 connections to the database at most. */
+  private static final int MAX_GATEWAYS = 16;
+
+  private static final String ANY_HOST = "0\\.0\\.0\\.0|::";
   private static final String FORMAT = "1";
 
   /** The format once a shard has been added or removed, which 0.3.0 must not read. */
@@ -54,6 +60,7 @@ public record ClusterFile(
 
   public ClusterFile {
     coordinators = List.copyOf(coordinators);
+    gateways = List.copyOf(gateways);
     shards = shards.stream().map(List::copyOf).toList();
     require(clusterId.matches("[\\w-]{1,64}"), "cluster-id must be 1 to 64 letters, digits or -");
     require(generation >= 1, "generation must be 1 or more");
@@ -76,7 +83,7 @@ public record ClusterFile(
               + " replicas; list 3 or 5, or 1 for a trial");
       for (Address replica : group.replicas()) {
         require(
-            !replica.host().matches("0\\.0\\.0\\.0|::"),
+            !replica.host().matches(ANY_HOST),
             replica + " names no host; list the one that others call, and use server --bind");
         for (int port : List.of(replica.port(), replica.port() + Replica.RAFT_PORT_OFFSET)) {
           require(port >= 1 && port <= 65535, replica + " must have a port from 1 to 65526");
@@ -88,6 +95,17 @@ public record ClusterFile(
                   .formatted(used, other, group.name()));
         }
       }
+    }
+    require(
+        gateways.isEmpty() || shards.isEmpty(),
+        "gateways are for PostgreSQL; a cluster with shards has none");
+    require(gateways.size() <= MAX_GATEWAYS, "list at most " + MAX_GATEWAYS + " gateways");
+    for (Address gateway : gateways) {
+      require(
+          gateway.port() >= 1 && !gateway.host().matches(ANY_HOST),
+          "the gateway " + gateway + " needs the host and port that others call");
+      String other = users.put(gateway, "a gateway");
+      require(other == null, gateway + " would serve both '" + other + "' and a gateway");
     }
   }
 
@@ -102,7 +120,8 @@ public record ClusterFile(
         shards,
         shards.size(),
         DEFAULT_RETENTION,
-        Protection.LOOPBACK);
+        Protection.LOOPBACK,
+        List.of());
   }
 
   /** Returns these settings with another time for which callers' request ids are kept. */
@@ -115,7 +134,8 @@ public record ClusterFile(
         shards,
         foundingShards,
         retention,
-        protection);
+        protection,
+        gateways);
   }
 
   public ClusterFile withProtection(Protection other) {
@@ -127,7 +147,21 @@ public record ClusterFile(
         shards,
         foundingShards,
         receiptRetention,
-        other);
+        other,
+        gateways);
+  }
+
+  public ClusterFile withGateways(List<Address> others) {
+    return new ClusterFile(
+        clusterId,
+        generation,
+        coordinators,
+        directories,
+        shards,
+        foundingShards,
+        receiptRetention,
+        protection,
+        others);
   }
 
   public ClusterFile nextGeneration() {
@@ -139,7 +173,8 @@ public record ClusterFile(
         shards,
         foundingShards,
         receiptRetention,
-        protection);
+        protection,
+        gateways);
   }
 
   /** Returns these settings with other processes for a shard, or with the next shard added. */
@@ -158,7 +193,8 @@ public record ClusterFile(
         changed,
         foundingShards,
         receiptRetention,
-        protection);
+        protection,
+        gateways);
   }
 
   public ClusterFile replacing(Address old, Address successor) {
@@ -172,7 +208,8 @@ public record ClusterFile(
         shards.stream().map(swap).toList(),
         foundingShards,
         receiptRetention,
-        protection);
+        protection,
+        gateways);
   }
 
   /** Returns every group: the leases, then the directory's partitions, then the shards. */
@@ -219,7 +256,7 @@ public record ClusterFile(
         receiptRetention);
   }
 
-  /** Returns every server's address. */
+  /** Returns the address of every server that has replicas. */
   public List<Address> servers() {
     return Stream.concat(coordinators.stream(), shards.stream().flatMap(List::stream)).toList();
   }
@@ -265,6 +302,9 @@ public record ClusterFile(
     if (amended) {
       settings.put("founding-shards", Integer.toString(foundingShards));
     }
+    if (!gateways.isEmpty()) {
+      settings.put("gateways", join(gateways));
+    }
     long seconds = receiptRetention.toSeconds();
     settings.put("receipt-retention", seconds % 3600 == 0 ? seconds / 3600 + "h" : seconds + "s");
     settings.put("security", protection.mode().name().toLowerCase(Locale.ROOT));
@@ -301,7 +341,8 @@ public record ClusterFile(
               text.has("receipt-retention")
                   ? text.take("receipt-retention", SettingsText::time)
                   : DEFAULT_RETENTION,
-              Protection.read(text, file));
+              Protection.read(text, file),
+              text.has("gateways") ? text.take("gateways", Address::parseList) : List.of());
       text.requireAllTaken();
       return cluster;
     } catch (CharacterCodingException e) {

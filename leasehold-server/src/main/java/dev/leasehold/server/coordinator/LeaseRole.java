@@ -3,6 +3,8 @@ package dev.leasehold.server.coordinator;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.CoordinatorMessages;
+import dev.leasehold.internal.lease.GatewayMessages.Announce;
+import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.lease.LeaseMessages.AskRoster;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Leave;
@@ -49,6 +51,7 @@ public final class LeaseRole implements Role<Runnable> {
   private final Shape shape;
   private final Generation generation;
   private final Audit audit;
+  private final GatewayList gateways = new GatewayList();
   private LeaseTable table = new LeaseTable();
   private @Nullable LeaseLeader leader;
   private @Nullable ShapeLeader shapeLeader;
@@ -77,6 +80,14 @@ public final class LeaseRole implements Role<Runnable> {
     this.audit = audit;
   }
 
+  /** Says whether a member that finds no gateway should wait for one. */
+  public LeaseRole expectingGateways(boolean expected) {
+    if (expected) {
+      gateways.expect();
+    }
+    return this;
+  }
+
   @Override
   public void receive(Address from, Message message) {
     if (message instanceof Request request && request.body() instanceof AskMap ask) {
@@ -88,6 +99,8 @@ public final class LeaseRole implements Role<Runnable> {
       } else {
         serve(leader, shapeLeader, new Caller(from, request.call()), request.body());
       }
+    } else if (message instanceof Announce) {
+      gateways.announced(from, env.clock().nanos());
     } else if (message instanceof Probe probe) {
       env.send(from, probe.answer(leader != null, log.leader()));
     } else if (message instanceof AskRoster ask && ask.knownVersion() < table.rosterVersion()) {
@@ -104,6 +117,9 @@ public final class LeaseRole implements Role<Runnable> {
   private void serve(LeaseLeader leader, ShapeLeader shapeLeader, Caller caller, Message body) {
     if (body instanceof ListMembers) {
       caller.reply(env, leader.members(renewals));
+    } else if (body instanceof ListGateways) {
+      caller.reply(
+          env, gateways.listFor(caller.address(), table.holders().size(), env.clock().nanos()));
     } else if (leader.full()) {
       caller.busy(env);
     } else if (body instanceof Renew renew && ours(renew.identity().clusterId())) {

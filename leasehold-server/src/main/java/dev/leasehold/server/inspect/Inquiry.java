@@ -8,6 +8,8 @@ import dev.leasehold.internal.lease.DirectoryMessages.CountKeys;
 import dev.leasehold.internal.lease.DirectoryMessages.KeyCounts;
 import dev.leasehold.internal.lease.DirectoryMessages.Locate;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
+import dev.leasehold.internal.lease.GatewayMessages.Gateways;
+import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.lease.LeaseMessages.ListMembers;
 import dev.leasehold.internal.lease.LeaseMessages.MemberAge;
 import dev.leasehold.internal.lease.LeaseMessages.Members;
@@ -58,6 +60,13 @@ final class Inquiry {
 
   Members leases() throws IOException {
     return calls.leader(groups(Group.Kind.LEASES).get(0), new ListMembers()).await(Members.class);
+  }
+
+  /** Returns the gateways that serve now. */
+  List<Address> gateways() throws IOException {
+    Message answer =
+        calls.leader(groups(Group.Kind.LEASES).get(0), new ListGateways()).await(Message.class);
+    return Gateways.of(answer).serving();
   }
 
   List<Member> members() throws IOException {
@@ -130,6 +139,12 @@ final class Inquiry {
   private Function<Message, Calls.Pending> storeOf(Key key) throws IOException {
     if (!cluster.shards().isEmpty()) {
       return question -> calls.keeper(Tier.SHARDS, key, question);
+    }
+    List<Address> gateways = gateways();
+    if (!gateways.isEmpty() || !cluster.gateways().isEmpty()) {
+      List<Address> asked = gateways.isEmpty() ? cluster.gateways() : gateways;
+      String who = "The store, read through the gateways at " + asked + ",";
+      return question -> calls.members(who, asked, question, Calls.PATIENCE);
     }
     List<Address> relays =
         leases().members().stream()

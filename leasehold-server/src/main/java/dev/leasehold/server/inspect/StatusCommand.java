@@ -31,7 +31,7 @@ import picocli.CommandLine;
     description =
         "Shows every replica. Exits with 3 if one is missing, and 1 if a group has no leader.")
 public final class StatusCommand extends InspectCommand {
-  private static final String SILENT = "no-answer";
+  static final String SILENT = "no-answer";
 
   private enum Health {
     HEALTHY,
@@ -69,7 +69,8 @@ public final class StatusCommand extends InspectCommand {
             (version, count) -> terminal.line("Members that run " + version + ": " + count + "."));
       }
       if (store.equals("external")) {
-        terminal.line("Its store is external, and is not checked here.");
+        terminal.line(
+            "Its store is external. It is checked through the gateways, or a member if one runs.");
       }
       terminal.line("");
       terminal.table(
@@ -135,6 +136,16 @@ public final class StatusCommand extends InspectCommand {
                 inquiry.ownedKeys(),
                 leases.expiries(),
                 memberVersions(inquiry, leases));
+        if (cluster.shards().isEmpty()) {
+          ExternalStoreCheck store = ExternalStoreCheck.of(inquiry, !leases.members().isEmpty());
+          lines.addAll(store.gateways());
+          problems.addAll(store.problems());
+          if (!store.answers()) {
+            health = Health.DOWN;
+          } else if (health == Health.HEALTHY && !store.everyGatewayServes()) {
+            health = Health.DEGRADED;
+          }
+        }
         if (leaderless.isEmpty() && problems.addAll(ShardChecks.problems(inquiry, statuses))) {
           health = Health.DOWN;
         }

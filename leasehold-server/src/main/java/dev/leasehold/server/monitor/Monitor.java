@@ -1,8 +1,11 @@
 package dev.leasehold.server.monitor;
 
 import com.sun.net.httpserver.HttpExchange;
+import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.gateway.Gateway;
 import dev.leasehold.server.process.Server;
+import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.replication.Vitals;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
@@ -14,6 +17,7 @@ import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -30,12 +34,14 @@ public final class Monitor implements AutoCloseable {
 
   private final HTTPServer http;
   private volatile @Nullable Server server;
+  private volatile @Nullable Gateway gateway;
 
   /** Listens on an address. {@code data} is the server's folder, whose disk it reports on. */
-  public Monitor(Address address, Path data) throws IOException {
+  public Monitor(Address address, @Nullable Path data) throws IOException {
     PrometheusRegistry registry = new PrometheusRegistry();
     JvmMetrics.builder().register(registry);
-    registry.register(new ServerMetrics(this::vitals, this::certificateExpiry, data));
+    registry.register(
+        new ServerMetrics(this::vitals, this::gatewayFigures, this::certificateExpiry, data));
     try {
       http =
           HTTPServer.builder()
@@ -56,6 +62,14 @@ public final class Monitor implements AutoCloseable {
     server = started;
   }
 
+  public void watch(Gateway started) {
+    gateway = started;
+  }
+
+  private List<Figure> gatewayFigures() {
+    return Optional.ofNullable(gateway).map(Gateway::figures).orElse(List.of());
+  }
+
   public int port() {
     return http.getPort();
   }
@@ -66,7 +80,10 @@ public final class Monitor implements AutoCloseable {
   }
 
   private Optional<Instant> certificateExpiry() {
-    return Optional.ofNullable(server).flatMap(started -> started.security().certificateExpiry());
+    return Optional.ofNullable(server)
+        .map(Server::security)
+        .or(() -> Optional.ofNullable(gateway).map(Gateway::security))
+        .flatMap(Security::certificateExpiry);
   }
 
   private void check(HttpExchange exchange) throws IOException {
@@ -78,6 +95,11 @@ public final class Monitor implements AutoCloseable {
             exchange, started != null && started.failure().isDone() ? "a replica has failed" : "");
       }
       case "/ready" -> {
+        Gateway watched = gateway;
+        if (watched != null) {
+          answer(exchange, watched.isServing() ? "" : "the database does not answer");
+          return;
+        }
         Map<String, Optional<Vitals>> vitals = vitals();
         answer(
             exchange,

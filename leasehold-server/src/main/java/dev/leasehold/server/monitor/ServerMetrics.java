@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the replicas' figures into Prometheus metrics, labelled by group, at each scrape. */
 final class ServerMetrics implements MultiCollector {
@@ -29,14 +30,17 @@ final class ServerMetrics implements MultiCollector {
 
   private final Supplier<Map<String, Optional<Vitals>>> vitals;
   private final Supplier<Optional<Instant>> certificateExpiry;
-  private final Path data;
+  private final Supplier<List<Figure>> ownFigures;
+  private final @Nullable Path data;
 
   private record Sample(Labels labels, Figure figure) {}
 
   ServerMetrics(
       Supplier<Map<String, Optional<Vitals>>> vitals,
+      Supplier<List<Figure>> ownFigures,
       Supplier<Optional<Instant>> certificateExpiry,
-      Path data) {
+      @Nullable Path data) {
+    this.ownFigures = ownFigures;
     this.certificateExpiry = certificateExpiry;
     this.vitals = vitals;
     this.data = data;
@@ -50,12 +54,15 @@ final class ServerMetrics implements MultiCollector {
             byName
                 .computeIfAbsent(figure.name(), unused -> new ArrayList<>())
                 .add(new Sample(labels, figure));
-    add.accept(
-        Labels.EMPTY,
-        new Figure(
-            "disk_free_bytes",
-            "Room left on the data folder's disk",
-            data.toFile().getUsableSpace()));
+    ownFigures.get().forEach(figure -> add.accept(Labels.EMPTY, figure));
+    if (data != null) {
+      add.accept(
+          Labels.EMPTY,
+          new Figure(
+              "disk_free_bytes",
+              "Room left on the data folder's disk",
+              data.toFile().getUsableSpace()));
+    }
     certificateExpiry
         .get()
         .ifPresent(

@@ -59,7 +59,9 @@ final class Roles {
     for (Group group : groups) {
       Replica.RoleFactory<Runnable> role =
           group.kind() == Group.Kind.LEASES
-              ? (env, log) -> new LeaseRole(env, log, cluster.layout(), cluster.generation(), audit)
+              ? (env, log) ->
+                  new LeaseRole(env, log, cluster.layout(), cluster.generation(), audit)
+                      .expectingGateways(!cluster.gateways().isEmpty())
               : (env, log) ->
                   new DirectoryRole(
                       env, log, cluster.layout(), cluster.generation(), audit, memory);

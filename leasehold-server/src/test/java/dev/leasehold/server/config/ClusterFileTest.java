@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,5 +100,23 @@ class ClusterFileTest {
   void aMistakeIsNamed(String right, String wrong, String complaint) {
     assertThatThrownBy(() -> read(VERSION_1.replace(right, wrong)))
         .hasMessageContainingAll("cluster.properties", complaint);
+  }
+
+  @Test
+  void gatewaysAreKeptAndMayShareNoPortOrClusterWithAnotherStore(@TempDir Path dir)
+      throws IOException {
+    List<Address> coordinator = Address.parseList("c:7400");
+    ClusterFile cluster = ClusterFile.create(coordinator, 1, List.of());
+    cluster.withGateways(Address.parseList("g1:7500, g2:7500")).write(dir.resolve("with-gateways"));
+
+    assertThat(ClusterFile.read(dir.resolve("with-gateways")).nextGeneration().gateways())
+        .hasSize(2);
+    for (String bad : List.of("c:7401", "g:7500,g:7500", "0.0.0.0:7500")) {
+      assertThatThrownBy(() -> cluster.withGateways(Address.parseList(bad)))
+          .hasMessageContaining("gateway");
+    }
+    ClusterFile bundled = ClusterFile.create(coordinator, 1, List.of(Address.parseList("s:7400")));
+    assertThatThrownBy(() -> bundled.withGateways(Address.parseList("g:7500")))
+        .hasMessageContaining("shards");
   }
 }

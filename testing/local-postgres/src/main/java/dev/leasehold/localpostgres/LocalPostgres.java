@@ -7,6 +7,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -137,6 +139,16 @@ public final class LocalPostgres implements AutoCloseable {
     }
     promoted.await("select not pg_is_in_recovery() or pg_promote()");
     replaceStandby();
+  }
+
+  /**
+   * Promotes the standby and leaves the primary running, as a failover does that cannot reach it.
+   * Returns a connection to the promoted server. {@link #promoteStandby} finishes the failover.
+   */
+  public Connection promoteStandbyBesidePrimary()
+      throws IOException, InterruptedException, SQLException {
+    standby().await("select not pg_is_in_recovery() or pg_promote()");
+    return standby().connect();
   }
 
   /** Takes a base backup into a new folder, while the database runs. */

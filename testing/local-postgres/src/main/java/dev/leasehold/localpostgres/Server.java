@@ -167,7 +167,7 @@ final class Server {
     return names == null ? List.of() : List.of(names);
   }
 
-  private Connection connect() throws SQLException {
+  Connection connect() throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres");
   }

@@ -57,6 +57,10 @@ record Faults(
       harmPostgres(postgres, random);
       return;
     }
+    if (!servers.gateways().isEmpty() && random.nextBoolean()) {
+      harmGateways(random);
+      return;
+    }
     List<Replica> group = pick(servers.groups(), random);
     Replica victim = pick(group, random);
     switch (random.nextInt(network == null ? 14 : 18)) {
@@ -114,6 +118,21 @@ record Faults(
     }
     Servers.kill(shard);
     shard.forEach(Replica::rollBack);
+  }
+
+  /** Members use one gateway at a time, so two of the three are harmed, or all. */
+  private void harmGateways(RandomGenerator random) throws InterruptedException {
+    List<Replica> victims = new ArrayList<>(servers.gateways());
+    if (random.nextInt(4) > 0) {
+      victims.remove(random.nextInt(victims.size()));
+    }
+    switch (random.nextInt(network == null ? 2 : 3)) {
+      case 0 -> kill("kill gateways", victims);
+      case 1 -> pause("pause gateways", victims.stream().map(Replica::child).toList(), random);
+      default -> partition("partition a gateway", victims.get(0).child(), random);
+    }
+    servers.restore();
+    run.note("the gateways are ready");
   }
 
   private void harmPostgres(LocalPostgres database, RandomGenerator random)

@@ -11,12 +11,13 @@ final class Replica {
   private final ProcessBuilder command;
   private volatile Child child;
 
-  Replica(String name, String address, Run run) {
+  Replica(String name, String address, Run run, String... options) {
     this.name = name;
     this.run = run;
     data = run.folder().resolve(name).toString();
-    command =
-        new ProcessBuilder(Servers.command("server", run, "--listen", address, "--data", data));
+    List<String> words = Servers.command("server", run, "--listen", address, "--data", data);
+    words.addAll(List.of(options));
+    command = new ProcessBuilder(words);
     // Servers restart every few seconds, and the optimizing compiler would take the whole machine.
     command.environment().put("LEASEHOLD_JAVA_OPTS", "-Xmx2g -XX:TieredStopAtLevel=1");
     child = new Child(name, command, run, line -> {});

@@ -6,21 +6,33 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinator and the shards, three replicas each, run by the documented commands. */
 final class Servers {
   private static final int REPLICAS = 3;
 
   private final List<List<Replica>> groups = new ArrayList<>();
+  private final List<Replica> gateways = new ArrayList<>();
   private final int[] ports;
 
-  Servers(Run run, int shards) {
-    ports = IntStream.generate(Ports::reserve).limit((shards + 1L) * REPLICAS).toArray();
+  /** It has gateways if it is given their database. */
+  Servers(Run run, int shards, @Nullable String gatewayDatabase) {
+    ports = IntStream.generate(Ports::reserve).limit((shards + 2L) * REPLICAS).toArray();
     List<String> init = command("init", run, "--directories=2", "--coordinators", coordinators());
     for (int group = 1; group <= shards; group++) {
       init.add("--shard=" + String.join(",", addresses(group)));
     }
+    List<String> gatewayAddresses = gatewayDatabase == null ? List.of() : addresses(shards + 1);
+    if (gatewayDatabase != null) {
+      init.add("--gateways=" + String.join(",", gatewayAddresses));
+    }
     Commands.run(init);
+    for (String address : gatewayAddresses) {
+      gateways.add(
+          new Replica("gateway." + gateways.size(), address, run, "--postgres=" + gatewayDatabase));
+    }
     for (int group = 0; group <= shards; group++) {
       String name = group == 0 ? "coordinator" : "shard-" + (group - 1);
       List<String> addresses = addresses(group);
@@ -53,7 +65,11 @@ final class Servers {
   }
 
   List<Replica> all() {
-    return groups.stream().flatMap(List::stream).toList();
+    return Stream.concat(groups.stream().flatMap(List::stream), gateways.stream()).toList();
+  }
+
+  List<Replica> gateways() {
+    return gateways;
   }
 
   /** Starts those that have ended, and waits until all have caught up. */

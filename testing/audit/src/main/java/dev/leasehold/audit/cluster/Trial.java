@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The course of a run: load under faults, a write to every key, a last crash, and a last read. */
@@ -35,6 +36,11 @@ public final class Trial {
   @Option(names = "--shards", description = "Shards of the bundled store; 0 for PostgreSQL.")
   int shards = 2;
 
+  @Option(
+      names = "--direct",
+      description = "On PostgreSQL, members connect to it without gateways.")
+  boolean direct;
+
   @Option(names = "--seed", description = "Draws the faults and the traffic.")
   long seed = 1;
 
@@ -49,17 +55,23 @@ public final class Trial {
 
   /** Runs the processes, leaves their record in the run's folder, and stops them. */
   public void record(Run run) throws IOException, InterruptedException, ExecutionException {
+    try (LocalPostgres postgres = shards == 0 ? startPostgres(run) : null) {
+      record(run, postgres);
+    }
+  }
+
+  private void record(Run run, @Nullable LocalPostgres postgres)
+      throws IOException, InterruptedException, ExecutionException {
     SplittableRandom random = new SplittableRandom(seed);
     Network network = partitions ? new Network() : null;
-    Servers servers = new Servers(run, shards);
-    try (LocalPostgres postgres = shards == 0 ? startPostgres(run) : null;
-        Fleet fleet =
-            new Fleet(
-                run,
-                servers.coordinators(),
-                postgres == null ? "" : postgres.url(),
-                Math.max(2000, rate / 4),
-                random.split())) {
+    Servers servers = new Servers(run, shards, postgres == null || direct ? null : postgres.url());
+    try (Fleet fleet =
+        new Fleet(
+            run,
+            servers.coordinators(),
+            postgres == null || !direct ? "" : postgres.url(),
+            Math.max(2000, rate / 4),
+            random.split())) {
       Faults faults = new Faults(run, servers, fleet, postgres, network);
       fleet.fill(members, rateEach());
       harm(faults, random);

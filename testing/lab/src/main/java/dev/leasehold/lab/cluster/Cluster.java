@@ -48,6 +48,7 @@ public final class Cluster implements AutoCloseable {
 
   private static final String LOOPBACK = "127.0.0.1";
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(120);
+  private static final int GATEWAY_CONNECTIONS = 32;
   private static final long POLL_MILLIS = 100;
   private static final int COMMAND_TRIES = 4;
 
@@ -58,6 +59,7 @@ public final class Cluster implements AutoCloseable {
   private final List<String> jvm;
   private volatile ClusterFile file;
   private final Map<Address, Server> servers = Collections.synchronizedMap(new LinkedHashMap<>());
+  private final @Nullable String database;
   private final Access access;
   private final ReplicaClient replicas;
   private final @Nullable LocalPostgres postgres;
@@ -109,12 +111,22 @@ public final class Cluster implements AutoCloseable {
     // up.
     Folders.delete(data.resolve("tmp"));
     jvm.add("-Djava.io.tmpdir=" + Files.createDirectories(data.resolve("tmp")));
-    start(named, build);
+    if (file.shards().isEmpty() != (options.store == ClusterOptions.StoreKind.POSTGRES)) {
+      throw new IllegalArgumentException(
+          "The cluster in " + data + " has another kind of store. Use the same, or another folder");
+    }
+    int connecting =
+        file.gateways().isEmpty()
+            ? Math.max(members, Backend.MAX_LOADERS)
+            : GATEWAY_CONNECTIONS / 2;
     postgres =
-        file.shards().isEmpty()
-            ? TunedPostgres.start(processes, 2, 2 * Math.max(members, Backend.MAX_LOADERS))
+        file.shards().isEmpty() && options.database == null
+            ? TunedPostgres.start(processes, 2, 2 * connecting)
             : null;
-    access = Access.of(file, LOOPBACK, postgres == null ? null : postgres.url());
+    database = postgres == null ? options.database : postgres.url();
+    name(named, "gateway-", file.gateways());
+    start(named, build);
+    access = Access.of(file, LOOPBACK, file.gateways().isEmpty() ? database : null);
     replicas = file.client();
     awaitHealth();
   }
@@ -126,7 +138,10 @@ public final class Cluster implements AutoCloseable {
       List<String> arguments = new ArrayList<>(List.of("server", "--listen=" + each.getValue()));
       arguments.addAll(List.of("--config=" + path, "--data=" + data.resolve(name)));
 
-      if (audits != null) {
+      boolean gateway = file.gateways().contains(each.getValue());
+      if (gateway) {
+        arguments.add("--http=" + (each.getValue().port() + 1));
+      } else if (audits != null) {
         boolean coordinator = file.coordinators().contains(each.getValue());
         String suffix = coordinator ? Audits.COORDINATOR_SUFFIX : Audits.STORE_SUFFIX;
         arguments.add("--audit=" + audits.resolve(name + suffix));
@@ -134,6 +149,9 @@ public final class Cluster implements AutoCloseable {
 
       Server server =
           new Server(processes, name, each.getValue(), data.resolve(name), build, jvm, arguments);
+      if (gateway) {
+        server.useDatabase(Objects.requireNonNull(database));
+      }
       servers.put(each.getValue(), server);
       server.start();
     }
@@ -205,6 +223,10 @@ public final class Cluster implements AutoCloseable {
         options.store == ClusterOptions.StoreKind.BUNDLED && shard < options.shards;
         shard++) {
       init.add("--shard=" + group(options.replicas, ports));
+    }
+    int gateways = Objects.requireNonNullElse(options.gateways, build.equals(Build.OWN) ? 2 : 0);
+    if (options.store == ClusterOptions.StoreKind.POSTGRES && gateways > 0) {
+      init.add("--gateways=" + group(gateways, ports));
     }
     if (options.tls) {
       operate(build, List.of("certs", "--out=" + path.getParent()));
@@ -288,6 +310,10 @@ public final class Cluster implements AutoCloseable {
     return servers().stream().filter(s -> file.groupsOf(s.address()).contains(group)).toList();
   }
 
+  public List<Server> gateways() {
+    return servers().stream().filter(s -> file.gateways().contains(s.address())).toList();
+  }
+
   public List<Server> coordinators() {
     return servers(groups().get(0));
   }
@@ -324,6 +350,14 @@ public final class Cluster implements AutoCloseable {
   public void awaitHealth() throws IOException, InterruptedException {
     for (Group group : groups()) {
       leader(group);
+    }
+    long start = System.nanoTime();
+    while (!gateways().stream().allMatch(Server::isReady)) {
+      checkRunning();
+      if (System.nanoTime() - start > PATIENCE_NANOS) {
+        throw new IOException("A gateway has no answer from its database; its log says why");
+      }
+      Thread.sleep(POLL_MILLIS);
     }
   }
 

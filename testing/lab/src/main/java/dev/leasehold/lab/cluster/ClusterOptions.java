@@ -41,6 +41,16 @@ public final class ClusterOptions {
       description = "bundled, or postgres with a synchronous standby. Default: bundled.")
   StoreKind store = StoreKind.BUNDLED;
 
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description =
+          "Gateways to PostgreSQL; 0 has each member connect. Default: 2, or 0 on another build.")
+  @Nullable Integer gateways;
+
+  /** The JDBC URL of a database that is not the lab's. */
+  @Nullable String database;
+
   @Option(names = "--tls", description = "Uses mutual TLS on every link of Leasehold's.")
   boolean tls;
 
@@ -63,5 +73,12 @@ public final class ClusterOptions {
     options.shards = 1;
     options.directories = 1;
     return options;
+  }
+
+  /** Returns these options, changed to keep the data in that database. */
+  public ClusterOptions on(String url) {
+    store = StoreKind.POSTGRES;
+    database = url;
+    return this;
   }
 }

@@ -7,9 +7,12 @@ import dev.leasehold.lab.process.Cut;
 import dev.leasehold.lab.process.Processes;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ public final class Server {
   private final Path data;
   private final List<String> jvmOptions;
   private final List<String> arguments;
+  private final Map<String, String> environment = new HashMap<>();
   private volatile Build build;
   private volatile @Nullable Child child;
 
@@ -57,7 +61,28 @@ public final class Server {
 
   public void start() throws IOException {
     String kind = name.substring(0, name.indexOf('-'));
-    child = processes.start(kind, name, build.java(jvmOptions, CuttableServer.class, arguments));
+    ProcessBuilder command =
+        new ProcessBuilder(build.java(jvmOptions, CuttableServer.class, arguments));
+    command.environment().putAll(environment);
+    child = processes.start(kind, name, command.redirectErrorStream(true));
+  }
+
+  /**
+   * Makes it a gateway to that database. The URL stays off the command line, which others can see.
+   */
+  void useDatabase(String url) {
+    environment.put("LEASEHOLD_POSTGRES_URL", url);
+  }
+
+  /** Whether a gateway's own check says that it serves. */
+  boolean isReady() {
+    try {
+      URI check = URI.create("http://" + address.host() + ":" + (address.port() + 1) + "/ready");
+      check.toURL().openStream().close();
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
   }
 
   /** Stops it as an operator would, and starts it on the lab's own build. */

@@ -11,6 +11,7 @@ import dev.leasehold.server.config.Group;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -145,7 +146,10 @@ public final class Faults {
       ExecutorCompletionService<Boolean> lanes = new ExecutorCompletionService<>(threads);
       var unused = lanes.submit(lane(lastSecond, random.nextLong(), Set.of(Fault.Target.MEMBERS)));
       Set<Fault.Target> others =
-          Set.of(Fault.Target.GROUP, Fault.Target.SERVERS, Fault.Target.EVERYTHING);
+          EnumSet.of(Fault.Target.GROUP, Fault.Target.SERVERS, Fault.Target.EVERYTHING);
+      if (!cluster().gateways().isEmpty()) {
+        others.add(Fault.Target.GATEWAYS);
+      }
       unused = lanes.submit(lane(lastSecond, random.nextLong(), others));
       unused = lanes.submit(resharding(lastSecond, random.nextLong()));
       for (int left = 3; left > 0; left--) {
@@ -189,7 +193,7 @@ public final class Faults {
       throws IOException, InterruptedException {
     List<Lock> turns =
         switch (fault.target) {
-          case GROUP, SERVERS -> List.of(harmingServers);
+          case GROUP, GATEWAYS, SERVERS -> List.of(harmingServers);
           case EVERYTHING -> List.of(harmingServers, harmingMembers);
           default -> List.of(harmingMembers);
         };
@@ -201,6 +205,7 @@ public final class Faults {
             servers().inflict(fault, group, random);
           }
         }
+        case GATEWAYS -> GatewayFaults.inflict(fault, cluster(), say);
         case SERVERS -> outage(fault, random);
         default -> harmMembers(fault, mixed, random);
       }

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -34,6 +35,13 @@ public final class ClusterUpCommand implements Callable<Integer> {
       description = "Where the data and logs are kept. Default: .leasehold/cluster.")
   Path folder = Home.folder().resolve("cluster");
 
+  @Option(
+      names = "--postgres",
+      paramLabel = "URL",
+      description =
+          "Keeps the data at this JDBC URL, through 2 gateways in place of the store's replicas.")
+  @Nullable String postgres;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (port != 0 && !Ports.isFree(port)) {
@@ -46,7 +54,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
         Cluster cluster =
             new Cluster(
                 processes,
-                ClusterOptions.small(),
+                postgres == null ? ClusterOptions.small() : ClusterOptions.small().on(postgres),
                 Build.OWN,
                 false,
                 () -> port == 0 ? Ports.reserve() : next.getAndAdd(step),

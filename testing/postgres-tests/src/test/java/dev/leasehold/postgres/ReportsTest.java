@@ -42,6 +42,10 @@ class ReportsTest {
     }
     assertThatThrownBy(() -> SERVER.sql("delete from leasehold.entries"))
         .hasMessageContaining("cannot delete from view");
+    for (String change : List.of("update %s set value = ''", "delete from %s", "truncate %s")) {
+      assertThatThrownBy(() -> SERVER.sql(change.formatted("leasehold.rows")))
+          .hasMessageContaining("through a member");
+    }
   }
 
   @Test
@@ -69,7 +73,7 @@ class ReportsTest {
       loads.send(session, List.of(Loads.claim(key, 1, claim -> {}), Loads.read(key, read -> {})));
       Commit commit = TestMember.commitOf(write("bank", 1, version, "x".repeat(500)));
       Commits.Pending pending = new Commits.Pending(commit, landed -> assertThat(landed).isTrue());
-      new Commits().send(session, List.of(pending));
+      new Commits(new RowAges(() -> 0)).send(session, List.of(pending));
       pending.deliver();
     }
     Upkeep.purge(session, TestServer.RETENTION, 0);

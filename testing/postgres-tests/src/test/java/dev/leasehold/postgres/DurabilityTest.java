@@ -9,6 +9,7 @@ import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -226,5 +227,30 @@ class DurabilityTest {
           return Arrays.stream(calls)
               .allMatch(call -> cancelled.stream().filter(c -> c.startsWith(call)).count() > 1);
         });
+  }
+
+  @Test
+  void aDeposedPrimaryAnswersNoReadOnceItsSuccessorHasCommitted() throws Exception {
+    String deposed =
+        "jdbc:postgresql://127.0.0.1:%d/postgres?user=postgres"
+            .formatted(SERVER.postgres.primaryPort());
+    TestMember left = new TestMember(SERVER.connect(PostgresStore.at(deposed)));
+    left.create("ada", "old");
+    // Now the row is old enough for reads that do not wait for the standby.
+    TestServer.await(() -> left.client().read(TestMember.key("ada")).waitNanos() == 0);
+    try (Connection successor = SERVER.postgres.promoteStandbyBesidePrimary()) {
+      long before = System.nanoTime();
+      successor
+          .createStatement()
+          .execute("set synchronous_commit = local; select leasehold.await_predecessor()");
+      assertThat(Duration.ofNanos(System.nanoTime() - before))
+          .isGreaterThan(Duration.ofMillis(250));
+
+      var read = left.read("ada");
+      TestServer.await(() -> read.isDone() || left.client().store().silentNanos() > 2_000_000_000L);
+      assertThat(read).isNotDone();
+    } finally {
+      SERVER.postgres.promoteStandby();
+    }
   }
 }

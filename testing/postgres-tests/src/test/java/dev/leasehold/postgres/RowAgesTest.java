@@ -48,7 +48,7 @@ class RowAgesTest {
   @Test
   void aSnapshotOfAnotherServerProvesNothing() throws Exception {
     SERVER.member("owner").create("ada", "old");
-    ages.saw("elsewhere 4000000000:4000000000:");
+    ages.saw("elsewhere 4000000000:4000000000:", ages.now());
     clock.addAndGet(2 * WINDOW_NANOS);
 
     try (Session session = SERVER.session()) {

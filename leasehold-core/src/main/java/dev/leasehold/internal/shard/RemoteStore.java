@@ -1,0 +1,73 @@
+package dev.leasehold.internal.shard;
+
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
+import dev.leasehold.internal.shard.ShardMessages.Claimed;
+import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
+import dev.leasehold.internal.shard.ShardMessages.KeyRead;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
+import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
+import java.util.function.Consumer;
+
+/** A store that a member reaches by messages: the bundled one, or another through gateways. */
+public abstract class RemoteStore implements Store {
+  /** A key that no table has, for a read that only shows whether the store answers. */
+  public static final Key PROBE_KEY = new Key("", "probe");
+
+  RemoteStore() {}
+
+  /** Calls through {@code rpc}, whose messages and turns the caller goes on passing to it. */
+  public static Store of(Rpc rpc, Layout layout) {
+    return layout.shards().isEmpty()
+        ? new GatewayStore(rpc, layout)
+        : new ShardedStore(rpc, layout);
+  }
+
+  /** Sends a request to whoever serves the key. */
+  abstract Call call(Key key, Message request, Consumer<Message> reply);
+
+  @Override
+  public Call claim(Key key, long epoch, Consumer<Claim> reply) {
+    return call(key, new ClaimKey(key, epoch), m -> reply.accept(((Claimed) m).claim()));
+  }
+
+  @Override
+  public Call commit(Commit commit, Consumer<Boolean> reply) {
+    return call(
+        commit.writes().get(0).key(),
+        new CommitWrites(commit),
+        m -> reply.accept(((Verdict) m).accepted()));
+  }
+
+  @Override
+  public Call read(Key key, Consumer<Reading> reply) {
+    return call(key, new ReadKey(key), m -> reply.accept(((KeyRead) m).reading()));
+  }
+
+  @Override
+  public Call findReceipt(Key key, RequestId id, Consumer<Lookup> reply) {
+    return call(key, new FindReceipt(key, id), m -> reply.accept(((ReceiptFound) m).lookup()));
+  }
+
+  @Override
+  public boolean takesPatches() {
+    return true;
+  }
+
+  /** Does nothing: the transport writes each turn's messages together. */
+  @Override
+  public void flush() {}
+
+  /** Does nothing: the connections are the actor's. */
+  @Override
+  public void close() {}
+}

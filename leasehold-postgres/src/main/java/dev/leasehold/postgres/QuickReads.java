@@ -1,0 +1,94 @@
+package dev.leasehold.postgres;
+
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads old rows through the function {@code read_old}, which waits for no disk and no standby. A
+ * read that it cannot answer is passed on, to be answered by a call that does wait.
+ */
+final class QuickReads implements Lane.Work<QuickReads.Read> {
+  private static final int MAX_ROW_BYTES = 8 << 10;
+
+  private final Database database;
+  private final Duration retention;
+  private final BiFunction<Key, Consumer<Store.Reading>, Call> slowly;
+
+  /** {@code slowly} is called where replies are, on the engine's thread. */
+  QuickReads(
+      Database database,
+      Duration retention,
+      BiFunction<Key, Consumer<Store.Reading>, Call> slowly) {
+    this.database = database;
+    this.retention = retention;
+    this.slowly = slowly;
+  }
+
+  @Override
+  public void send(Session session, List<Read> batch) throws SQLException {
+    RowAges.Old old = database.ages.old();
+    ByteBuf in = Unpooled.EMPTY_BUFFER;
+    if (database.ages.isStillPrimary(old)) {
+      byte[] answer =
+          session.query(
+              byte[].class,
+              "SELECT leasehold.read_old(?, ?, ?, ?, ?, ?)",
+              database.lineage(),
+              System.currentTimeMillis(),
+              retention.toMillis(),
+              old.snapshot(),
+              MAX_ROW_BYTES,
+              Columns.bytes(batch, read -> Schema.keyBytes(read.key)));
+      in = database.ages.isStillPrimary(old) ? Unpooled.wrappedBuffer(answer) : in;
+    }
+    long horizonMillis = in.isReadable() ? in.readLong() : 0;
+    for (Read read : batch) {
+      if (in.isReadable() && in.readBoolean()) {
+        long waitNanos = Math.max(0, TimeUnit.MILLISECONDS.toNanos(in.readInt()) - old.nanos());
+        read.answer(read.caller, new Store.Reading(Columns.getRow(in), waitNanos, horizonMillis));
+      } else {
+        read.answer(passed -> passed.successor = slowly.apply(passed.key, passed.caller), read);
+      }
+    }
+  }
+
+  /** A read, and who waits for it. */
+  static final class Read extends Request {
+    private final Key key;
+    private final Consumer<Store.Reading> caller;
+    private @Nullable Call successor;
+
+    Read(Key key, Consumer<Store.Reading> caller) {
+      this.key = key;
+      this.caller = caller;
+    }
+
+    @Override
+    public void cancel() {
+      super.cancel();
+      if (successor != null) {
+        successor.cancel();
+      }
+    }
+
+    @Override
+    long bytes() {
+      return MAX_ROW_BYTES;
+    }
+
+    @Override
+    public String toString() {
+      return "to read " + key;
+    }
+  }
+}

@@ -1,0 +1,70 @@
+-- Reads that write nothing, and so wait for no disk and no standby. It answers only for keys that are
+-- absent, or whose rows are small and as they were in old_snapshot, which is durable. The caller
+-- asks load_2 for the others. The answer is the horizon and then one part for each key, or nothing
+-- if this is not the server and the data that the caller knows.
+--
+-- It cannot tell that a standby has been promoted. So the caller uses the answer only soon after a
+-- call that did wait for the standby; see await_predecessor.
+CREATE FUNCTION leasehold.read_old(
+  known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text,
+  max_row_bytes integer, keys bytea[]) RETURNS bytea LANGUAGE plpgsql STABLE
+SET search_path = leasehold SET enable_seqscan = off SET enable_bitmapscan = off
+SET plan_cache_mode = force_generic_plan SET jit = off
+AS $$
+DECLARE
+  earlier pg_snapshot := split_part(old_snapshot, ' ', 2);
+  -- A row's xmin has only the low 32 bits of its id. One from long ago may so seem new.
+  next_id bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint;
+BEGIN
+  IF split_part(old_snapshot, ' ', 1) <> leasehold.server() THEN
+    RETURN '';
+  END IF;
+  RETURN coalesce((
+    SELECT int8send(leasehold.horizon(s.horizon_millis, caller_now_millis, retention_millis)) || (
+      SELECT string_agg(coalesce((
+          SELECT CASE
+            WHEN octet_length(ledger) + coalesce(octet_length(value), 0) <= max_row_bytes
+              AND pg_visible_in_snapshot(
+                greatest(0, next_id - ((next_id - xmin::text::bigint) & 4294967295))::text::xid8, earlier)
+            THEN '\x01'::bytea || int4send(show_old_millis) || int8send(version)
+              || int8send(newest_request_millis) || int4send(octet_length(ledger)) || ledger
+              || coalesce(int4send(octet_length(value)) || value, int4send(-1))
+            ELSE '\x00'::bytea END
+          FROM leasehold.rows r WHERE key = wanted ORDER BY r.era DESC LIMIT 1),
+        '\x0100000000'::bytea || int8send(s.purged_version)
+          || '\x000000000000000000000000ffffffff'::bytea), '')
+      FROM unnest(keys) wanted)
+    FROM leasehold.store s WHERE only_row AND lineage = known_lineage AND NOT halted), '');
+END $$;
+
+-- Answers the last key looked at, unless the range has ended, and then the rows that have a value.
+CREATE PROCEDURE leasehold.scan(
+  ticket bigint[], known_lineage uuid, declared text, lowest bytea, above bytea, max_rows integer,
+  max_bytes integer, with_values boolean, INOUT answer bytea) LANGUAGE plpgsql
+AS $$
+DECLARE
+  parts bytea[] := '{}';
+  size bigint := 0;
+  looked_at integer := 0;
+  last_key bytea;
+  stored record;
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  FOR stored IN
+    SELECT * FROM leasehold.rows WHERE key >= lowest AND key < above ORDER BY key LIMIT max_rows
+  LOOP
+    looked_at := looked_at + 1;
+    last_key := stored.key;
+    CONTINUE WHEN stored.value IS NULL;
+    parts := array_append(parts, leasehold.sized(stored.key) || int8send(stored.version)
+      || int8send(stored.newest_request_millis) || leasehold.sized(stored.ledger)
+      || leasehold.sized(CASE WHEN with_values THEN stored.value ELSE '' END));
+    size := size + octet_length(parts[cardinality(parts)]);
+    EXIT WHEN size >= max_bytes;
+  END LOOP;
+  answer := leasehold.sized(CASE WHEN size >= max_bytes OR looked_at = max_rows THEN last_key END)
+    || coalesce((SELECT string_agg(p, '') FROM unnest(parts) p), '');
+  COMMIT;
+END $$;

@@ -1,0 +1,45 @@
+package dev.leasehold.server;
+
+import dev.leasehold.postgres.PostgresStore;
+import dev.leasehold.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a gateway reaches PostgreSQL. It is not in the cluster file, which holds no secret. */
+final class DatabaseOptions {
+  private static final int CLUSTER_CONNECTIONS = 32;
+  private static final int GATEWAY_CONNECTIONS = 8;
+
+  @Option(
+      names = "--postgres",
+      paramLabel = "URL",
+      description =
+          "A gateway's JDBC URL. Default: LEASEHOLD_POSTGRES_URL. Give the password in"
+              + " LEASEHOLD_POSTGRES_PASSWORD, since other users can see a command line.")
+  @Nullable String url;
+
+  @Option(
+      names = "--durable-without",
+      split = ",",
+      paramLabel = "SETTING",
+      description = "fsync or full_page_writes, if the database's service is durable with it off.")
+  List<String> durableWithout = new ArrayList<>();
+
+  boolean isGiven() {
+    return url != null || !durableWithout.isEmpty();
+  }
+
+  /** Returns the store of one among so many gateways. */
+  Store.Provider store(int gateways) {
+    String chosen = url != null ? url : System.getenv("LEASEHOLD_POSTGRES_URL");
+    if (chosen == null || chosen.isBlank()) {
+      throw new IllegalArgumentException(
+          "A gateway needs its database: set LEASEHOLD_POSTGRES_URL, or give --postgres URL");
+    }
+    return PostgresStore.at(chosen, null, System.getenv("LEASEHOLD_POSTGRES_PASSWORD"))
+        .durableWithout(durableWithout.toArray(String[]::new))
+        .connections(Math.min(GATEWAY_CONNECTIONS, CLUSTER_CONNECTIONS / gateways));
+  }
+}
