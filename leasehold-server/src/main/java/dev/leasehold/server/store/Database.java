@@ -48,15 +48,19 @@ final class Database implements AutoCloseable {
   private final ArrayDeque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final WriteOptions unlogged = own(new WriteOptions().setDisableWAL(true));
   private final FlushOptions waiting = own(new FlushOptions().setWaitForFlush(true));
-  private final RocksDB rocks;
+  
+
+
+private final RocksDB rocks;
 
   /** Opens a database that is given about {@code bufferBytes} between flushes. */
   Database(Path folder, boolean create, long bufferBytes) throws IOException {
     this.folder = folder;
-    BlockBasedTableConfig tables =
+    // A row that is read is seldom read again soon, and caching its block costs a third more.
+BlockBasedTableConfig tables =
         new BlockBasedTableConfig()
             .setFilterPolicy(own(new BloomFilter(10)))
-            .setBlockCache(own(new LRUCache(32 * MEGABYTE)));
+            .setNoBlockCache(true);
     Options options =
         own(new Options())
             .setCreateIfMissing(create)

@@ -5,8 +5,9 @@ package dev.leasehold.server.store;
  *
  * @param claimKey the key of its claim record
  * @param landedNanos a time on this replica's clock by which its last commit had landed
+ * @param patched whether that commit was a patch
  */
-record Head(byte[] claimKey, long epoch, long version, long landedNanos) {
+record Head(byte[] claimKey, long epoch, long version, long landedNanos, boolean patched) {
   /** Stands for the time of a key that has had no commit, and so has no row record to look for. */
   static final long NEVER = -1;
 }

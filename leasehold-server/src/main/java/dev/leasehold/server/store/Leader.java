@@ -57,7 +57,8 @@ final class Leader implements Leadership {
   private final Set<Caller> largeInLog = new HashSet<>();
 
   private final Queries queries;
-  private final Scans scans;
+  private final RowReads rowReads;
+private final Scans scans;
 
   private final Claims waitingClaims = new Claims();
 
@@ -82,7 +83,8 @@ final class Leader implements Leadership {
     this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());
     this.attempts = new Attempts(state, proposals, lockWaits, handovers, env);
     this.queries = new Queries(log);
-    this.scans = new Scans(state, lockWaits, env);
+    this.rowReads = new RowReads(state, env);
+this.scans = new Scans(state, lockWaits, env);
     this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();
@@ -108,10 +110,8 @@ final class Leader implements Leadership {
     } else if (request instanceof Resolve resolve) {
       attempts.resolve(caller, resolve.attempt());
     } else if (request instanceof ReadKey read) {
-      query(
-          caller,
-          read.key(),
-          () -> new KeyRead(state.rows.read(read.key(), upkeep.horizonMillis())));
+      Key key = read.key();
+queries.add(caller, () -> answerWithRow(caller, key, () -> new KeyRead(state.rows.read(key, upkeep.horizonMillis()))));
     } else if (request instanceof FindReceipt find) {
       query(
           caller,
@@ -217,10 +217,8 @@ final class Leader implements Leadership {
           } else if (state.summary.loading) {
             caller.busy();
           } else {
-            caller.reply(
-                new Claimed(
-                    state.rows.claimed(claim.key(), outcome.accepted(), upkeep.horizonMillis())));
-          }
+ answerWithRow(caller, claim.key(), () -> new Claimed(state.rows.claimed(claim.key(), claim.epoch(), upkeep.horizonMillis())));
+}
         });
   }
 
@@ -275,7 +273,11 @@ final class Leader implements Leadership {
     queries.add(caller, () -> answerUnlocked(caller, key, answer));
   }
 
-  /** A prepared write may have been acknowledged already, so its key is not read until it ends. */
+  private void answerWithRow(Caller caller, Key key, Supplier<Message> answer) {
+ rowReads.add(caller, key, () -> answerUnlocked(caller, key, answer));
+}
+
+/** A prepared write may have been acknowledged already, so its key is not read until it ends. */
   private void answerUnlocked(Caller caller, Key key, Supplier<Message> answer) {
     Attempt blocker = state.lockOn(key);
     if (state.summary.loading) {
@@ -309,7 +311,8 @@ final class Leader implements Leadership {
     long movesNanos = handovers.run(now);
     waitingClaims.release(now, this::claim, this::turnAway);
     boolean moreQueries = queries.endTurn();
-    scans.endTurn();
+    rowReads.endTurn();
+scans.endTurn();
     proposals.endTurn();
 
     return Math.min(moreQueries ? now : choresNanos, Math.min(movesNanos, rpc.endTurn()));
@@ -317,7 +320,8 @@ final class Leader implements Leadership {
 
   void resign() {
     leading = false;
-    handovers.close();
+    rowReads.close();
+handovers.close();
     backups.closeView();
   }
 }

@@ -138,6 +138,7 @@ final class Records {
    */
   record RowRecord(long member, long sequence, int showOldMillis, Row row, Margins margins) {
     private static final int MOST_BYTES_IN_NUMBERS = 64;
+private static final int NUMBERS_BEFORE_ROW = 3;
 
     byte[] toBytes() {
       byte[] value = row.value();
@@ -154,7 +155,13 @@ final class Records {
       return ByteBufUtil.getBytes(out);
     }
 
-    static RowRecord of(byte[] bytes) {
+    static long versionOf(byte[] bytes) {
+ ByteBuf in = Unpooled.wrappedBuffer(bytes);
+ for (int skipped = 0; skipped < NUMBERS_BEFORE_ROW; skipped++) { Wire.getNumber(in); }
+ return Wire.getNumber(in);
+}
+
+static RowRecord of(byte[] bytes) {
       ByteBuf in = Unpooled.wrappedBuffer(bytes);
       return new RowRecord(
           Wire.getNumber(in),

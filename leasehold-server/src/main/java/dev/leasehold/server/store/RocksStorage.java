@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.concurrent.Executor;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public final class RocksStorage implements Storage {
   private final Path folder;
   private final long bufferBytes;
   private final SlowDeleter deleter;
+private final Prefetcher prefetcher = new Prefetcher();
   private final ExecutorService worker =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "leasehold-store-writer"));
 
@@ -69,14 +71,20 @@ public final class RocksStorage implements Storage {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    byte[] value = buffer.get(key);
+ byte[] value = buffered(key);
+ value = value == null ? prefetcher.get(key) : value;
+ if (value == null) { return database.get(key); }
+ return value.length == 0 ? null : value;
+}
+
+@Override
+public void prefetch(List<byte[]> keys, Executor role, Runnable task) {
+ prefetcher.fetch(database, keys.stream().filter(key -> buffered(key) == null).toList(), role, task);
+}
+
+private byte @Nullable [] buffered(byte[] key) { byte[] value = buffer.get(key);
     for (Iterator<RecordTable> older = frozen.iterator(); value == null && older.hasNext(); ) {
-      value = older.next().get(key);
-    }
-    if (value == null) {
-      return database.get(key);
-    }
-    return value.length == 0 ? null : value;
+      value = older.next().get(key); } return value;
   }
 
   @Override
@@ -107,7 +115,8 @@ public final class RocksStorage implements Storage {
     if (frozen.size() >= MOST_FROZEN || lastDrain.isDone()) {
       lastDrain.join();
     }
-    RecordTable full = buffer;
+    prefetcher.outdate();
+RecordTable full = buffer;
     Database.Range range = expired;
     frozen.add(0, full);
     buffer = full.successor();
@@ -189,6 +198,7 @@ public final class RocksStorage implements Storage {
   @Override
   public void restore(Path directory) throws IOException {
     CheckpointSeal.check(directory);
+prefetcher.leaveDatabase();
     lastDrain.join();
     buffer = buffer.successor();
     expired = null;
@@ -215,6 +225,7 @@ public final class RocksStorage implements Storage {
   @Override
   public void close() {
     if (!worker.isShutdown()) {
+prefetcher.close();
       lastDrain
           .handleAsync((result, failure) -> database, worker)
           .thenAccept(Database::close)

@@ -59,19 +59,17 @@ final class Rows {
   void claim(long index, Key key, @Nullable Head head, long epoch) {
     Head raised =
         head == null
-            ? new Head(Records.claimKey(key), epoch, summary.versionFloor, Head.NEVER)
-            : new Head(head.claimKey(), epoch, head.version(), head.landedNanos());
+            ? new Head(Records.claimKey(key), epoch, summary.versionFloor, Head.NEVER, false)
+            : new Head(head.claimKey(), epoch, head.version(), head.landedNanos(), head.patched());
     heads.put(raised);
     storage.put(
         raised.claimKey(), new ClaimRecord(epoch, raised.version(), summary.timeMillis).toBytes());
     audit.claimed(index, key, epoch, raised.version());
   }
 
-  /** Returns the answer to a claim that was just applied. */
-  Store.Claim claimed(Key key, boolean accepted, long horizonMillis) {
-    Head head = head(key);
+  /** Returns the answer to a claim that has been applied. A higher one may have fenced it since. */ Store.Claim claimed(Key key, long epoch, long horizonMillis) { Head head = head(key);
     return new Store.Claim(
-        accepted ? rowOf(head, stored(head)) : null,
+        head != null && head.epoch() == epoch ? rowOf(head, stored(head)) : null,
         head == null ? summary.epochFloor : head.epoch(),
         horizonMillis);
   }
@@ -100,7 +98,7 @@ final class Rows {
       Commit.Write write = commit.writes().get(i);
       byte[] claimKey = fitting[i].claimKey();
       Row row = write.row();
-      heads.put(new Head(claimKey, write.epoch(), row.version(), now));
+      heads.put(new Head(claimKey, write.epoch(), row.version(), now, write.isPatch()));
       storage.put(
           write.isPatch() ? Records.patchKey(claimKey) : Records.rowKey(claimKey),
           new RowRecord(
@@ -181,7 +179,7 @@ final class Rows {
     byte[] bytes = storage.get(Records.rowKey(head.claimKey()));
     return RowRecord.newest(
         Objects.requireNonNull(bytes, "The storage has lost a row"),
-        storage.get(Records.patchKey(head.claimKey())));
+        head.patched() ? storage.get(Records.patchKey(head.claimKey())) : null);
   }
 
   private Row rowOf(@Nullable Head head, @Nullable RowRecord last) {

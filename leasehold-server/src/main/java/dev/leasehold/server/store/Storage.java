@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.concurrent.Executor;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.replication.Role;
 import io.netty.buffer.ByteBuf;
@@ -27,7 +28,12 @@ public interface Storage extends AutoCloseable {
 
   byte @Nullable [] get(byte[] key);
 
-  void put(byte[] key, byte[] value);
+  /** Runs {@code task} later, on the role's thread, when these records can be got without I/O. */
+default void prefetch(List<byte[]> keys, Executor role, Runnable task) {
+ role.execute(task);
+}
+
+void put(byte[] key, byte[] value);
 
   void delete(byte[] key);
 

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.concurrent.Executor;
 import dev.leasehold.internal.actor.Env;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -10,7 +11,7 @@ final class Tasks {
 
   /** A failure, of the work or of {@code action}, is thrown in the role's turn and is not lost. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task takes the result, or throws the failure.
-  static <T> void then(CompletableFuture<T> work, Env env, Consumer<T> action) {
-    work.whenComplete((result, failure) -> env.execute(() -> action.accept(work.join())));
+  static <T> void then(CompletableFuture<T> work, Executor role, Consumer<T> action) {
+    work.whenComplete((result, failure) -> role.execute(() -> action.accept(work.join())));
   }
 }

@@ -44,7 +44,8 @@ final class Upkeep {
     if (millisSinceTick(now) >= Math.min(retentionMillis / 10, LONGEST_TICK_MILLIS)) {
       proposals.propose(tick(now));
     }
-    if (!sweeping) {
+    // No key of a young shard has been idle for long enough.
+if (!sweeping && state.summary.horizonMillis >= retentionMillis) {
       sweep();
     }
   }

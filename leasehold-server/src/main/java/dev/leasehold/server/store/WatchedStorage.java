@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.concurrent.Executor;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.server.store.Storage.Entry;
@@ -43,7 +44,9 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
-  public void expire(byte[] from, byte[] to) {
+public void prefetch(List<byte[]> keys, Executor role, Runnable task) { storage.prefetch(keys, role, task); }
+
+@Override public void expire(byte[] from, byte[] to) {
     storage.expire(from, to);
   }
 

@@ -1,5 +1,7 @@
 package dev.leasehold.server.store;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -160,5 +162,28 @@ class RocksStorageTest {
       }
     }
     return records;
+  }
+
+
+  @Test
+  void aPrefetchedRecordNeverHidesALaterWrite() throws Exception {
+    byte[] key = {1};
+    BlockingQueue<Runnable> role = new LinkedBlockingQueue<>();
+    try (Storage rocks = new RocksStorage(folder.resolve("live"))) {
+      rocks.put(key, new byte[] {0});
+      for (byte value = 1; value <= 2; value++) {
+        all(rocks.view());
+        List<byte[]> seen = new ArrayList<>();
+        rocks.prefetch(List.of(key), role::add, () -> seen.add(rocks.get(key)));
+        Runnable fetched = role.take();
+        rocks.put(key, new byte[] {value});
+        if (value == 2) {
+          // The write leaves the buffer for the database.
+          all(rocks.view());
+        }
+        fetched.run();
+        assertThat(seen).containsExactly(new byte[] {value});
+      }
+    }
   }
 }

@@ -343,4 +343,33 @@ class ShardTest {
     Commit.Write late = new Commit.Write(cold, 9, row, List.of()).claiming();
     assertThat(cluster.commit(new Commit(7, 99, 0, List.of(late))).join()).isFalse();
   }
+
+
+  @Test
+  void aCommitIsAnsweredBeforeTheSlowRowsOfTheClaimsAheadOfIt() {
+    List<Object> replies = new ArrayList<>();
+    cluster.nanosPerRow = 20_000;
+    shard.pause();
+    for (int i = 0; i < 200; i++) {
+      cluster.store.claim(new Key("orphans", "k" + i), 1, replies::add);
+    }
+    cluster.settle();
+    cluster.store.commit(cluster.commitOf(1, key), replies::add);
+    cluster.settle();
+    shard.resume();
+    assertThat(replies).hasSize(201);
+    assertThat(replies.indexOf(true)).isLessThan(100);
+  }
+
+  @Test
+  void aClaimThatIsFencedWhileItsRowIsFetchedGetsNoRow() {
+    cluster.nanosPerRow = 1_000_000;
+    shard.pause();
+    cluster.claim(cluster.key(0, "uses up the time"), 1);
+    var fenced = cluster.claim(key, 2);
+    var higher = cluster.claim(key, 3);
+    shard.resume();
+    assertThat(higher.join().row()).isNotNull();
+    assertThat(fenced.join()).extracting("row", "epoch").containsExactly(null, 3L);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.RequestId;
@@ -61,6 +62,10 @@ final class TestShards implements AutoCloseable {
   final List<Packet> delivered = new ArrayList<>();
   final Store store;
   long wallSkewMillis;
+
+/** How long the answer to a claim takes, as if its row were slow to read. */
+long nanosPerRow;
+
 
   private final List<List<Address>> addresses = new ArrayList<>();
   private final Map<Address, Actor> actors = new LinkedHashMap<>();
@@ -397,8 +402,7 @@ final class TestShards implements AutoCloseable {
     }
 
     @Override
-    public long nanos() {
-      return nanos;
+    public long nanos() {  return nanos;
     }
 
     @Override
@@ -415,7 +419,8 @@ final class TestShards implements AutoCloseable {
     public void send(Address to, Message message) {
       ByteBuf bytes = Unpooled.wrappedBuffer(Wire.toBytes(out -> Messages.put(out, message)));
       Packet packet = new Packet(self, to, Messages.get(bytes, READER));
-      if (stop.test(packet.body())) {
+      nanos += packet.body() instanceof Claimed ? nanosPerRow : 0;
+if (stop.test(packet.body())) {
         stopped.add(packet);
       } else {
         deliver(packet);
