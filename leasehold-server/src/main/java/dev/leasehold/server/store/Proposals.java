@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -18,7 +19,7 @@ final class Proposals {
   private static final long MOST_BYTES = 64 << 20;
 
   private final ReplicatedLog<ShardRole.Batch> log;
-  private final ByteBuf entry = Unpooled.buffer();
+  private final ByteBuf entry = Wire.buffer(4096);
   private List<Proposal> gathered = new ArrayList<>();
   private int steps;
   private long bytesInFlight;

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import java.util.Arrays;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Wire;
@@ -37,14 +38,19 @@ final class Records {
   private static final byte PATCH = 2;
   private static final byte ERASURE = 3;
 
-  private Records() {}
+  /** Every commit encodes a key and a row, and a buffer for each would be most of its garbage. */
+private static final ThreadLocal<ByteBuf> SCRATCH = ThreadLocal.withInitial(() -> Wire.buffer(4096));
+
+private Records() {}
+
+private static ByteBuf scratch() { return SCRATCH.get().clear(); }
+
+private static byte[] written(ByteBuf out) { return Arrays.copyOf(out.array(), out.writerIndex()); }
 
   static byte[] claimKey(Key key) {
-    return Wire.toBytes(
-        out -> {
-          Encodings.putKey(out.writeBytes(KEYS), key);
-          out.writeByte(CLAIM);
-        });
+    ByteBuf out = scratch().writeByte(KEYS[0]);
+Encodings.putKey(out, key);
+return written(out.writeByte(CLAIM));
   }
 
   /** Returns the key of the row record that goes with a claim record. */
@@ -117,12 +123,7 @@ final class Records {
    */
   record ClaimRecord(long epoch, long version, long claimedMillis) {
     byte[] toBytes() {
-      return Wire.toBytes(
-          out -> {
-            Wire.putNumber(out, epoch);
-            Wire.putNumber(out, version);
-            Wire.putNumber(out, claimedMillis);
-          });
+      ByteBuf out = scratch(); Wire.putNumber(out, epoch); Wire.putNumber(out, version); Wire.putNumber(out, claimedMillis); return written(out);
     }
 
     static ClaimRecord of(byte[] bytes) {
@@ -137,14 +138,11 @@ final class Records {
    * @param margins what is cut off the row's value
    */
   record RowRecord(long member, long sequence, int showOldMillis, Row row, Margins margins) {
-    private static final int MOST_BYTES_IN_NUMBERS = 64;
+    
 private static final int NUMBERS_BEFORE_ROW = 3;
 
     byte[] toBytes() {
-      byte[] value = row.value();
-      ByteBuf out =
-          Unpooled.buffer(
-              MOST_BYTES_IN_NUMBERS + row.ledger().length + (value == null ? 0 : value.length));
+      ByteBuf out = scratch();
       Wire.putNumber(out, member);
       Wire.putNumber(out, sequence);
       Wire.putNumber(out, showOldMillis);
@@ -152,7 +150,7 @@ private static final int NUMBERS_BEFORE_ROW = 3;
       if (margins.bytes() > 0) {
         Encodings.putMargins(out, margins);
       }
-      return ByteBufUtil.getBytes(out);
+      return written(out);
     }
 
     static long versionOf(byte[] bytes) {
