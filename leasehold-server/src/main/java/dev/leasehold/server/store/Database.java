@@ -17,7 +17,6 @@ import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
@@ -48,19 +47,15 @@ final class Database implements AutoCloseable {
   private final ArrayDeque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final WriteOptions unlogged = own(new WriteOptions().setDisableWAL(true));
   private final FlushOptions waiting = own(new FlushOptions().setWaitForFlush(true));
-  
 
-
-private final RocksDB rocks;
+  private final RocksDB rocks;
 
   /** Opens a database that is given about {@code bufferBytes} between flushes. */
   Database(Path folder, boolean create, long bufferBytes) throws IOException {
     this.folder = folder;
     // A row that is read is seldom read again soon, and caching its block costs a third more.
-BlockBasedTableConfig tables =
-        new BlockBasedTableConfig()
-            .setFilterPolicy(own(new BloomFilter(10)))
-            .setNoBlockCache(true);
+    BlockBasedTableConfig tables =
+        new BlockBasedTableConfig().setFilterPolicy(own(new BloomFilter(10))).setNoBlockCache(true);
     Options options =
         own(new Options())
             .setCreateIfMissing(create)

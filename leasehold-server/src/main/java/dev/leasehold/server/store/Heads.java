@@ -57,23 +57,29 @@ final class Heads {
   }
 
   /** Adds the keys of the records that a read of a key will get, without getting any. */
-void addRecordsOf(byte[] claimKey, List<byte[]> records) {
- byte[] cached = young.get(claimKey);
- cached = cached == null ? old.get(claimKey) : cached;
- if (cached == null || cached.length == UNKNOWN.length) {
-   records.addAll(List.of(claimKey, Records.rowKey(claimKey), Records.patchKey(claimKey)));
-   return;
- }
- Head head = decode(claimKey, cached);
- if (head != null && head.landedNanos() != Head.NEVER) {
-   records.add(Records.rowKey(claimKey));
-   if (head.patched()) { records.add(Records.patchKey(claimKey)); }
- }
-}
+  void addRecordsOf(byte[] claimKey, List<byte[]> records) {
+    byte[] cached = young.get(claimKey);
+    cached = cached == null ? old.get(claimKey) : cached;
+    if (cached == null || cached.length == UNKNOWN.length) {
+      records.addAll(List.of(claimKey, Records.rowKey(claimKey), Records.patchKey(claimKey)));
+      return;
+    }
+    Head head = decode(claimKey, cached);
+    if (head != null && head.landedNanos() != Head.NEVER) {
+      records.add(Records.rowKey(claimKey));
+      if (head.patched()) {
+        records.add(Records.patchKey(claimKey));
+      }
+    }
+  }
 
-void put(Head head) {
+  void put(Head head) {
     ByteBuffer fields = ByteBuffer.allocate(3 * Long.BYTES + 1);
-    fields.putLong(head.epoch()).putLong(head.version()).putLong(head.landedNanos()).put((byte) (head.patched() ? 1 : 0));
+    fields
+        .putLong(head.epoch())
+        .putLong(head.version())
+        .putLong(head.landedNanos())
+        .put((byte) (head.patched() ? 1 : 0));
     keep(head.claimKey(), fields.array());
   }
 
@@ -101,7 +107,8 @@ void put(Head head) {
     ByteBuffer fields = ByteBuffer.wrap(cached);
     return cached.length == 0
         ? null
-        : new Head(claimKey, fields.getLong(), fields.getLong(), fields.getLong(), fields.get() != 0);
+        : new Head(
+            claimKey, fields.getLong(), fields.getLong(), fields.getLong(), fields.get() != 0);
   }
 
   private @Nullable Head load(byte[] claimKey) {
@@ -117,10 +124,12 @@ void put(Head head) {
   private Head headOf(
       byte[] claimKey, byte[] claimRecord, byte @Nullable [] row, byte @Nullable [] patch) {
     ClaimRecord claim = ClaimRecord.of(claimRecord);
-    if (row == null) { return new Head(claimKey, claim.epoch(), claim.version(), Head.NEVER, false); }
-long whole = RowRecord.versionOf(row);
-long version = patch == null ? whole : Math.max(whole, RowRecord.versionOf(patch));
-return new Head(claimKey, claim.epoch(), version, forgottenNanos, version > whole);
+    if (row == null) {
+      return new Head(claimKey, claim.epoch(), claim.version(), Head.NEVER, false);
+    }
+    long whole = RowRecord.versionOf(row);
+    long version = patch == null ? whole : Math.max(whole, RowRecord.versionOf(patch));
+    return new Head(claimKey, claim.epoch(), version, forgottenNanos, version > whole);
   }
 
   /**

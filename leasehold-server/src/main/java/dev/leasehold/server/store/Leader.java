@@ -58,7 +58,7 @@ final class Leader implements Leadership {
 
   private final Queries queries;
   private final RowReads rowReads;
-private final Scans scans;
+  private final Scans scans;
 
   private final Claims waitingClaims = new Claims();
 
@@ -84,7 +84,7 @@ private final Scans scans;
     this.attempts = new Attempts(state, proposals, lockWaits, handovers, env);
     this.queries = new Queries(log);
     this.rowReads = new RowReads(state, env);
-this.scans = new Scans(state, lockWaits, env);
+    this.scans = new Scans(state, lockWaits, env);
     this.upkeep = new Upkeep(state, proposals, env, retention, () -> leading);
     this.backups = new BackupSource(state, proposals, attempts, env);
     long now = env.clock().nanos();
@@ -111,7 +111,11 @@ this.scans = new Scans(state, lockWaits, env);
       attempts.resolve(caller, resolve.attempt());
     } else if (request instanceof ReadKey read) {
       Key key = read.key();
-queries.add(caller, () -> answerWithRow(caller, key, () -> new KeyRead(state.rows.read(key, upkeep.horizonMillis()))));
+      queries.add(
+          caller,
+          () ->
+              answerWithRow(
+                  caller, key, () -> new KeyRead(state.rows.read(key, upkeep.horizonMillis()))));
     } else if (request instanceof FindReceipt find) {
       query(
           caller,
@@ -217,8 +221,13 @@ queries.add(caller, () -> answerWithRow(caller, key, () -> new KeyRead(state.row
           } else if (state.summary.loading) {
             caller.busy();
           } else {
- answerWithRow(caller, claim.key(), () -> new Claimed(state.rows.claimed(claim.key(), claim.epoch(), upkeep.horizonMillis())));
-}
+            answerWithRow(
+                caller,
+                claim.key(),
+                () ->
+                    new Claimed(
+                        state.rows.claimed(claim.key(), claim.epoch(), upkeep.horizonMillis())));
+          }
         });
   }
 
@@ -274,10 +283,10 @@ queries.add(caller, () -> answerWithRow(caller, key, () -> new KeyRead(state.row
   }
 
   private void answerWithRow(Caller caller, Key key, Supplier<Message> answer) {
- rowReads.add(caller, key, () -> answerUnlocked(caller, key, answer));
-}
+    rowReads.add(caller, key, () -> answerUnlocked(caller, key, answer));
+  }
 
-/** A prepared write may have been acknowledged already, so its key is not read until it ends. */
+  /** A prepared write may have been acknowledged already, so its key is not read until it ends. */
   private void answerUnlocked(Caller caller, Key key, Supplier<Message> answer) {
     Attempt blocker = state.lockOn(key);
     if (state.summary.loading) {
@@ -312,7 +321,7 @@ queries.add(caller, () -> answerWithRow(caller, key, () -> new KeyRead(state.row
     waitingClaims.release(now, this::claim, this::turnAway);
     boolean moreQueries = queries.endTurn();
     rowReads.endTurn();
-scans.endTurn();
+    scans.endTurn();
     proposals.endTurn();
 
     return Math.min(moreQueries ? now : choresNanos, Math.min(movesNanos, rpc.endTurn()));
@@ -321,7 +330,7 @@ scans.endTurn();
   void resign() {
     leading = false;
     rowReads.close();
-handovers.close();
+    handovers.close();
     backups.closeView();
   }
 }

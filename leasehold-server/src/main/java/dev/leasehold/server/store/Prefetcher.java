@@ -39,8 +39,11 @@ final class Prefetcher implements AutoCloseable {
   /** As {@link #outdate}, and returns once no reader will touch the database again. */
   void leaveDatabase() {
     inUse.writeLock().lock();
-    outdate();
-    inUse.writeLock().unlock();
+    try {
+      outdate();
+    } finally {
+      inUse.writeLock().unlock();
+    }
   }
 
   /** Returns a record that was read for the task now running: empty if absent, null if not read. */
@@ -69,7 +72,9 @@ final class Prefetcher implements AutoCloseable {
     Lock lock = inUse.readLock();
     lock.lock();
     try {
-      for (int i = 0, bytes = 0; i < keys.size() && bytes < MOST_BYTES && generation == asked; i++) {
+      for (int i = 0, bytes = 0;
+          i < keys.size() && bytes < MOST_BYTES && generation == asked;
+          i++) {
         byte[] value = database.get(keys.get(i));
         records.put(ByteBuffer.wrap(keys.get(i)), value == null ? new byte[0] : value);
         bytes += value == null ? 0 : value.length;

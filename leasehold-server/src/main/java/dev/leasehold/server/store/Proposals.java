@@ -1,13 +1,12 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.store.Commit;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -181,14 +181,20 @@ final class RecordTable {
   private int hash(byte[] key) {
     long hash = seed;
     int at = 0;
-for (; at + Integer.BYTES <= key.length; at += Integer.BYTES) { hash = mix(hash, (int) INT.get(key, at)); }
-for (; at < key.length; at++) { hash = mix(hash, key[at]); }
+    for (; at + Integer.BYTES <= key.length; at += Integer.BYTES) {
+      hash = mix(hash, (int) INT.get(key, at));
+    }
+    for (; at < key.length; at++) {
+      hash = mix(hash, key[at]);
+    }
     return (int) ((hash * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE) | Integer.MIN_VALUE;
   }
 
-  private static long mix(long hash, int next) { return Long.rotateLeft((hash ^ next) * 0x9E3779B97F4A7C15L, 29); }
+  private static long mix(long hash, int next) {
+    return Long.rotateLeft((hash ^ next) * 0x9E3779B97F4A7C15L, 29);
+  }
 
-private byte[] key(long slot) {
+  private byte[] key(long slot) {
     int start = offset(slot) + KEY;
     return Arrays.copyOfRange(slab(slot), start, start + field(slot, KEY_LENGTH));
   }

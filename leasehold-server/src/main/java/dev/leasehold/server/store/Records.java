@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.Arrays;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Wire;
@@ -8,9 +7,9 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,18 +38,23 @@ final class Records {
   private static final byte ERASURE = 3;
 
   /** Every commit encodes a key and a row, and a buffer for each would be most of its garbage. */
-private static final ThreadLocal<ByteBuf> SCRATCH = ThreadLocal.withInitial(() -> Wire.buffer(4096));
+  private static final ThreadLocal<ByteBuf> SCRATCH =
+      ThreadLocal.withInitial(() -> Wire.buffer(4096));
 
-private Records() {}
+  private Records() {}
 
-private static ByteBuf scratch() { return SCRATCH.get().clear(); }
+  private static ByteBuf scratch() {
+    return SCRATCH.get().clear();
+  }
 
-private static byte[] written(ByteBuf out) { return Arrays.copyOf(out.array(), out.writerIndex()); }
+  private static byte[] written(ByteBuf out) {
+    return Arrays.copyOf(out.array(), out.writerIndex());
+  }
 
   static byte[] claimKey(Key key) {
     ByteBuf out = scratch().writeByte(KEYS[0]);
-Encodings.putKey(out, key);
-return written(out.writeByte(CLAIM));
+    Encodings.putKey(out, key);
+    return written(out.writeByte(CLAIM));
   }
 
   /** Returns the key of the row record that goes with a claim record. */
@@ -123,7 +127,11 @@ return written(out.writeByte(CLAIM));
    */
   record ClaimRecord(long epoch, long version, long claimedMillis) {
     byte[] toBytes() {
-      ByteBuf out = scratch(); Wire.putNumber(out, epoch); Wire.putNumber(out, version); Wire.putNumber(out, claimedMillis); return written(out);
+      ByteBuf out = scratch();
+      Wire.putNumber(out, epoch);
+      Wire.putNumber(out, version);
+      Wire.putNumber(out, claimedMillis);
+      return written(out);
     }
 
     static ClaimRecord of(byte[] bytes) {
@@ -138,8 +146,8 @@ return written(out.writeByte(CLAIM));
    * @param margins what is cut off the row's value
    */
   record RowRecord(long member, long sequence, int showOldMillis, Row row, Margins margins) {
-    
-private static final int NUMBERS_BEFORE_ROW = 3;
+
+    private static final int NUMBERS_BEFORE_ROW = 3;
 
     byte[] toBytes() {
       ByteBuf out = scratch();
@@ -154,12 +162,14 @@ private static final int NUMBERS_BEFORE_ROW = 3;
     }
 
     static long versionOf(byte[] bytes) {
- ByteBuf in = Unpooled.wrappedBuffer(bytes);
- for (int skipped = 0; skipped < NUMBERS_BEFORE_ROW; skipped++) { Wire.getNumber(in); }
- return Wire.getNumber(in);
-}
+      ByteBuf in = Unpooled.wrappedBuffer(bytes);
+      for (int skipped = 0; skipped < NUMBERS_BEFORE_ROW; skipped++) {
+        Wire.getNumber(in);
+      }
+      return Wire.getNumber(in);
+    }
 
-static RowRecord of(byte[] bytes) {
+    static RowRecord of(byte[] bytes) {
       ByteBuf in = Unpooled.wrappedBuffer(bytes);
       return new RowRecord(
           Wire.getNumber(in),

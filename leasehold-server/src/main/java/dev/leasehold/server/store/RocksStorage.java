@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.concurrent.Executor;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -33,7 +33,7 @@ public final class RocksStorage implements Storage {
   private final Path folder;
   private final long bufferBytes;
   private final SlowDeleter deleter;
-private final Prefetcher prefetcher = new Prefetcher();
+  private final Prefetcher prefetcher = new Prefetcher();
   private final ExecutorService worker =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "leasehold-store-writer"));
 
@@ -71,20 +71,26 @@ private final Prefetcher prefetcher = new Prefetcher();
 
   @Override
   public byte @Nullable [] get(byte[] key) {
- byte[] value = buffered(key);
- value = value == null ? prefetcher.get(key) : value;
- if (value == null) { return database.get(key); }
- return value.length == 0 ? null : value;
-}
+    byte[] value = buffered(key);
+    value = value == null ? prefetcher.get(key) : value;
+    if (value == null) {
+      return database.get(key);
+    }
+    return value.length == 0 ? null : value;
+  }
 
-@Override
-public void prefetch(List<byte[]> keys, Executor role, Runnable task) {
- prefetcher.fetch(database, keys.stream().filter(key -> buffered(key) == null).toList(), role, task);
-}
+  @Override
+  public void prefetch(List<byte[]> keys, Executor role, Runnable task) {
+    prefetcher.fetch(
+        database, keys.stream().filter(key -> buffered(key) == null).toList(), role, task);
+  }
 
-private byte @Nullable [] buffered(byte[] key) { byte[] value = buffer.get(key);
+  private byte @Nullable [] buffered(byte[] key) {
+    byte[] value = buffer.get(key);
     for (Iterator<RecordTable> older = frozen.iterator(); value == null && older.hasNext(); ) {
-      value = older.next().get(key); } return value;
+      value = older.next().get(key);
+    }
+    return value;
   }
 
   @Override
@@ -116,7 +122,7 @@ private byte @Nullable [] buffered(byte[] key) { byte[] value = buffer.get(key);
       lastDrain.join();
     }
     prefetcher.outdate();
-RecordTable full = buffer;
+    RecordTable full = buffer;
     Database.Range range = expired;
     frozen.add(0, full);
     buffer = full.successor();
@@ -198,7 +204,7 @@ RecordTable full = buffer;
   @Override
   public void restore(Path directory) throws IOException {
     CheckpointSeal.check(directory);
-prefetcher.leaveDatabase();
+    prefetcher.leaveDatabase();
     lastDrain.join();
     buffer = buffer.successor();
     expired = null;
@@ -225,7 +231,7 @@ prefetcher.leaveDatabase();
   @Override
   public void close() {
     if (!worker.isShutdown()) {
-prefetcher.close();
+      prefetcher.close();
       lastDrain
           .handleAsync((result, failure) -> database, worker)
           .thenAccept(Database::close)

@@ -9,8 +9,9 @@ import java.util.Queue;
 
 /**
  * Keeps the reading of rows, which takes ten times as long as a commit, from holding commits up.
- * Handing a read to another thread costs more than the read, so the role's thread does its own while
- * they take under half of its time. The rest, in a burst or on a slow disk, are fetched for it.
+ * Handing a read to another thread costs more than the read, so the role's thread does its own
+ * while they take under half of its time. The rest, in a burst or on a slow disk, are fetched for
+ * it.
  */
 final class RowReads {
   /** Reads may run back to back for twice this long. */
@@ -72,7 +73,9 @@ final class RowReads {
     }
   }
 
-  /** Answers nothing more, since a snapshot may replace the state of a replica that does not lead. */
+  /**
+   * Answers nothing more, since a snapshot may replace the state of a replica that does not lead.
+   */
   void close() {
     closed = true;
   }

@@ -67,7 +67,9 @@ final class Rows {
     audit.claimed(index, key, epoch, raised.version());
   }
 
-  /** Returns the answer to a claim that has been applied. A higher one may have fenced it since. */ Store.Claim claimed(Key key, long epoch, long horizonMillis) { Head head = head(key);
+  /** Returns the answer to a claim that has been applied. A higher one may have fenced it since. */
+  Store.Claim claimed(Key key, long epoch, long horizonMillis) {
+    Head head = head(key);
     return new Store.Claim(
         head != null && head.epoch() == epoch ? rowOf(head, stored(head)) : null,
         head == null ? summary.epochFloor : head.epoch(),

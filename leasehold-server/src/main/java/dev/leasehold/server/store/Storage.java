@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.concurrent.Executor;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.replication.Role;
 import io.netty.buffer.ByteBuf;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +29,11 @@ public interface Storage extends AutoCloseable {
   byte @Nullable [] get(byte[] key);
 
   /** Runs {@code task} later, on the role's thread, when these records can be got without I/O. */
-default void prefetch(List<byte[]> keys, Executor role, Runnable task) {
- role.execute(task);
-}
+  default void prefetch(List<byte[]> keys, Executor role, Runnable task) {
+    role.execute(task);
+  }
 
-void put(byte[] key, byte[] value);
+  void put(byte[] key, byte[] value);
 
   void delete(byte[] key);
 

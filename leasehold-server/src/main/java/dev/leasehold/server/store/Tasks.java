@@ -1,8 +1,7 @@
 package dev.leasehold.server.store;
 
-import java.util.concurrent.Executor;
-import dev.leasehold.internal.actor.Env;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Brings the results of a storage's background work back to the role's thread. */

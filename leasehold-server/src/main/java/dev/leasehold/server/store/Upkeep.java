@@ -45,7 +45,7 @@ final class Upkeep {
       proposals.propose(tick(now));
     }
     // No key of a young shard has been idle for long enough.
-if (!sweeping && state.summary.horizonMillis >= retentionMillis) {
+    if (!sweeping && state.summary.horizonMillis >= retentionMillis) {
       sweep();
     }
   }

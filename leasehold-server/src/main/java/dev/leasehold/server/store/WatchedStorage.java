@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import java.util.concurrent.Executor;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.server.store.Storage.Entry;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +44,12 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
-public void prefetch(List<byte[]> keys, Executor role, Runnable task) { storage.prefetch(keys, role, task); }
+  public void prefetch(List<byte[]> keys, Executor role, Runnable task) {
+    storage.prefetch(keys, role, task);
+  }
 
-@Override public void expire(byte[] from, byte[] to) {
+  @Override
+  public void expire(byte[] from, byte[] to) {
     storage.expire(from, to);
   }
 

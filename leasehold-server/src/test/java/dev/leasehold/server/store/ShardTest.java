@@ -344,7 +344,6 @@ class ShardTest {
     assertThat(cluster.commit(new Commit(7, 99, 0, List.of(late))).join()).isFalse();
   }
 
-
   @Test
   void aCommitIsAnsweredBeforeTheSlowRowsOfTheClaimsAheadOfIt() {
     List<Object> replies = new ArrayList<>();

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.RequestId;
@@ -15,6 +14,7 @@ import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
@@ -63,9 +63,8 @@ final class TestShards implements AutoCloseable {
   final Store store;
   long wallSkewMillis;
 
-/** How long the answer to a claim takes, as if its row were slow to read. */
-long nanosPerRow;
-
+  /** How long the answer to a claim takes, as if its row were slow to read. */
+  long nanosPerRow;
 
   private final List<List<Address>> addresses = new ArrayList<>();
   private final Map<Address, Actor> actors = new LinkedHashMap<>();
@@ -402,7 +401,8 @@ long nanosPerRow;
     }
 
     @Override
-    public long nanos() {  return nanos;
+    public long nanos() {
+      return nanos;
     }
 
     @Override
@@ -420,7 +420,7 @@ long nanosPerRow;
       ByteBuf bytes = Unpooled.wrappedBuffer(Wire.toBytes(out -> Messages.put(out, message)));
       Packet packet = new Packet(self, to, Messages.get(bytes, READER));
       nanos += packet.body() instanceof Claimed ? nanosPerRow : 0;
-if (stop.test(packet.body())) {
+      if (stop.test(packet.body())) {
         stopped.add(packet);
       } else {
         deliver(packet);

@@ -120,6 +120,9 @@ final class Players {
           if (answer != null && answer.settled() && world.chance(mix.echoes())) {
             echo(request);
           }
+          if (answer != null && request.kind().writes() && !stopped && world.chance(0.03)) {
+            new Scanner(cluster, world.pick(request.keys())).readPage(null);
+          }
           RequestId id = ids.get(request);
           if (id != null && world.chance(0.3)) {
             world.pick(cluster.services).askAbout(request, id);

@@ -9,6 +9,7 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +121,18 @@ public final class Durable {
       world.require(first, "P6", () -> "#" + request + " landed twice on " + key);
     }
     past.trail = trail;
+    past.trails.add(trail);
+  }
+
+  /** Returns how many commits a key has had. */
+  public int commits(int key) {
+    return past(key).trails.size() - 1;
+  }
+
+  /** Returns the key's value after so many commits, and each one since. */
+  public List<int @Nullable []> trailsSince(int key, int commits) {
+    List<int @Nullable []> trails = past(key).trails;
+    return trails.subList(commits, trails.size());
   }
 
   /** Returns the key's durable value. */
@@ -169,6 +182,7 @@ public final class Durable {
 
   private static final class Past {
     final Map<Integer, Integer> predecessors = new HashMap<>();
+    final List<int @Nullable []> trails = new ArrayList<>(Collections.singletonList(null));
     byte @Nullable [] value;
     int @Nullable [] trail;
     int lastRequest;
