@@ -44,7 +44,7 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--directories",
       paramLabel = "N",
-      description = "Directory partitions, on the ports after each coordinator's. Default: 1.")
+      description = "Directory partitions to begin with. Default: 1.")
   int directories = 1;
 
   @Option(

@@ -45,6 +45,7 @@ import picocli.CommandLine;
       ReplaceCommand.class,
       AddShardCommand.class,
       RemoveShardCommand.class,
+      PartitionsCommand.class,
       TrustDiskCommand.class,
       RebuildCoordinatorCommand.class,
       BackupCommand.class,

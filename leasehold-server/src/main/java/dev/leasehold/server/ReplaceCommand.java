@@ -3,6 +3,7 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.replication.ReplicaClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -56,7 +57,7 @@ final class ReplaceCommand implements Callable<Integer> {
         "%s now lists %s. Start a server there with this file and an empty folder.%n",
         config.path, successor);
     try (ReplicaClient client = cluster.client()) {
-      for (Group group : cluster.groupsOf(successor)) {
+      for (Group group : LiveGroups.ask(cluster).in(successor)) {
         client.setReplicas(group.replicas(), LIMIT);
         client.awaitCaughtUp(group.replicaIn(successor), LIMIT);
         System.out.println(group.name() + " is now " + group.replicas());

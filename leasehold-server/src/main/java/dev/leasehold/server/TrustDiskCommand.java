@@ -3,6 +3,7 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.inspect.LostData;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
@@ -40,7 +41,7 @@ final class TrustDiskCommand implements Callable<Integer> {
       throw new IllegalArgumentException(server + " is not one of " + cluster.servers());
     }
     try (ReplicaClient client = cluster.client()) {
-      for (Group group : cluster.groupsOf(server)) {
+      for (Group group : LiveGroups.ask(cluster).in(server)) {
         override(client, group);
       }
     }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * connection.
  */
 public record Address(String host, int port) {
+  private static final char NAME_END = '@';
+
   /** Reads {@code host:port} or {@code [v6]:port}. */
   public static Address parse(String text) {
     String trimmed = text.strip();
@@ -32,6 +34,24 @@ public record Address(String host, int port) {
         .filter(s -> !s.isEmpty())
         .map(Address::parse)
         .toList();
+  }
+
+  /**
+   * Returns the address of a group that has no port of its own, and is reached through this one.
+   * Its name goes before the host, so it travels wherever an address does.
+   */
+  public Address named(String group) {
+    return new Address(group + NAME_END + machine(), port);
+  }
+
+  /** Returns the name that {@link #named} gave, or an empty text. */
+  public String name() {
+    return host.substring(0, Math.max(0, host.indexOf(NAME_END)));
+  }
+
+  /** Returns the host without a group's name. */
+  public String machine() {
+    return host.substring(host.indexOf(NAME_END) + 1);
   }
 
   public static void put(ByteBuf out, Address address) {

@@ -137,6 +137,7 @@ public final class Node implements AutoCloseable {
 
   /** Stops as a crash would: what has not been written yet is lost. */
   public void abort() {
+    sockets.leaveSharedPort();
     loop.end();
     if (!started.getAndSet(true)) {
       loop.poller.close();

@@ -15,6 +15,7 @@ public final class NodeSettings {
   @Nullable Address advertised;
   String clusterId = Hello.NO_CLUSTER;
   boolean admitsNewcomers;
+  boolean sharesPort;
   Security security = Security.loopbackOnly();
   Consumer<Throwable> onFailure = failure -> {};
   long sweepNanos = 1000 * Timing.MILLISECOND_NANOS;
@@ -51,6 +52,15 @@ public final class NodeSettings {
   /** Admits nodes that know no cluster id yet: members that are joining, and operators' tools. */
   public NodeSettings admitNewcomers() {
     admitsNewcomers = true;
+    return this;
+  }
+
+  /**
+   * Lets this process's nodes that listen on a {@linkplain Address#named named} address use the
+   * port.
+   */
+  public NodeSettings sharePort() {
+    sharesPort = true;
     return this;
   }
 

@@ -34,7 +34,8 @@ final class Sockets {
   private final NodeSettings settings;
   private final Poller poller;
   private @Nullable SelectionKey listener;
-  private Consumer<SocketChannel> accepted = Poller::close;
+  private SharedPort.Taker accepted = (channel, read) -> Poller.close(channel);
+  private Runnable leaveSharedPort = () -> {};
   private long certificateNanos;
 
   Sockets(NodeSettings settings, Poller poller) {
@@ -44,7 +45,7 @@ final class Sockets {
 
   /** Binds, and returns the address that others dial. */
   Address listen(Address listen) {
-    InetSocketAddress local = new InetSocketAddress(listen.host(), listen.port());
+    InetSocketAddress local = new InetSocketAddress(listen.machine(), listen.port());
     if (local.isUnresolved()) {
       throw new IllegalArgumentException("Cannot listen on " + listen + ": the host is unknown");
     }
@@ -56,10 +57,18 @@ final class Sockets {
       throw new IllegalArgumentException(
           "Others cannot dial " + listen + ", so set the address to advertise as well");
     }
+    if (!listen.name().isEmpty()) {
+      Consumer<SocketChannel> guest =
+          channel -> poller.execute(() -> accepted.take(channel, new byte[0]));
+      SharedPort.join(listen, guest);
+      leaveSharedPort = () -> SharedPort.leave(listen, guest);
+      return advertised == null ? listen : advertised;
+    }
     int port;
     try {
       ServerSocketChannel channel = ServerSocketChannel.open();
-      listener = poller.register(channel, SelectionKey.OP_ACCEPT, operations -> accept(channel));
+      listener =
+          poller.register(channel, SelectionKey.OP_ACCEPT, operations -> accept(channel, listen));
       port = channel.bind(local, BACKLOG).socket().getLocalPort();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot listen on " + listen + ": " + describe(e), e);
@@ -69,18 +78,22 @@ final class Sockets {
         : new Address(advertised.host(), advertised.port() == 0 ? port : advertised.port());
   }
 
-  void onAccept(Consumer<SocketChannel> taker) {
+  void onAccept(SharedPort.Taker taker) {
     accepted = taker;
   }
 
-  private void accept(ServerSocketChannel server) {
+  private void accept(ServerSocketChannel server, Address listen) {
     try {
       for (int i = 0; i < MOST_ACCEPTS_AT_ONCE; i++) {
         SocketChannel channel = server.accept();
         if (channel == null) {
           return;
         }
-        accepted.accept(channel);
+        if (settings.sharesPort) {
+          SharedPort.sort(poller, listen, channel, accepted);
+        } else {
+          accepted.take(channel, new byte[0]);
+        }
       }
     } catch (IOException e) {
       // With no file descriptor left, the port stays ready and the thread would spin.
@@ -104,7 +117,13 @@ final class Sockets {
     }
   }
 
+  /** Any thread may call. */
+  void leaveSharedPort() {
+    leaveSharedPort.run();
+  }
+
   void stopListening() {
+    leaveSharedPort();
     if (listener != null) {
       Poller.close(listener.channel());
     }
@@ -123,7 +142,7 @@ final class Sockets {
           if (to.port() == 0) {
             outcome.failed(new IOException("it does not listen, and its connection is gone"));
           } else {
-            Dial.lookUp(poller, to.host(), found -> connect(to, found, failures, outcome));
+            Dial.lookUp(poller, to.machine(), found -> connect(to, found, failures, outcome));
           }
         });
   }

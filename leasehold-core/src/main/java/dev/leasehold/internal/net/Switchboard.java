@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.socket.Dial;
+import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.io.IOException;
@@ -62,7 +63,7 @@ final class Switchboard {
     this.loop = loop;
     this.sockets = sockets;
     this.clusterId = settings.clusterId;
-    sockets.onAccept(channel -> adopt(channel, null));
+    sockets.onAccept((channel, read) -> adopt(channel, null, read));
   }
 
   void send(Address to, Message message) {
@@ -178,7 +179,15 @@ final class Switchboard {
         new Dial.Outcome() {
           @Override
           public void connected(SocketChannel channel) {
-            adopt(channel, peer.address);
+            try {
+              if (!peer.address.name().isEmpty()) {
+                SharedPort.introduce(channel, peer.address.name());
+              }
+              adopt(channel, peer.address, new byte[0]);
+            } catch (IOException e) {
+              Poller.close(channel);
+              failed(e);
+            }
           }
 
           @Override
@@ -190,9 +199,10 @@ final class Switchboard {
         });
   }
 
-  private void adopt(SocketChannel channel, @Nullable Address dialled) {
+  private void adopt(SocketChannel channel, @Nullable Address dialled, byte[] read) {
     Link link = new Link(this, loop.poller, channel, settings.reader, dialled);
     links.add(link);
+    link.connection.unread(read);
     link.connection.start(settings.security.sslContext(), dialled != null);
   }
 

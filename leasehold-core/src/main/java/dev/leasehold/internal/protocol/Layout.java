@@ -52,6 +52,20 @@ public record Layout(
     return partitionMap.groups();
   }
 
+  /**
+   * Returns a partition's replicas according to a cluster file's layout. One that the file does not
+   * list shares the coordinators' ports.
+   */
+  public List<Address> listedPartition(int partition) {
+    return partition < directories().size()
+        ? directories().get(partition)
+        : coordinators.stream().map(server -> server.named(partitionName(partition))).toList();
+  }
+
+  public static String partitionName(int partition) {
+    return "directory-" + partition;
+  }
+
   /** Returns the replicas of each shard; none for one that has been removed. */
   public List<List<Address>> shards() {
     return shardMap.groups();

@@ -52,6 +52,13 @@ public final class Connection implements Poller.Handler {
     this.listener = listener;
   }
 
+  /** Takes the bytes that were read from the socket before it was given here. More must follow. */
+  public void unread(byte[] bytes) {
+    if (bytes.length > 0) {
+      unread = buffers.take().writeBytes(bytes);
+    }
+  }
+
   /** Starts to read, with TLS if there is a context. */
   public void start(Optional<SSLContext> context, boolean dialled) {
     try {

@@ -27,7 +27,8 @@ import java.util.stream.Stream;
  * The settings that all of a cluster's servers share, kept as a properties file.
  *
  * @param generation raised by each rebuild of the coordinator; epochs and member ids carry it
- * @param coordinators the coordinator processes; a directory partition listens on each next port
+ * @param coordinators the coordinator processes
+ * @param directories how many directory partitions the cluster began with
  * @param shards the processes of each shard of the bundled store; none if another store is used. A
  *     shard that has been removed keeps its number, and has no process
  * @param foundingShards how many of them the cluster began with
@@ -43,8 +44,8 @@ public record ClusterFile(
     Duration receiptRetention,
     Protection protection,
     List<Address> gateways) {
-  /** The most directory partitions, so that a process stays within ten ports. */
-  public static final int MAX_DIRECTORIES = Replica.RAFT_PORT_OFFSET - 1;
+  /** The most directory partitions. Each has a few threads in every coordinator. */
+  public static final int MAX_DIRECTORIES = 32;
 
   /** Together they hold 32 connections to the database at most. */
   private static final int MAX_GATEWAYS = 16;

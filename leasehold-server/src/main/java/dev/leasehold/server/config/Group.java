@@ -1,6 +1,8 @@
 package dev.leasehold.server.config;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.server.replication.Replica;
 import java.util.List;
 import java.util.Locale;
 
@@ -24,10 +26,20 @@ public record Group(Kind kind, int index, List<Address> replicas) {
 
   /** Returns the address of this group's replica in the process that is listed as given. */
   public Address replicaIn(Address process) {
-    return kind == Kind.DIRECTORY ? directoryAddress(process, index) : process;
+    if (kind != Kind.DIRECTORY) {
+      return process;
+    }
+    return replicas.get(0).name().isEmpty()
+        ? directoryAddress(process, index)
+        : process.named(name());
   }
 
+  /**
+   * The first partitions of a new cluster have ports of their own, where release 0.3.0 has them.
+   */
   static Address directoryAddress(Address coordinator, int partition) {
-    return new Address(coordinator.host(), coordinator.port() + 1 + partition);
+    return partition < Replica.RAFT_PORT_OFFSET - 1
+        ? new Address(coordinator.host(), coordinator.port() + 1 + partition)
+        : coordinator.named(Layout.partitionName(partition));
   }
 }

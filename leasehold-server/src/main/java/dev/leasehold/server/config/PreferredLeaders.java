@@ -44,8 +44,8 @@ public final class PreferredLeaders {
       // Where servers share a host, the partitions still go to different processes.
       Collections.rotate(replicas, -next.index());
       for (Address replica : replicas) {
-        if (reached.putIfAbsent(replica.host(), new Move(next, replica)) == null) {
-          ledOn(replica.host()).stream()
+        if (reached.putIfAbsent(replica.machine(), new Move(next, replica)) == null) {
+          ledOn(replica.machine()).stream()
               .filter(g -> g.kind() == group.kind())
               .forEach(movable::add);
         }
@@ -55,13 +55,13 @@ public final class PreferredLeaders {
         Collections.min(reached.keySet(), Comparator.comparingInt(host -> ledOn(host).size()));
     for (Move move = reached.get(idlest); move != null; ) {
       Address vacated = leaders.put(move.group, move.to);
-      move = vacated == null ? null : reached.get(vacated.host());
+      move = vacated == null ? null : reached.get(vacated.machine());
     }
   }
 
   private List<Group> ledOn(String host) {
     return leaders.entrySet().stream()
-        .filter(entry -> entry.getValue().host().equals(host))
+        .filter(entry -> entry.getValue().machine().equals(host))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -21,6 +21,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.Waiters.Waiter;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +49,7 @@ final class DirectoryLeader {
 
   private static final Done DONE = new Done();
 
+  final PartitionMoves moves;
   private final Env env;
   private final ReplicatedLog<Runnable> log;
   private final List<Address> coordinators;
@@ -64,6 +66,7 @@ final class DirectoryLeader {
   private long unansweredBytes;
   private long[] appliedEpochs = {};
   private long proposedRosterVersion;
+  private long seenMapVersion;
   private long askedRosterNanos = -ROSTER_NANOS;
   private long nextRecallsNanos;
   private long grants;
@@ -96,10 +99,11 @@ final class DirectoryLeader {
     this.coordinators = layout.coordinators();
     this.generation = generation;
     this.table = table;
-    int partitions = layout.directories().size();
+    this.moves = new PartitionMoves(env, log, layout, table);
+    int partitions = table.holdings().map().owners().size();
     this.mostUnansweredBytes = memory.requestBytes() / partitions;
     this.waiters = new Waiters(table, 2 * mostUnansweredBytes);
-    this.shedder = new Shedder(env, coordinators, table, () -> memory.keyBytes() / partitions);
+    this.shedder = new Shedder(env, coordinators, table, memory.keyBytes());
     this.proposedRosterVersion = table.rosterVersion();
   }
 
@@ -115,12 +119,26 @@ final class DirectoryLeader {
     } else if (body instanceof StopWaiting stop) {
       waiters.withdraw(stop, env.clock().nanos());
       caller.reply(env, DONE);
+    } else if (body instanceof Reshaping request) {
+      moves.handovers.serve(caller.address(), caller.call(), request);
     } else if (body instanceof CountKeys) {
       caller.reply(env, new KeyCounts(table.ownedKeys(), waiters.size(), grants, lookups, recalls));
     }
   }
 
+  /** Returns whether the key is not served here, in which case the request has been dealt with. */
+  private boolean redirected(Key key, Caller caller, Message body) {
+    if (table.holdings().serves(key)) {
+      return false;
+    }
+    moves.handovers.redirect(caller.address(), caller.call(), () -> serve(caller, body));
+    return true;
+  }
+
   private void locate(Caller caller, Key key) {
+    if (!table.holdings().serves(key) && redirected(key, caller, new Locate(key))) {
+      return;
+    }
     lookups++;
     caller.reply(env, new Placed(table.find(key)));
   }
@@ -145,7 +163,8 @@ final class DirectoryLeader {
       caller.busy(env);
       return;
     }
-    if (member < generation.lowestMember()
+    if (redirected(acquire.key(), caller, acquire)
+        || member < generation.lowestMember()
         || table.expired(member)
         || acquire.terms().above() >= Generation.EPOCH_LIMIT
         || queuedBehindChange(acquire.key(), caller, acquire)) {
@@ -165,7 +184,8 @@ final class DirectoryLeader {
   }
 
   private void release(Caller caller, Release release) {
-    if (queuedBehindChange(release.key(), caller, release)) {
+    if (redirected(release.key(), caller, release)
+        || queuedBehindChange(release.key(), caller, release)) {
       return;
     }
     Placement placement = table.find(release.key());
@@ -282,6 +302,14 @@ final class DirectoryLeader {
   /** See {@link Actor#endTurn}. */
   long endTurn() {
     long now = env.clock().nanos();
+    long movesNanos = moves.handovers.run(now);
+    if (seenMapVersion != table.holdings().map().version()) {
+      seenMapVersion = table.holdings().map().version();
+      waiters.keys().stream()
+          .filter(key -> !table.holdings().has(key))
+          .forEach(key -> wake(key, null));
+      waiters.findOrphans();
+    }
     // A share at a time, to leave room for all other keys. Each applied entry brings another turn.
     while (waiters.hasOrphans() && backlog() < 0.25) {
       wake(waiters.nextOrphan(), null);
@@ -304,7 +332,9 @@ final class DirectoryLeader {
     }
     return Math.min(
         Math.min(askedRosterNanos + rosterPauseNanos, shedder.run(now)),
-        waiting ? nextRecallsNanos : Long.MAX_VALUE);
+        Math.min(
+            waiting ? nextRecallsNanos : Long.MAX_VALUE,
+            Math.min(movesNanos, moves.rpc.endTurn())));
   }
 
   private void recall(long now) {

@@ -7,6 +7,7 @@ import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Request;
@@ -14,6 +15,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.reshape.Holdings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,22 +39,25 @@ public final class DirectoryRole implements Role<Runnable> {
   private @Nullable DirectoryLeader leader;
   private long nextSweepNanos;
 
-  /** Makes a replica that has its process's heap to itself. */
+  /** Makes a replica of a new cluster's only partition, which has its process's heap to itself. */
   public DirectoryRole(
       Env env, ReplicatedLog<Runnable> log, Layout layout, int generation, Audit audit) {
     this(
         env,
         log,
         layout,
+        0,
         generation,
         audit,
         new DirectoryMemory(Runtime.getRuntime().maxMemory(), null));
   }
 
+  /** Takes the cluster file's layout, whatever has become of the partitions since. */
   public DirectoryRole(
       Env env,
       ReplicatedLog<Runnable> log,
       Layout layout,
+      int partition,
       int generation,
       Audit audit,
       DirectoryMemory memory) {
@@ -62,7 +67,9 @@ public final class DirectoryRole implements Role<Runnable> {
     this.layout = layout;
     this.generation = new Generation(generation);
     this.audit = audit;
-    this.table = new DirectoryTable(memory, env.random().nextLong());
+    this.table =
+        new DirectoryTable(
+            memory, new Holdings(partition, layout.partitionMap()), env.random().nextLong());
   }
 
   @Override
@@ -71,7 +78,9 @@ public final class DirectoryRole implements Role<Runnable> {
       Caller caller = new Caller(from, request.call());
       if (leader != null) {
         leader.serve(caller, request.body());
-      } else if (request.body() instanceof Guess guess && log.leader() != null) {
+      } else if (request.body() instanceof Guess guess
+          && log.leader() != null
+          && table.holdings().has(guess.key())) {
         // A replica that hears from no leader could be out of date by any amount.
         caller.reply(env, new Placed(table.find(guess.key())));
       } else {
@@ -81,11 +90,19 @@ public final class DirectoryRole implements Role<Runnable> {
       env.send(from, probe.answer(leader != null, log.leader()));
     } else if (message instanceof Roster roster && leader != null) {
       leader.learn(roster);
+    } else if (message instanceof MapIs heard && leader != null) {
+      leader.moves.handovers.heard(from, heard.map());
+    } else if (leader != null) {
+      leader.moves.rpc.receive(from, message);
     }
   }
 
   @Override
-  public void disconnected(Address peer) {}
+  public void disconnected(Address peer) {
+    if (leader != null) {
+      leader.moves.rpc.disconnected(peer);
+    }
+  }
 
   @Override
   public long endTurn() {
@@ -102,7 +119,10 @@ public final class DirectoryRole implements Role<Runnable> {
 
   @Override
   public void apply(long index, byte[] entry, @Nullable Runnable attachment) {
-    long[] epochs = table.apply(DirectoryEntry.of(entry), audit);
+    long[] epochs =
+        PartitionMoves.apply(entry, table, env)
+            ? new long[0]
+            : table.apply(DirectoryEntry.of(entry), audit);
     if (attachment != null && leader != null) {
       leader.applied(epochs, attachment);
     }
@@ -120,6 +140,9 @@ public final class DirectoryRole implements Role<Runnable> {
 
   @Override
   public void stoppedLeading() {
+    if (leader != null) {
+      leader.moves.handovers.close();
+    }
     leader = null;
   }
 
@@ -132,7 +155,7 @@ public final class DirectoryRole implements Role<Runnable> {
   public void restore(Path directory) throws IOException {
     // The heap may not hold both.
     table.discard();
-    table = DirectoryTable.restore(directory, memory);
+    table = DirectoryTable.restore(directory, memory, table.holdings());
   }
 
   @Override

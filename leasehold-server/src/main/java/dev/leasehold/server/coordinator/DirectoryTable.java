@@ -10,8 +10,10 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.store.Key;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
@@ -34,6 +36,11 @@ final class DirectoryTable {
   private static final int KEYS_PER_FREE_KEY = 5;
 
   private final LongObjectHashMap<Holder> holders = new LongObjectHashMap<>();
+
+  /** Hears of each key that is granted or freed, while a move copies from here. */
+  @Nullable BiConsumer<Key, @Nullable Placement> watcher;
+
+  private Holdings holdings;
   private KeyTable keys;
   private Roster roster = new Roster(0, 1, List.of());
   private long lastEpoch;
@@ -52,7 +59,8 @@ final class DirectoryTable {
     }
   }
 
-  DirectoryTable(DirectoryMemory memory, long seed) {
+  DirectoryTable(DirectoryMemory memory, Holdings holdings, long seed) {
+    this.holdings = holdings;
     keys = new KeyTable(memory, seed, holders::containsKey);
   }
 
@@ -90,11 +98,11 @@ final class DirectoryTable {
   private long grant(Acquire acquire, long wallMillis, Audit audit) {
     Member member = acquire.member();
     Placement old = find(acquire.key());
-    if (expired(member.id()) || !grantable(old, acquire)) {
+    if (expired(member.id()) || !grantable(old, acquire) || !holdings.serves(acquire.key())) {
       return 0;
     }
     lastEpoch = Math.max(lastEpoch, acquire.terms().above()) + 1;
-    place(old, member, lastEpoch);
+    place(acquire.key(), old, member, lastEpoch);
     audit.record(
         new Audit.Granted(
             wallMillis, acquire.key(), member.id(), lastEpoch, old == null ? 0 : old.epoch()));
@@ -103,8 +111,8 @@ final class DirectoryTable {
 
   private void release(Release release, long wallMillis, Audit audit) {
     Placement old = find(release.key());
-    if (old != null && old.epoch() == release.epoch()) {
-      place(old, null, 0);
+    if (old != null && old.epoch() == release.epoch() && holdings.serves(release.key())) {
+      place(release.key(), old, null, 0);
       audit.record(new Audit.Released(wallMillis, release.key(), old.owner().id(), old.epoch()));
     }
   }
@@ -120,8 +128,26 @@ final class DirectoryTable {
     }
   }
 
+  /** Sets a key as another partition had it. */
+  void set(Key key, @Nullable Placement placement) {
+    Placement old = find(key);
+    if (placement != null && !expired(placement.owner().id())) {
+      place(key, old, placement.owner(), placement.epoch());
+    } else if (old != null) {
+      place(key, old, null, 0);
+    }
+  }
+
+  /** Takes up what another partition knew when it handed keys over. */
+  void raise(long epoch, Roster other) {
+    lastEpoch = Math.max(lastEpoch, epoch);
+    if (other.version() > roster.version()) {
+      expire(other);
+    }
+  }
+
   /** Gives the key that was last looked up to a member, or frees it. */
-  private void place(@Nullable Placement old, @Nullable Member owner, long epoch) {
+  private void place(Key key, @Nullable Placement old, @Nullable Member owner, long epoch) {
     if (old != null) {
       count(holder(old.owner()), -1, -keys.bytes());
     }
@@ -129,6 +155,9 @@ final class DirectoryTable {
       count(holder(owner), 1, keys.bytes());
     }
     keys.put(owner == null ? 0 : owner.id(), epoch);
+    if (watcher != null) {
+      watcher.accept(key, owner == null ? null : new Placement(owner, epoch, false));
+    }
   }
 
   private Holder holder(Member member) {
@@ -149,6 +178,18 @@ final class DirectoryTable {
 
   boolean expired(long member) {
     return !holders.containsKey(member) && roster.expired(member);
+  }
+
+  Holdings holdings() {
+    return holdings;
+  }
+
+  long lastEpoch() {
+    return lastEpoch;
+  }
+
+  Roster roster() {
+    return roster;
   }
 
   long rosterVersion() {
@@ -222,6 +263,7 @@ final class DirectoryTable {
       Member.put(head, holder.member);
       Wire.putNumber(head, holder.keys);
     }
+    head.writeBytes(holdings.toBytes());
     KeyTable.Frozen frozen = keys.freeze();
     return directory -> {
       try (Blocks file = Blocks.append(directory.resolve(FILE), FORMAT)) {
@@ -232,10 +274,11 @@ final class DirectoryTable {
     };
   }
 
-  static DirectoryTable restore(Path directory, DirectoryMemory memory) throws IOException {
+  static DirectoryTable restore(Path directory, DirectoryMemory memory, Holdings founding)
+      throws IOException {
     try (Blocks file = Blocks.read(directory.resolve(FILE), FORMAT)) {
       ByteBuf head = file.require();
-      DirectoryTable table = new DirectoryTable(memory, 0);
+      DirectoryTable table = new DirectoryTable(memory, founding, 0);
       table.lastEpoch = Wire.getNumber(head);
       table.roster = Roster.get(head);
       for (int left = Wire.getCount(head); left > 0; left--) {
@@ -243,6 +286,7 @@ final class DirectoryTable {
         // Its number of keys, which is counted again along with their bytes.
         Wire.getNumber(head);
       }
+      table.holdings = founding.restored(ByteBufUtil.getBytes(head));
       table.keys = KeyTable.read(file, memory, table.holders::containsKey);
       table.recount();
       return table;

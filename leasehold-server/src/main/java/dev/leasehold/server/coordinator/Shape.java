@@ -7,6 +7,7 @@ import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.PeerGroups;
 import dev.leasehold.server.reshape.Plan;
+import dev.leasehold.server.reshape.Reshaper;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -79,7 +80,9 @@ final class Shape {
     Tier tier = Tier.get(in);
     Plan plan = Plan.get(in);
     plans.put(tier, plan);
-    layout = layout.with(tier, PeerGroups.withListedAddresses(plan.map(), listed.map(tier)));
+    layout =
+        layout.with(
+            tier, PeerGroups.withListedAddresses(plan.map(), Reshaper.addressesIn(listed, tier)));
     changed.accept(layout);
     return true;
   }

@@ -50,7 +50,7 @@ final class ShapeLeader {
               env,
               rpc,
               tier,
-              shape.listed.map(tier),
+              shape.listed,
               () -> shape.plan(tier),
               (plan, then) -> log.append(Shape.entry(tier, plan), then)));
     }

@@ -6,11 +6,12 @@ import dev.leasehold.internal.lease.DirectoryMessages.Crowded;
 import dev.leasehold.internal.lease.DirectoryMessages.Recall;
 import dev.leasehold.internal.lease.LeaseMessages.Revoke;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.reshape.Holdings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,7 @@ final class Shedder {
   private final Env env;
   private final List<Address> coordinators;
   private final DirectoryTable table;
-  private final LongSupplier limitBytes;
+  private final long bytesForAllKeys;
 
   /** For each owner, the rounds of recalls since it last released a key. */
   private final Map<Long, Integer> ignoredRounds = new HashMap<>();
@@ -46,15 +47,21 @@ final class Shedder {
   private boolean warned;
   private int segment;
 
-  Shedder(Env env, List<Address> coordinators, DirectoryTable table, LongSupplier limitBytes) {
+  Shedder(Env env, List<Address> coordinators, DirectoryTable table, long bytesForAllKeys) {
     this.env = env;
     this.coordinators = coordinators;
     this.table = table;
-    this.limitBytes = limitBytes;
+    this.bytesForAllKeys = bytesForAllKeys;
   }
 
+  /** A partition has its share of the memory, but holds more keys than its own during a move. */
   double fullness() {
-    return (double) table.ownedBytes() / Math.max(1, limitBytes.getAsLong());
+    Holdings holdings = table.holdings();
+    double share =
+        holdings.holdsOthers()
+            ? 1
+            : (double) holdings.map().share(holdings.group()) / RangeMap.SPACE;
+    return table.ownedBytes() / Math.max(1, share * bytesForAllKeys);
   }
 
   /** Whether this member may be granted a key that nobody owns. */
@@ -120,7 +127,8 @@ final class Shedder {
           segment,
           (key, placement) -> {
             Member owner = placement.owner();
-            if (table.holdsMuch(owner.id())
+            if (table.holdings().has(key)
+                && table.holdsMuch(owner.id())
                 && recalled.merge(owner.id(), 1, Integer::sum) <= MOST_PER_OWNER_AND_ROUND) {
               env.send(owner.address(), new Recall(key, owner.id(), placement.epoch()));
               left[0]--;

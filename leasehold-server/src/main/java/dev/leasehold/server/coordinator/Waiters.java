@@ -238,6 +238,10 @@ final class Waiters {
     return waits.isEmpty();
   }
 
+  List<Key> keys() {
+    return List.copyOf(waits.keySet());
+  }
+
   boolean has(Key key) {
     return waits.containsKey(key);
   }

@@ -23,6 +23,7 @@ import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
@@ -49,6 +50,7 @@ final class Inquiry {
 
   final ClusterFile cluster;
   final Calls calls;
+  private @Nullable LiveGroups liveGroups;
 
   /** The members' answers by id, and for each of the others a sentence on why there is none. */
   record Answers<T>(Map<Long, T> byMember, List<String> problems) {}
@@ -56,6 +58,13 @@ final class Inquiry {
   Inquiry(ClusterFile cluster, Calls calls) {
     this.cluster = cluster;
     this.calls = calls;
+  }
+
+  LiveGroups liveGroups() {
+    if (liveGroups == null) {
+      liveGroups = LiveGroups.ask(cluster);
+    }
+    return liveGroups;
   }
 
   Members leases() throws IOException {
@@ -75,17 +84,14 @@ final class Inquiry {
 
   long ownedKeys() throws IOException {
     long keys = 0;
-    for (Group partition : groups(Group.Kind.DIRECTORY)) {
+    for (Group partition : liveGroups().of(Group.Kind.DIRECTORY)) {
       keys += calls.leader(partition, new CountKeys()).await(KeyCounts.class).keys();
     }
     return keys;
   }
 
   @Nullable Placement locate(Key key) throws IOException {
-    return calls
-        .leader(groupOf(key, Group.Kind.DIRECTORY), new Locate(key))
-        .await(Placed.class)
-        .placement();
+    return calls.keeper(Tier.PARTITIONS, key, new Locate(key)).await(Placed.class).placement();
   }
 
   /** Asks members all at once. {@code work} is how long each may need for its answer. */
@@ -158,11 +164,6 @@ final class Inquiry {
     }
     String who = "The store, read through the members at " + relays + ",";
     return question -> calls.members(who, relays, question, Calls.PATIENCE);
-  }
-
-  private Group groupOf(Key key, Group.Kind kind) {
-    List<Group> groups = groups(kind);
-    return groups.get(key.slot(groups.size()));
   }
 
   private List<Group> groups(Group.Kind kind) {

@@ -10,6 +10,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Members;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
@@ -94,11 +95,11 @@ public final class StatusCommand extends InspectCommand {
     ClusterFile cluster = inquiry.cluster;
     List<String> problems = new ArrayList<>();
     Map<Address, String> versions = new HashMap<>();
-    Map<Address, ReplicaStatus> statuses = statuses(cluster, versions, problems);
+    Map<Address, ReplicaStatus> statuses = statuses(inquiry.liveGroups(), versions, problems);
     List<ReplicaLine> lines = new ArrayList<>();
     boolean whole = true;
     List<Group> leaderless = new ArrayList<>();
-    for (Group group : cluster.groups()) {
+    for (Group group : inquiry.liveGroups().all()) {
       boolean led = false;
       for (Address replica : group.replicas()) {
         ReplicaStatus status = statuses.get(replica);
@@ -177,11 +178,11 @@ public final class StatusCommand extends InspectCommand {
   }
 
   private static Map<Address, ReplicaStatus> statuses(
-      ClusterFile cluster, Map<Address, String> versions, List<String> problems) {
+      LiveGroups groups, Map<Address, String> versions, List<String> problems) {
     List<Address> missing = new ArrayList<>();
-    cluster.groups().forEach(group -> missing.addAll(group.replicas()));
+    groups.all().forEach(group -> missing.addAll(group.replicas()));
     Map<Address, ReplicaStatus> statuses = new HashMap<>();
-    try (ReplicaClient client = cluster.client()) {
+    try (ReplicaClient client = groups.file().client()) {
       // A JVM that has just started may spend the first round's second on its TLS handshakes.
       for (int round = 0; round < 3; round++) {
         client.statuses(missing).forEach(status -> statuses.put(status.replica(), status));

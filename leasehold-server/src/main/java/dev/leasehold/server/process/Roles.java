@@ -1,6 +1,7 @@
 package dev.leasehold.server.process;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.PreferredLeaders;
@@ -12,13 +13,13 @@ import dev.leasehold.server.coordinator.LeaseRole;
 import dev.leasehold.server.replication.Network;
 import dev.leasehold.server.replication.Replica;
 import dev.leasehold.server.replication.ReplicaSettings;
-import dev.leasehold.server.replication.Witness;
 import dev.leasehold.server.store.RocksStorage;
 import dev.leasehold.server.store.ShardRole;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +27,17 @@ import org.jspecify.annotations.Nullable;
 final class Roles {
   private final ClusterFile cluster;
   private final Network network;
-  private final Witness witness;
+  private final ServerWitness witness;
   private final @Nullable Path auditFile;
   private final Consumer<Closeable> opened;
   private final Consumer<Throwable> onFailure;
+  private volatile @Nullable Partitions partitions;
 
   /** Passes each file that it opens to {@code opened}, to be closed after the replicas. */
   Roles(
       ClusterFile cluster,
       Network network,
-      Witness witness,
+      ServerWitness witness,
       @Nullable Path auditFile,
       Consumer<Closeable> opened,
       Consumer<Throwable> onFailure) {
@@ -47,27 +49,69 @@ final class Roles {
     this.onFailure = onFailure;
   }
 
-  /** Starts one server's replica of each group. */
-  void start(List<Group> groups, Address server, Path data, Consumer<Replica<?>> started)
+  /**
+   * Starts a server's replicas, and keeps them in a list that must be safe to read meanwhile.
+   *
+   * @param first its shard, or the lease group
+   * @return what completes when they have caught up
+   */
+  CompletableFuture<Void> start(Group first, Address server, Path data, List<Replica<?>> replicas)
       throws IOException {
-    if (groups.get(0).kind() == Group.Kind.SHARD) {
-      started.accept(startShard(groups.get(0).index(), settings(groups.get(0), server, data)));
-      return;
+    if (first.kind() == Group.Kind.SHARD) {
+      replicas.add(witnessed(startShard(first.index(), settings(first, server, data))));
+      return replicas.get(0).ready();
     }
     Audit audit = auditFile == null ? Audit.NONE : opened(AuditFile.open(auditFile));
     DirectoryMemory memory = new DirectoryMemory(Runtime.getRuntime().maxMemory(), data);
-    for (Group group : groups) {
-      Replica.RoleFactory<Runnable> role =
-          group.kind() == Group.Kind.LEASES
-              ? (env, log) ->
-                  new LeaseRole(env, log, cluster.layout(), cluster.generation(), audit)
-                      .expectingGateways(!cluster.gateways().isEmpty())
-              : (env, log) ->
-                  new DirectoryRole(
-                      env, log, cluster.layout(), cluster.generation(), audit, memory);
-      ReplicaSettings settings = settings(group, server, data);
-      started.accept(Replica.start(settings, network, witness, LeaseRole.READER, role, onFailure));
+    Layout layout = cluster.layout();
+    Partitions hosted =
+        new Partitions(
+            data,
+            cluster.directories(),
+            partition ->
+                startInCoordinator(
+                    settings(
+                        new Group(
+                            Group.Kind.DIRECTORY, partition, layout.listedPartition(partition)),
+                        server,
+                        data),
+                    (env, log) ->
+                        new DirectoryRole(
+                            env, log, layout, partition, cluster.generation(), audit, memory)),
+            replicas,
+            onFailure);
+    partitions = hosted;
+    Replica<?> leases =
+        startInCoordinator(
+            settings(first, server, data),
+            (env, log) ->
+                new LeaseRole(
+                        env,
+                        log,
+                        layout,
+                        cluster.generation(),
+                        audit,
+                        changed -> hosted.follow(changed.partitionMap()))
+                    .expectingGateways(!cluster.gateways().isEmpty()));
+    replicas.add(0, leases);
+    return CompletableFuture.allOf(leases.ready(), hosted.start());
+  }
+
+  /** Starts and deletes no more replicas. */
+  void stop() {
+    if (partitions != null) {
+      partitions.stop();
     }
+  }
+
+  private Replica<?> startInCoordinator(
+      ReplicaSettings settings, Replica.RoleFactory<Runnable> role) throws IOException {
+    return witnessed(Replica.start(settings, network, witness, LeaseRole.READER, role, onFailure));
+  }
+
+  private Replica<?> witnessed(Replica<?> replica) {
+    var unused = replica.ready().thenRun(() -> witness.sawStart(replica.group()));
+    return replica;
   }
 
   private Replica<?> startShard(int shard, ReplicaSettings settings) throws IOException {
@@ -94,8 +138,15 @@ final class Roles {
         group.name(),
         group.replicaIn(server),
         group.replicas(),
-        PreferredLeaders.of(cluster).get(group),
+        preferredLeader(group),
         data.resolve(group.name()));
+  }
+
+  /** The partitions that were added later take turns. */
+  private @Nullable Address preferredLeader(Group group) {
+    return group.kind() == Group.Kind.DIRECTORY && group.index() >= cluster.directories()
+        ? group.replicas().get(group.index() % group.replicas().size())
+        : PreferredLeaders.of(cluster).get(group);
   }
 
   private <C extends Closeable> C opened(C file) {

@@ -18,15 +18,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the cluster file gives one address: a coordinator's replicas, or a shard's. */
 public final class Server implements AutoCloseable {
-  private final List<Replica<?>> replicas = new ArrayList<>();
+  private final List<Replica<?>> replicas = new CopyOnWriteArrayList<>();
   private final ArrayDeque<Closeable> files = new ArrayDeque<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private CompletableFuture<Void> ready = new CompletableFuture<>();
 
+  private Runnable stopChanges = () -> {};
   private final Security security;
 
   private Server(Security security) {
@@ -65,12 +67,8 @@ public final class Server implements AutoCloseable {
       Roles roles =
           new Roles(cluster, network, witness, audit, server.files::push, server.failure::complete);
 
-      roles.start(groups, self, folder.path, server.replicas::add);
-      server.ready =
-          CompletableFuture.allOf(
-              server.replicas.stream()
-                  .map(replica -> replica.ready().thenRun(() -> witness.sawStart(replica.group())))
-                  .toArray(CompletableFuture<?>[]::new));
+      server.stopChanges = roles::stop;
+      server.ready = roles.start(groups.get(0), self, folder.path, server.replicas);
       witness.start();
       var unused = witness.refusal.thenAcceptAsync(server::refuse);
       return server;
@@ -111,10 +109,11 @@ public final class Server implements AutoCloseable {
 
   /** Asks each replica how it is doing, by group. One that is silent for a second has no answer. */
   public Map<String, Optional<Vitals>> vitals() {
-    var asked = replicas.stream().map(Replica::vitals).toList();
+    List<Replica<?>> now = List.copyOf(replicas);
+    var asked = now.stream().map(Replica::vitals).toList();
     Map<String, Optional<Vitals>> answers = new LinkedHashMap<>();
     for (int i = 0; i < asked.size(); i++) {
-      answers.put(replicas.get(i).group(), asked.get(i).join());
+      answers.put(now.get(i).group(), asked.get(i).join());
     }
     return answers;
   }
@@ -127,12 +126,14 @@ public final class Server implements AutoCloseable {
   /** Hands over each group that this server leads, and stops. */
   @Override
   public synchronized void close() {
+    stopChanges.run();
     replicas.parallelStream().forEach(Replica::close);
     closeFiles();
   }
 
   /** Stops without a word to anyone, as a crash would. */
   public synchronized void abort() {
+    stopChanges.run();
     replicas.forEach(Replica::abort);
     closeFiles();
   }

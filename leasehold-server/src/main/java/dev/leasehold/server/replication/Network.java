@@ -32,9 +32,11 @@ public record Network(
   }
 
   private NodeSettings listening(String name, Message.Reader reader, Address address) {
+    Address bound = new Address(bindHost == null ? address.machine() : bindHost, address.port());
     return new NodeSettings(name, reader)
         .security(security)
         .advertise(address)
-        .listen(bindHost == null ? address : new Address(bindHost, address.port()));
+        .sharePort()
+        .listen(address.name().isEmpty() ? bound : bound.named(address.name()));
   }
 }

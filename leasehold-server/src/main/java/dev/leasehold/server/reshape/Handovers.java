@@ -17,7 +17,9 @@ import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's part in moves, as their source and as their target, and its redirects. */
@@ -46,12 +48,14 @@ public final class Handovers {
   /**
    * Begins a leader's term.
    *
+   * @param listed each group's replicas as the cluster file has them, or none
    * @param removedGroupsAnswer what a call to a group that has been removed is answered with
    */
   public Handovers(
       Env env,
       Rpc rpc,
       Tier tier,
+      IntFunction<List<Address>> listed,
       Holdings holdings,
       Cargo cargo,
       Leadership leader,
@@ -61,7 +65,7 @@ public final class Handovers {
     this.holdings = holdings;
     this.cargo = cargo;
     this.leader = leader;
-    this.peers = new PeerGroups(rpc, holdings.founding());
+    this.peers = new PeerGroups(rpc, listed);
     this.removedGroupsAnswer = removedGroupsAnswer;
     peers.retire(holdings.map(), removedGroupsAnswer);
   }

@@ -61,7 +61,7 @@ public final class Holdings {
   }
 
   /** Returns the map that the cluster file describes. */
-  RangeMap founding() {
+  public RangeMap founding() {
     return founding;
   }
 
@@ -74,7 +74,11 @@ public final class Holdings {
     return has(key) && (seal == null || !seal.move().takes(key));
   }
 
-  /** Whether a move may have left the group in a state that no other group's map shows. */
+  /** Whether records may be here of keys that are not the group's: early, or left behind. */
+  public boolean holdsOthers() {
+    return open || littered;
+  }
+
   public boolean isSealed() {
     return seal != null;
   }

@@ -9,35 +9,33 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The ways to call the groups of one tier, by their numbers. */
 public final class PeerGroups {
   private final Rpc rpc;
-  private final RangeMap listed;
+  private final IntFunction<List<Address>> listed;
   private final Map<Integer, Rpc.Group> groups = new HashMap<>();
   private final Set<Integer> retired = new HashSet<>();
 
   /**
-   * Takes the cluster file's map, whose addresses count first, since it alone knows of
-   * replacements.
+   * Takes the cluster file's addresses, which count first, since it alone knows of replacements.
    */
-  PeerGroups(Rpc rpc, RangeMap listed) {
+  PeerGroups(Rpc rpc, IntFunction<List<Address>> listed) {
     this.rpc = rpc;
     this.listed = listed;
   }
 
   /** Returns the map with the cluster file's addresses, where it has any for a group. */
-  public static RangeMap withListedAddresses(RangeMap map, RangeMap listed) {
+  public static RangeMap withListedAddresses(RangeMap map, IntFunction<List<Address>> listed) {
     return map.with(
         map.version(),
         IntStream.range(0, map.groups().size())
             .mapToObj(
                 i ->
-                    map.removed(i) || listed.replicas(i).isEmpty()
-                        ? map.replicas(i)
-                        : listed.replicas(i))
+                    map.removed(i) || listed.apply(i).isEmpty() ? map.replicas(i) : listed.apply(i))
             .toList());
   }
 
@@ -47,7 +45,7 @@ public final class PeerGroups {
         group,
         unused ->
             rpc.group(
-                Stream.of(listed.replicas(group), map.replicas(group))
+                Stream.of(listed.apply(group), map.replicas(group))
                     .filter(replicas -> !replicas.isEmpty())
                     .findFirst()
                     .orElse(List.of(new Address("localhost", 0)))));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,7 @@ public record Plan(RangeMap map, SortedMap<Integer, List<Address>> changes, @Nul
               map.replicas(group).isEmpty()
                   ? all.getOrDefault(group, List.of())
                   : map.replicas(group);
-          int next = Math.max(map.groups().size(), all.isEmpty() ? 0 : all.lastKey() + 1);
+          int next = nextNumber(all);
           if (group < 0 || group > next) {
             throw new IllegalArgumentException(
                 "number " + group + " is not in the cluster, whose next number is " + next);
@@ -91,6 +92,23 @@ public record Plan(RangeMap map, SortedMap<Integer, List<Address>> changes, @Nul
       throw new IllegalArgumentException("at least one must stay");
     }
     return plan;
+  }
+
+  /** Returns the changes after which there are so many groups. The newest are the first to go. */
+  public SortedMap<Integer, List<Address>> changesFor(
+      int count, IntFunction<List<Address>> addresses) {
+    SortedMap<Integer, List<Address>> more = new TreeMap<>();
+    List<Integer> staying = staying();
+    staying.stream().skip(count).forEach(group -> more.put(group, List.of()));
+    int next = nextNumber(changes);
+    for (int group = next; group < next + count - staying.size(); group++) {
+      more.put(group, addresses.apply(group));
+    }
+    return more;
+  }
+
+  private int nextNumber(SortedMap<Integer, List<Address>> planned) {
+    return Math.max(map.groups().size(), planned.isEmpty() ? 0 : planned.lastKey() + 1);
   }
 
   Plan at(RangeMap newer) {

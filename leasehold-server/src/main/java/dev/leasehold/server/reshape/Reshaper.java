@@ -2,6 +2,7 @@ package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ public final class Reshaper {
   private final Env env;
   private final Tier tier;
   private final RangeMap listed;
+  private final IntFunction<List<Address>> addresses;
   private final Supplier<Plan> plans;
   private final BiConsumer<Plan, Runnable> log;
   private final PeerGroups peers;
@@ -50,7 +53,7 @@ public final class Reshaper {
   /**
    * Begins a leader's term.
    *
-   * @param listed the cluster file's map
+   * @param file the cluster file's layout
    * @param plans gives the plan that was last applied
    * @param log logs a plan, and runs the task once it has been applied
    */
@@ -58,15 +61,21 @@ public final class Reshaper {
       Env env,
       Rpc rpc,
       Tier tier,
-      RangeMap listed,
+      Layout file,
       Supplier<Plan> plans,
       BiConsumer<Plan, Runnable> log) {
     this.env = env;
     this.tier = tier;
-    this.listed = listed;
+    this.listed = file.map(tier);
+    this.addresses = addressesIn(file, tier);
     this.plans = plans;
     this.log = log;
-    this.peers = new PeerGroups(rpc, listed);
+    this.peers = new PeerGroups(rpc, addresses);
+  }
+
+  /** Returns each group's replicas as a cluster file has them, or none. */
+  public static IntFunction<List<Address>> addressesIn(Layout file, Tier tier) {
+    return tier == Tier.SHARDS ? file.shardMap()::replicas : file::listedPartition;
   }
 
   /** Whether a plan is on its way into the log, so that no other may follow yet. */
@@ -75,13 +84,13 @@ public final class Reshaper {
   }
 
   public Progress progress(String problem) {
-    return new Progress(plans.get(), copied, problem);
+    return new Progress(current(), copied, problem);
   }
 
   public void change(SortedMap<Integer, List<Address>> changes, Consumer<Progress> reply) {
     Plan plan;
     try {
-      plan = plans.get().with(changes);
+      plan = current().with(changes);
     } catch (IllegalArgumentException refused) {
       reply.accept(progress(String.valueOf(refused.getMessage())));
       return;
@@ -122,7 +131,7 @@ public final class Reshaper {
     for (int group = 0; group < Math.max(map.groups().size(), listed.groups().size()); group++) {
       if (!map.removed(group)) {
         for (Address replica :
-            listed.replicas(group).isEmpty() ? map.replicas(group) : listed.replicas(group)) {
+            addresses.apply(group).isEmpty() ? map.replicas(group) : addresses.apply(group)) {
           env.send(replica, new MapIs(tier, map));
         }
       }
@@ -163,14 +172,22 @@ public final class Reshaper {
     boolean quiet =
         reports.values().stream()
             .allMatch(report -> !report.moving() && report.map().version() == plan.map().version());
+    Plan now = current();
     Plan next =
         plan.move() == null && quiet
-            ? plan.next(group -> Objects.requireNonNull(reports.get(group)).needed())
-            : plan;
+            ? now.next(group -> Objects.requireNonNull(reports.get(group)).needed())
+            : now;
     endSurvey();
-    if (!next.equals(plan)) {
+    if (!next.equals(now)) {
       decide(next, () -> {});
     }
+  }
+
+  /** Returns the plan with the addresses of the servers that have replaced others since. */
+  private Plan current() {
+    Plan plan = plans.get();
+    return new Plan(
+        PeerGroups.withListedAddresses(plan.map(), addresses), plan.changes(), plan.move());
   }
 
   private void endSurvey() {

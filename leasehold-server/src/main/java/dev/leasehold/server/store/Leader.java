@@ -78,7 +78,15 @@ final class Leader implements Leadership {
     this.rpc = new Rpc(env);
     // A shard is removed only once it owes no outcome, so whatever it is asked about was aborted.
     this.handovers =
-        new Handovers(env, rpc, Tier.SHARDS, state.holdings, state.cargo, this, new Verdict(false));
+        new Handovers(
+            env,
+            rpc,
+            Tier.SHARDS,
+            state.holdings.founding()::replicas,
+            state.holdings,
+            state.cargo,
+            this,
+            new Verdict(false));
     this.proposals = new Proposals(log);
     this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());
     this.attempts = new Attempts(state, proposals, lockWaits, handovers, env);

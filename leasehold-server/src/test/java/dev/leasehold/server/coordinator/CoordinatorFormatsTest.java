@@ -89,7 +89,7 @@ class CoordinatorFormatsTest {
 
   @Test
   void directorySnapshot() throws IOException {
-    DirectoryTable table = DirectoryTable.restore(SAMPLES, MEMORY);
+    DirectoryTable table = DirectoryTable.restore(SAMPLES, MEMORY, Script.holdings());
     assertThat(table.find(NORTH)).isEqualTo(new Placement(ADA, 41, false));
     assertThat(table.find(SOUTH)).isNull();
     assertThat(table.expired(2)).isTrue();
@@ -106,7 +106,7 @@ class CoordinatorFormatsTest {
     Path file = Files.write(folder.resolve("audit"), Arrays.copyOf(whole, whole.length - 3));
     assertThat(events(file)).isEqualTo(EVENTS.subList(0, 3));
     try (AuditFile audit = AuditFile.open(file)) {
-      new DirectoryTable(MEMORY, 0).apply(DIRECTORY_ENTRY, audit);
+      new DirectoryTable(MEMORY, Script.holdings(), 0).apply(DIRECTORY_ENTRY, audit);
     }
     assertThat(events(file)).isEqualTo(EVENTS);
   }
@@ -126,7 +126,7 @@ class CoordinatorFormatsTest {
       changed[i] ^= 0x10;
       for (byte[] damaged : List.of(changed, Arrays.copyOf(whole, i))) {
         Files.write(folder.resolve("directory"), damaged);
-        assertThatThrownBy(() -> DirectoryTable.restore(folder, MEMORY))
+        assertThatThrownBy(() -> DirectoryTable.restore(folder, MEMORY, Script.holdings()))
             .isInstanceOf(IOException.class);
       }
     }

@@ -28,7 +28,7 @@ class DirectoryTableTest {
   private static final int KEYS = 50_000;
 
   private final DirectoryMemory memory = new DirectoryMemory(1 << 30, null);
-  private DirectoryTable table = new DirectoryTable(memory, 7);
+  private DirectoryTable table = new DirectoryTable(memory, Script.holdings(), 7);
   private final Map<Key, Placement> model = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -47,7 +47,7 @@ class DirectoryTableTest {
     snapshot.writeTo(folder);
 
     assertHolds(table, model);
-    assertHolds(DirectoryTable.restore(folder, memory), captured);
+    assertHolds(DirectoryTable.restore(folder, memory, Script.holdings()), captured);
   }
 
   @Test
@@ -71,14 +71,14 @@ class DirectoryTableTest {
     table.snapshot().writeTo(folder);
     long ownedBytes = table.ownedBytes();
     DirectoryMemory small = new DirectoryMemory(memory.allocatedBytes(), folder);
-    table = DirectoryTable.restore(folder, small);
+    table = DirectoryTable.restore(folder, small, Script.holdings());
     assertThat(table.ownedBytes()).isEqualTo(ownedBytes);
     churn();
 
     assertHolds(table, model);
     assertThat(small.allocatedBytes()).isLessThanOrEqualTo(memory.allocatedBytes() * 3 / 5);
     table.snapshot().writeTo(Files.createDirectory(folder.resolve("next")));
-    assertHolds(DirectoryTable.restore(folder.resolve("next"), memory), model);
+    assertHolds(DirectoryTable.restore(folder.resolve("next"), memory, Script.holdings()), model);
     table.discard();
     assertThat(small.allocatedBytes()).isZero();
   }

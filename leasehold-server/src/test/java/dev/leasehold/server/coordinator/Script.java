@@ -8,9 +8,11 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Answer;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
+import dev.leasehold.server.reshape.Holdings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +33,7 @@ final class Script implements Env, Clock, ReplicatedLog<Runnable> {
   final ArrayDeque<Runnable> entries = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
   final Role<Runnable> role;
+  Level callersLevel = Level.CURRENT;
   private final Map<Long, List<Message>> answers = new HashMap<>();
   private long nanos;
   private long calls;
@@ -38,6 +41,10 @@ final class Script implements Env, Clock, ReplicatedLog<Runnable> {
   Script(Function<Script, Role<Runnable>> roles) {
     role = roles.apply(this);
     role.startedLeading();
+  }
+
+  static Holdings holdings() {
+    return new Holdings(0, LAYOUT.partitionMap());
   }
 
   /** Delivers a new request in a turn of its own, and returns the list that its answers go to. */
@@ -104,6 +111,11 @@ final class Script implements Env, Clock, ReplicatedLog<Runnable> {
   @Override
   public List<Address> replicas() {
     return GROUP;
+  }
+
+  @Override
+  public Level level(Address peer) {
+    return callersLevel;
   }
 
   @Override

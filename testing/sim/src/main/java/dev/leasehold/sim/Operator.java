@@ -41,7 +41,9 @@ final class Operator {
     if (stopped) {
       return;
     }
-    if (changing == 0 || world.chance(0.05)) {
+    if (changing == 0 && world.chance(0.4)) {
+      setPartitions(world.random().nextInt(1, MOST_GROUPS + 1));
+    } else if (changing == 0 || world.chance(0.05)) {
       List<Integer> shards = List.copyOf(cluster.servers.shardGroups.keySet());
       if (shards.size() == 1 || (shards.size() < MOST_GROUPS && world.chance(0.5))) {
         addShards(world.random().nextInt(1, 3));
@@ -73,6 +75,22 @@ final class Operator {
     SortedMap<Integer, List<Address>> changes = new TreeMap<>();
     shards.forEach(shard -> changes.put(shard, List.of()));
     change(Tier.SHARDS, changes);
+  }
+
+  void setPartitions(int count) {
+    changing++;
+    node.execute(
+        () ->
+            leases.call(
+                new Reshape(Tier.PARTITIONS, new TreeMap<>()),
+                reply -> {
+                  changing--;
+                  change(
+                      Tier.PARTITIONS,
+                      ((Progress) reply)
+                          .plan()
+                          .changesFor(count, cluster.servers.layout::listedPartition));
+                }));
   }
 
   private void change(Tier tier, SortedMap<Integer, List<Address>> changes) {

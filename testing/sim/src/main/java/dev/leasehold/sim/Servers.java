@@ -7,6 +7,7 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.server.coordinator.Audit;
+import dev.leasehold.server.coordinator.DirectoryMemory;
 import dev.leasehold.server.coordinator.DirectoryRole;
 import dev.leasehold.server.coordinator.LeaseRole;
 import dev.leasehold.server.store.MemoryStorage;
@@ -24,9 +25,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -53,6 +56,8 @@ final class Servers implements AutoCloseable {
   private final World world;
   private final Network network;
   private final Mix mix;
+  private final Map<Integer, Group<?>> partitionGroups = new HashMap<>();
+  private long hostedVersion = -1;
   private int startedGroups;
   private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
 
@@ -85,17 +90,50 @@ final class Servers implements AutoCloseable {
     this.<Runnable>add(
         coordinatorMachines,
         layout.coordinators(),
-        (env, log, first) -> new LeaseRole(env, log, layout, GENERATION, coordinatorAudit(first)));
-    for (List<Address> partition : layout.directories()) {
-      this.<Runnable>add(
-          coordinatorMachines,
-          partition,
-          (env, log, first) ->
-              new DirectoryRole(env, log, layout, GENERATION, coordinatorAudit(first)));
-    }
+        (env, log, first) ->
+            new LeaseRole(
+                env,
+                log,
+                layout,
+                GENERATION,
+                coordinatorAudit(first),
+                changed ->
+                    world.after(
+                        world.between(World.MILLISECOND, 100 * World.MILLISECOND),
+                        () -> host(changed.partitionMap()))));
+    host(layout.partitionMap());
     for (int i = 0; i < shards.size(); i++) {
 
       startShard(i, shards.get(i));
+    }
+  }
+
+  /** Starts and stops partitions as the coordinators' processes do when the map changes. */
+  private void host(RangeMap map) {
+    if (map.version() <= hostedVersion) {
+      return;
+    }
+    hostedVersion = map.version();
+    for (int i = 0; i < map.groups().size(); i++) {
+      int partition = i;
+      if (map.removed(partition)) {
+        Optional.ofNullable(partitionGroups.remove(partition)).ifPresent(this::stop);
+      } else if (!partitionGroups.containsKey(partition)) {
+        partitionGroups.put(
+            partition,
+            this.<Runnable>add(
+                coordinatorMachines,
+                map.replicas(partition),
+                (env, log, first) ->
+                    new DirectoryRole(
+                        env,
+                        log,
+                        layout,
+                        partition,
+                        GENERATION,
+                        coordinatorAudit(first),
+                        new DirectoryMemory(1 << 30, null))));
+      }
     }
   }
 
@@ -135,8 +173,11 @@ final class Servers implements AutoCloseable {
 
   /** Stops for good the servers of a shard that has been removed. */
   void stopShard(int shard) {
-    Group<?> group = Objects.requireNonNull(shardGroups.remove(shard));
     listedShards.set(shard, List.of());
+    stop(Objects.requireNonNull(shardGroups.remove(shard)));
+  }
+
+  private void stop(Group<?> group) {
     groups.remove(group);
     group.replicas().forEach(Replica::crash);
   }

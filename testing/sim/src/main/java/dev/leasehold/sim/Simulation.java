@@ -33,6 +33,7 @@ public final class Simulation {
   private final Mix mix;
   private final Cluster cluster;
   private final Players players;
+  private final Operator operator;
 
   /**
    * How a run ended.
@@ -68,6 +69,7 @@ public final class Simulation {
     this.mix = cluster.mix;
     this.cluster = cluster;
     this.players = new Players(cluster);
+    this.operator = new Operator(cluster);
   }
 
   /** Runs one seed. It tells {@code trace}, if there is one, of all that happens. */
@@ -82,7 +84,8 @@ public final class Simulation {
     world.trace(() -> "MIX " + mix);
     try (Cluster cluster = new Cluster(world, mix)) {
       Simulation simulation = new Simulation(cluster);
-      simulation.storm();
+      // A member of an older release could not come back once the shape has changed.
+      simulation.storm(seed % 3 == 2 && mix.oldReleases() == 0);
       simulation.recover();
       simulation.retryLongAfterwards();
       simulation.fallIdle();
@@ -98,11 +101,14 @@ public final class Simulation {
   }
 
   /** Faults strike in the midst of traffic, and more traffic meets them as they end. */
-  private void storm() {
+  private void storm(boolean reshaping) {
     // A new shard has nothing to check its first leader's wall clock against.
     world.runFor(SECOND / 2);
     cluster.network.setWeather(mix.weather());
     Faults faults = new Faults(cluster);
+    if (reshaping) {
+      operator.keepChanging();
+    }
     long endNanos = 0;
     for (int round = world.random().nextInt(3, 12); round > 0; round--) {
       int key = world.random().nextInt(mix.keys());
@@ -127,6 +133,7 @@ public final class Simulation {
   private void recover() {
     world.trace(() -> "CALM from now on");
     players.stop();
+    operator.stop();
     cluster.network.setWeather(Network.Weather.CALM);
     cluster.memberMachines().forEach(machine -> machine.stallInClock(0, 0));
     cluster.services.forEach(Service::stopThrowing);
@@ -140,6 +147,10 @@ public final class Simulation {
         !mix.gentle() || cluster.servers.ownership.expiries() == 0,
         "availability",
         () -> "a member expired with no fault");
+    world.require(
+        world.runUntil(operator::idle, 60 * SECOND),
+        "recovery",
+        () -> "a change of shape does not end");
     long deadlineNanos = world.now() + RECOVERY_NANOS;
     for (int key = 0; key < mix.keys(); key++) {
       for (Service service : cluster.services) {

@@ -14,6 +14,7 @@ import dev.leasehold.processes.Ports;
 import dev.leasehold.server.Main;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
@@ -58,6 +59,7 @@ public final class Cluster implements AutoCloseable {
   private final @Nullable Path audits;
   private final List<String> jvm;
   private volatile ClusterFile file;
+  private volatile List<Group> groups;
   private final Map<Address, Server> servers = Collections.synchronizedMap(new LinkedHashMap<>());
   private final @Nullable String database;
   private final Access access;
@@ -128,6 +130,9 @@ public final class Cluster implements AutoCloseable {
     start(named, build);
     access = Access.of(file, LOOPBACK, file.gateways().isEmpty() ? database : null);
     replicas = file.client();
+    groups = file.groups().subList(0, 1);
+    awaitHealth();
+    groups = LiveGroups.ask(file).all();
     awaitHealth();
   }
 
@@ -171,6 +176,7 @@ public final class Cluster implements AutoCloseable {
     grown.overwrite(path);
     start(named, Build.OWN);
     file = grown;
+    lookAgain();
     awaitHealth();
     return added;
   }
@@ -180,6 +186,7 @@ public final class Cluster implements AutoCloseable {
     List<Server> gone = shards.stream().flatMap(shard -> servers(shard).stream()).toList();
     Files.move(path.resolveSibling(OPERATORS_FILE), path, StandardCopyOption.ATOMIC_MOVE);
     file = ClusterFile.read(path);
+    lookAgain();
     Server.kill(gone);
     for (Server server : gone) {
       servers.remove(server.address());
@@ -203,6 +210,17 @@ public final class Cluster implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Finds out which groups there are now. */
+  public void lookAgain() {
+    groups = LiveGroups.ask(file).all();
+  }
+
+  /** Leaves all but the first partitions alone from now on, since they are about to be removed. */
+  public void keepPartitions(int count) {
+    List<Group> leaving = groups(Group.Kind.DIRECTORY).stream().skip(count).toList();
+    groups = groups.stream().filter(group -> !leaving.contains(group)).toList();
   }
 
   public boolean runsOwnBuild() {
@@ -284,7 +302,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   public List<Group> groups() {
-    return file.groups();
+    return groups;
   }
 
   public List<Group> groups(Group.Kind kind) {
@@ -307,7 +325,9 @@ public final class Cluster implements AutoCloseable {
 
   /** Returns the servers that hold a group's replicas, in the group's order. */
   public List<Server> servers(Group group) {
-    return servers().stream().filter(s -> file.groupsOf(s.address()).contains(group)).toList();
+    List<Address> listed =
+        group.kind() == Group.Kind.SHARD ? group.replicas() : file.coordinators();
+    return servers().stream().filter(server -> listed.contains(server.address())).toList();
   }
 
   public List<Server> gateways() {

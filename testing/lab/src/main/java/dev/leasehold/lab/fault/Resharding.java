@@ -25,7 +25,7 @@ final class Resharding {
     this.say = say;
   }
 
-  /** Doubles the shards and halves them again or, if {@code slightly}, swaps one for a new one. */
+  /** Doubles the shards and the partitions and halves them again, or adds and removes only one. */
   void inflict(boolean slightly, Random random) throws IOException, InterruptedException {
     int shards = cluster.groups(Group.Kind.SHARD).size();
     if (shards > 0) {
@@ -34,28 +34,40 @@ final class Resharding {
       Collections.shuffle(all, random);
       removeShards(all.subList(shards, all.size()));
     }
+    int partitions = cluster.groups(Group.Kind.DIRECTORY).size();
+    setPartitions(slightly ? partitions + 1 : 2 * partitions);
+    setPartitions(partitions);
   }
 
-  private void addShards(int count) throws IOException, InterruptedException {
-    List<String> added;
+  private void setPartitions(int count) throws IOException, InterruptedException {
+    inTurn(() -> cluster.keepPartitions(count));
+    operate("set-partitions", List.of(Integer.toString(count)));
+    inTurn(cluster::lookAgain);
+  }
+
+  private interface Work {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private void inTurn(Work work) throws IOException, InterruptedException {
     harmingServers.lockInterruptibly();
     try {
-      added = cluster.startShards(count);
+      work.run();
     } finally {
       harmingServers.unlock();
     }
+  }
+
+  private void addShards(int count) throws IOException, InterruptedException {
+    List<String> added = new ArrayList<>();
+    inTurn(() -> added.addAll(cluster.startShards(count)));
     operate("add-shard", added);
   }
 
   private void removeShards(List<Group> shards) throws IOException, InterruptedException {
     List<String> names = shards.stream().map(Group::name).toList();
     operate("remove-shard", names);
-    harmingServers.lockInterruptibly();
-    try {
-      cluster.stopShards(shards);
-    } finally {
-      harmingServers.unlock();
-    }
+    inTurn(() -> cluster.stopShards(shards));
   }
 
   private void operate(String command, List<String> arguments) throws IOException {

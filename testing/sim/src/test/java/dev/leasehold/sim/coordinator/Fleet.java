@@ -86,6 +86,7 @@ final class Fleet {
                     env,
                     log,
                     cluster,
+                    0,
                     generation,
                     this::audit,
                     new DirectoryMemory(heapBytes, null)));

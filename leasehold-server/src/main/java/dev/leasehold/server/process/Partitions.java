@@ -1,0 +1,147 @@
+package dev.leasehold.server.process;
+
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.server.disk.DiskFiles;
+import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.replication.Replica;
+import dev.leasehold.server.replication.log.DamagedDiskException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A coordinator process's replicas of the directory's partitions. It starts and deletes them as the
+ * lease group's map changes, and notes which there are in its folder, since a partition that was
+ * removed must not be started again before that map has been read.
+ */
+final class Partitions {
+  private static final String FILE = "partitions";
+  private static final Pattern TEXT =
+      Pattern.compile("format=1\nversion=(\\d{1,18})\nnumbers=(\\d{1,9}(?:,\\d{1,9})*)\n");
+  private static final Pattern FOLDER = Pattern.compile("directory-(\\d{1,9})");
+
+  private final Path data;
+  private final Starter starter;
+  private final List<Replica<?>> replicas;
+  private final Consumer<Throwable> onFailure;
+  private final Map<Integer, Running> running = new TreeMap<>();
+  private List<Integer> wanted;
+  private long version;
+  private boolean stopped;
+
+  /** Starts this process's replica of a partition. */
+  interface Starter {
+    Replica<?> start(int partition) throws IOException;
+  }
+
+  /** {@code settled} completes when the replica has caught up, or has been removed. */
+  private record Running(Replica<?> replica, CompletableFuture<Void> settled) {}
+
+  /** Keeps its replicas in {@code replicas}, which must be safe to read meanwhile. */
+  Partitions(
+      Path data,
+      int founding,
+      Starter starter,
+      List<Replica<?>> replicas,
+      Consumer<Throwable> onFailure)
+      throws IOException {
+    this.data = data;
+    this.starter = starter;
+    this.replicas = replicas;
+    this.onFailure = onFailure;
+    this.wanted = IntStream.range(0, founding).boxed().toList();
+    if (Files.exists(data.resolve(FILE))) {
+      Matcher text = TEXT.matcher(Files.readString(data.resolve(FILE)));
+      if (!text.matches()) {
+        throw new DamagedDiskException(data.resolve(FILE) + " is damaged, or is not of format=1");
+      }
+      version = Long.parseLong(text.group(1));
+      wanted = Stream.of(text.group(2).split(",", -1)).map(Integer::valueOf).toList();
+    }
+  }
+
+  /** Starts the partitions, and returns what completes when they have caught up. */
+  synchronized CompletableFuture<Void> start() throws IOException {
+    match();
+    return CompletableFuture.allOf(
+        running.values().stream().map(Running::settled).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Takes a map, perhaps an old one, and returns at once. */
+  void follow(RangeMap map) {
+    Thread thread = new Thread(() -> change(map), "partitions");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private synchronized void change(RangeMap map) {
+    if (stopped || map.version() <= version) {
+      return;
+    }
+    version = map.version();
+    List<Integer> numbers =
+        IntStream.range(0, map.groups().size()).filter(i -> !map.removed(i)).boxed().toList();
+    if (numbers.equals(wanted)) {
+      return;
+    }
+    wanted = numbers;
+    try {
+      DiskFiles.replace(
+          data.resolve(FILE),
+          "format=1\nversion="
+              + version
+              + "\nnumbers="
+              + numbers.stream().map(String::valueOf).collect(Collectors.joining(","))
+              + "\n");
+      match();
+    } catch (IOException | RuntimeException e) {
+      onFailure.accept(e);
+    }
+  }
+
+  private void match() throws IOException {
+    for (int partition : List.copyOf(running.keySet())) {
+      if (!wanted.contains(partition)) {
+        Running gone = Objects.requireNonNull(running.remove(partition));
+        replicas.remove(gone.replica);
+        gone.settled.complete(null);
+        gone.replica.abort();
+      }
+    }
+    deleteRemovedFolders();
+    for (int partition : wanted) {
+      if (!running.containsKey(partition)) {
+        Replica<?> replica = starter.start(partition);
+        replicas.add(replica);
+        running.put(partition, new Running(replica, replica.ready()));
+      }
+    }
+  }
+
+  private void deleteRemovedFolders() throws IOException {
+    try (Stream<Path> files = Files.list(data)) {
+      for (Path folder : files.toList()) {
+        Matcher name = FOLDER.matcher(folder.getFileName().toString());
+        if (version > 0 && name.matches() && !wanted.contains(Integer.valueOf(name.group(1)))) {
+          Folders.delete(folder);
+        }
+      }
+    }
+  }
+
+  /** Changes nothing from now on. The caller stops the replicas. */
+  synchronized void stop() {
+    stopped = true;
+  }
+}
