@@ -296,7 +296,7 @@ final class Dispatcher {
         jobs.hold(job, state);
         job.hadTurn = true;
       }
-      if (borrower.gather(job) && jobs.isInOrder(job)) {
+      if (borrower.gather(job) && !writer.looksUpEarly(job, state) && jobs.isInOrder(job)) {
         writer.run(job, state);
       }
       return;

@@ -48,14 +48,19 @@ final class Repeats {
         return false;
       }
     }
+    return !startsLookUp(job, stamp, drafts, state);
+  }
+
+  /** Returns whether the job has gone away to look for its receipt in the archive. */
+  boolean startsLookUp(Job job, Stamp stamp, List<Draft> drafts, @Nullable KeyState state) {
     long wallMillis = context.env.clock().wallMillis();
     for (int i = 0; i < drafts.size(); i++) {
       if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
         lookUp(job, stamp, drafts.get(i), state);
-        return false;
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
   /** The receipt may be as uncommitted as the state that it came with. */

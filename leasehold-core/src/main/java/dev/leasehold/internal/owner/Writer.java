@@ -69,6 +69,18 @@ final class Writer {
         && !(job.ask() instanceof Ask.Run run && !procedures.isProven(run));
   }
 
+  /**
+   * Starts the look-up that a job will need, if it must follow another, and returns whether it did.
+   * One thread's writes would otherwise wait for the store one after another.
+   */
+  boolean looksUpEarly(Job job, KeyState state) {
+    Stamp stamp = ((Ask.Write) job.ask()).stamp();
+    return stamp.supplied()
+        && job.forward.after() != 0
+        && job.archived == null
+        && repeats.startsLookUp(job, stamp, drafts(job, state), state);
+  }
+
   /** Runs a job that has all of its loans. {@code state} is null if it has borrowed every key. */
   void run(Job job, @Nullable KeyState state) {
     Ask.Write write = (Ask.Write) job.ask();
