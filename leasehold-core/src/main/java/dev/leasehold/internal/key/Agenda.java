@@ -103,7 +103,7 @@ public final class Agenda {
   public void rest(KeyState state) {
     state.rest();
     if (state.hasDraft()) {
-      keys.setLedger(state, state.draft().ledger.encode(state.entry.committed()));
+      keys.setLedger(state.entry, state.draft().ledger.encode(state.entry.committed()));
     }
     end(state);
     onRest.accept(state);

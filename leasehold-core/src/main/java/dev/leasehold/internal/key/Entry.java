@@ -20,7 +20,8 @@ public final class Entry {
   private static final AtomicReferenceFieldUpdater<Entry, Object> READY =
       AtomicReferenceFieldUpdater.newUpdater(Entry.class, Object.class, "ready");
 
-  private static final int MAX_USES = 100;
+  private static final int LISTED_ABSENT = 1 << Value.TRAIT_BITS;
+private static final int MAX_USES = 100;
   private static final int MAX_CREDIT = 3;
 
   /** Until when, by either clock, the value may be shown. */
@@ -33,23 +34,23 @@ public final class Entry {
   private final Lease lease;
 
   private volatile Window window = SHUT;
-  private Value value = Value.ABSENT;
 
-  /**
-   * The value for readers: the same, until one swaps in its shared decoding to spare others a hop.
-   */
-  private volatile Object ready = value;
+  /** The committed value, taken apart to keep the entry small. Null if there is none. */
+  private byte @Nullable [] bytes;
+
+  /** The value for readers: those bytes, or their shared decoding once there is one. */
+  private volatile @Nullable Object ready;
 
   /** Local uses that the engine has not yet taken. Readers race on it; a lost count is harmless. */
   private byte uses;
 
   private byte credit;
 
+  /** The value's traits, and above them {@link #LISTED_ABSENT}. */
+  private byte flags;
+
   /** Whether it holds an epoch that was granted to another, and so may be written but not shown. */
   boolean standsIn;
-
-  /** Whether it is on the list of keys that have no value. */
-  public boolean listedAbsent;
 
   /** 0 until the key is being claimed. */
   long epoch;
@@ -79,19 +80,25 @@ public final class Entry {
       return HIDDEN;
     }
     used();
-    if (!(shown instanceof Value encoded)) {
+    if (!(shown instanceof byte[] encoded)) {
       return shown;
     }
-    Object decoded = encoded.decode(codec);
-    if (encoded.isShared()) {
+    Value value = Value.of(encoded);
+    Object decoded = value.decode(codec);
+    if (isReady(value.shared())) {
       READY.compareAndSet(this, encoded, decoded);
     }
     return decoded;
   }
 
+  /** An array that a codec calls immutable would be taken for the encoding. */
+  private static boolean isReady(@Nullable Object shared) {
+    return shared != null && !(shared instanceof byte[]);
+  }
+
   /** Returns the committed value to the engine, or null if it may not be shown now. */
   public @Nullable Value peek(Clock clock) {
-    return shows(window, clock) ? value : null;
+    return shows(window, clock) ? committed() : null;
   }
 
   /**
@@ -114,14 +121,15 @@ public final class Entry {
 
   /** Shows a value that the store has made durable. */
   public void publish(Value committed) {
-    value = committed;
-    ready = committed;
+    keep(committed);
     window = standsIn ? SHUT : OPEN;
   }
 
-  /** Takes a value that may be out of date. It is hidden, as it has been from the start. */
-  void keepHidden(Value presumed) {
-    value = presumed;
+  /** Takes a value, and leaves the window as it is. */
+  void keep(Value value) {
+    bytes = value.bytes();
+    flags = (byte) ((flags & LISTED_ABSENT) | value.traits());
+    ready = isReady(value.shared()) ? value.shared() : bytes;
   }
 
   /** Limits how long the old value shows. It is called before a commit is first sent. */
@@ -135,11 +143,7 @@ public final class Entry {
 
   /** Shows another owner's value, for as long as its lease on that copy lasts. */
   public void showUntil(Value copy, long untilNanos, long untilWallMillis) {
-    if (copy != value) {
-      hide();
-      value = copy;
-      ready = copy;
-    }
+    if (copy.bytes() != bytes) { hide(); keep(copy); }
     window = new Window(untilNanos, untilWallMillis);
   }
 
@@ -154,7 +158,17 @@ public final class Entry {
   }
 
   public Value committed() {
-    return value;
+    Object shown = ready;
+    return Value.restore(bytes, shown == bytes ? null : shown, flags & (LISTED_ABSENT - 1));
+  }
+
+  /** Whether it is on the list of keys that have no value. */
+  public boolean isListedAbsent() {
+    return (flags & LISTED_ABSENT) != 0;
+  }
+
+  public void listAbsent(boolean listed) {
+    flags = (byte) (listed ? flags | LISTED_ABSENT : flags & ~LISTED_ABSENT);
   }
 
   public long epoch() {

@@ -16,10 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys that this member owns or is taking, by table, and the heap that they use. */
 public final class OwnedKeys {
-  /** The map's node and slot, the entry, and the headers of the key's string and of its ledger. */
-  private static final int OVERHEAD_BYTES = 176;
+  /** The map's node and slot, the entry, and the headers of the key's string and of its ledger. */ private static final int OVERHEAD_BYTES = 168;
 
-  private static final int TRAFFIC_BYTES = 72;
+  private static final int TRAFFIC_BYTES = 80;
 
   private final Map<String, OwnedTable> tables = new ConcurrentHashMap<>();
   private final Counters counters;
@@ -92,9 +91,7 @@ public final class OwnedKeys {
     if (current) {
       entry.publish(value);
     } else {
-      entry.keepHidden(value);
-    }
-    weigh(state);
+      entry.keep(value); } weigh(state, value);
     state.table.saw(value);
   }
 
@@ -106,28 +103,29 @@ public final class OwnedKeys {
 
   public void publish(KeyState state, long version, Value value) {
     state.entry.version = version;
-    state.entry.publish(value);
-    weigh(state);
+    state.entry.publish(value); weigh(state, value);
     if (value.bytes() != null && !state.table.hasSeenValue()) {
       state.table.saw(value);
     }
   }
 
-  void setLedger(KeyState state, byte[] ledger) {
-    state.entry.ledger = ledger;
-    weigh(state);
+  void setLedger(Entry entry, byte[] ledger) {
+    int grownBytes = ledger.length - Objects.requireNonNull(entry.ledger).length;
+    entry.ledger = ledger;
+    entry.heapBytes += grownBytes;
+    counters.add(Counter.OWNED_BYTES, grownBytes);
   }
 
-  private void weigh(KeyState state) {
+  private void weigh(KeyState state, Value value) {
     Entry entry = state.entry;
     long bytes =
         OVERHEAD_BYTES
             + (entry.traffic == null ? 0 : TRAFFIC_BYTES)
             + state.key.name().length()
             + Objects.requireNonNull(entry.ledger).length
-            + state.table.heapBytes(entry.committed());
+            + state.table.heapBytes(value);
     int before = entry.heapBytes;
-    entry.heapBytes = (int) Math.min(Integer.MAX_VALUE, bytes);
+    entry.heapBytes = (int) Math.min(Integer.MAX_VALUE / 2, bytes);
     counters.add(Counter.OWNED_BYTES, entry.heapBytes - before);
   }
 

@@ -141,7 +141,7 @@ public final class Evictor {
 
   /** Hears that a key has become idle, and lists it if it has no value. */
   public void rested(KeyState state) {
-    if (state.entry.committed().bytes() == null && !state.entry.listedAbsent) {
+    if (state.entry.committed().bytes() == null && !state.entry.isListedAbsent()) {
       long nowNanos = context.now();
       list(state.key, state.entry, nowNanos);
       context.timers.setBy(
@@ -150,7 +150,7 @@ public final class Evictor {
   }
 
   private void list(Key key, Entry entry, long nowNanos) {
-    entry.listedAbsent = true;
+    entry.listAbsent(true);
     absent.add(new Absent(key, entry.epoch(), nowNanos));
     absentBytes += ABSENT_BYTES + key.name().length();
   }
@@ -172,7 +172,7 @@ public final class Evictor {
       if (entry == null || entry.epoch() != oldest.epoch) {
         continue;
       }
-      entry.listedAbsent = false;
+      entry.listAbsent(false);
       if (entry.committed().bytes() != null) {
         continue;
       }

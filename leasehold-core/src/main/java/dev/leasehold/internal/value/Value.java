@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Value {
   public static final Value ABSENT = new Value(null, false);
 
-  private static final byte UNREAD = 0;
+  public static final int TRAIT_BITS = 3;
+
+private static final byte UNREAD = 0;
   private static final byte ALL_KNOWN = 1;
   private static final byte HAS_UNKNOWN = 2;
 
@@ -145,6 +147,29 @@ public final class Value {
   public <V> @Nullable V decode(Codec<V> codec) {
     Object shared = decoded;
     return shared != null ? (V) shared : decodeBytes(codec);
+  }
+
+  /** Returns the decoding that all share, if there is one yet. */
+  public @Nullable Object shared() {
+    return decoded;
+  }
+
+  /** Returns all else that is known of it, in {@link #TRAIT_BITS} bits. */
+  public int traits() {
+    return (knowledge << 1) | (encodedHere ? 1 : 0);
+  }
+
+  /** Puts a value together again, so that an idle key need not keep this object. */
+  public static Value restore(byte @Nullable [] bytes, @Nullable Object shared, int traits) {
+    if (bytes == null) {
+      return ABSENT;
+    }
+    Value value = new Value(bytes, (traits & 1) != 0);
+    value.knowledge = (byte) (traits >> 1);
+    if (shared != null) {
+      value.decoded = shared;
+    }
+    return value;
   }
 
   /** Whether {@link #decode} returns the same object to all. */
