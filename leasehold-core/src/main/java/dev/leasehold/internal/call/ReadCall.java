@@ -1,5 +1,8 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.store.Call;
+import dev.leasehold.internal.lease.Locator;
+
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedTable;
@@ -26,6 +29,7 @@ public final class ReadCall extends PendingCall {
   private boolean askedOwner;
   private boolean askedStore;
   private boolean answeredCaller;
+private @Nullable Call lookup;
 
   /** The store's value, and when no owner can still be showing the one before it. */
   private @Nullable Value stored;
@@ -46,7 +50,7 @@ public final class ReadCall extends PendingCall {
   @Override
   void attempt() {
     if (!askedOwner && !askedStore) {
-      askOtherNanos = admittedNanos + Tuning.DIRECT_READ_NANOS;
+      askOtherNanos = admittedNanos + Tuning.DIRECT_READ_NANOS + router.peers.slownessNanos(admittedNanos);
       Entry entry = table.entries.get(key.name());
       if ((entry == null ? router.hints.uses(key) < 0 : !entry.loaded()) && askStore()) {
         return;
@@ -125,9 +129,39 @@ public final class ReadCall extends PendingCall {
       }
     } else if (!askedOwner) {
       askOtherNanos = Long.MAX_VALUE;
-      attempt();
+if (stored == null) {
+lookForOwner();
+} else {
+attempt();
+}
     } else if (nowNanos >= askOtherNanos) {
       askOtherNanos = askStore() ? Long.MAX_VALUE : nowNanos + Tuning.DIRECT_READ_NANOS / 4;
+    }
+  }
+
+  /** A store that is slow to read would be slower to claim, so only an owner can help. */
+  private void lookForOwner() {
+    Locator locator = router.context.locator();
+    if (locator == null || table.entries.containsKey(key.name())) {
+      attempt();
+      return;
+    }
+    lookup =
+        locator.guess(
+            key,
+            placement -> {
+              lookup = null;
+              if (placement != null && !askedOwner && !router.context.isAbandoned()) {
+                router.hints.put(key, placement.owner());
+                attempt();
+              }
+            });
+  }
+
+  @Override
+  void ended() {
+    if (lookup != null) {
+      lookup.cancel();
     }
   }
 

@@ -41,6 +41,7 @@ public final class Ownership {
   private final Hints hints;
   private final Budgets budgets;
   private final SilentOwners silentOwners;
+private int takes;
 
   public Ownership(
       Context context,
@@ -58,6 +59,11 @@ public final class Ownership {
     this.budgets = budgets;
     departures = new Departures(context);
     silentOwners = new SilentOwners(context, peers);
+  }
+
+  /** Returns how many keys are being acquired or claimed. */
+  public int takes() {
+    return takes;
   }
 
   /** Starts to take a key that has no entry. With a silent owner, it waits at the directory. */
@@ -112,7 +118,8 @@ public final class Ownership {
     OwnedTable table = keys.table(key.table());
     Entry entry = new Entry(context.incarnation().lease());
     table.entries.put(key.name(), entry);
-    return agenda.begin(key, table, entry, new Taking());
+    takes++;
+return agenda.begin(key, table, entry, new Taking());
   }
 
   private void acquire(KeyState state, Directory.Terms terms) {
@@ -150,7 +157,8 @@ public final class Ownership {
     if (reading != null && reading.claimable() && granted.queue.first() != null) {
       context.count(Counters.Counter.CLAIMS);
       keys.load(granted, withLedger(reading.row(), reading.horizonMillis()), false);
-      granted.presumed();
+      takes--;
+granted.presumed();
       agenda.wake(granted);
     } else {
       claimWithinBudget(granted);
@@ -193,7 +201,8 @@ public final class Ownership {
       return;
     }
     keys.load(state, withLedger(row, claim.horizonMillis()), true);
-    state.claimed(!entry.standsIn);
+    takes--;
+state.claimed(!entry.standsIn);
     agenda.wake(state);
   }
 
@@ -304,7 +313,8 @@ public final class Ownership {
       return;
     }
     Invariant.check(state.sharing() == null || !context.joined(), "copies end before a tenure");
-    agenda.drop(state);
+    takes -= entry.loaded() ? 0 : 1;
+agenda.drop(state);
     Taking taking = state.taking();
     if (taking != null) {
       silentOwners.remove(state);

@@ -21,11 +21,13 @@ public final class ColdKeys {
   /** A small table is not worth learning, and all its keys are taken at once. */
   private static final int UNSAMPLED_READS = 1024;
 
-  private static final int MOST_PER_ROUND = 4096;
+  /** Taking is optional, so it yields while this many keys are being taken. */
+private static final int MOST_UNDER_WAY = 1024;
 
   private final Context context;
   private final OwnedKeys keys;
-  private final Ownership ownership;
+  
+private final Ownership ownership;
   private final Hints hints;
   private final Rounds rounds;
   private final List<Key> wanted = new ArrayList<>();
@@ -70,7 +72,7 @@ public final class ColdKeys {
   }
 
   private void want(Key key) {
-    if (wanted.size() < MOST_PER_ROUND) {
+    if (wanted.size() < MOST_UNDER_WAY) {
       wanted.add(key);
       rounds.joinNext();
     }
@@ -79,7 +81,7 @@ public final class ColdKeys {
   private void takeWanted() {
     if (context.hearsCoordinator(context.now())) {
       for (Key key : wanted) {
-        if (keys.get(key) == null && hints.uses(key) < 0) {
+        if (ownership.takes() < MOST_UNDER_WAY && keys.get(key) == null && hints.uses(key) < 0) {
           ownership.take(key, null);
         }
       }
