@@ -1,16 +1,15 @@
 package dev.leasehold.internal.call;
 
-import dev.leasehold.store.Call;
-import dev.leasehold.internal.lease.Locator;
-
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,7 @@ public final class ReadCall extends PendingCall {
   private boolean askedOwner;
   private boolean askedStore;
   private boolean answeredCaller;
-private @Nullable Call lookup;
+  private @Nullable Call lookup;
 
   /** The store's value, and when no owner can still be showing the one before it. */
   private @Nullable Value stored;
@@ -50,7 +49,8 @@ private @Nullable Call lookup;
   @Override
   void attempt() {
     if (!askedOwner && !askedStore) {
-      askOtherNanos = admittedNanos + Tuning.DIRECT_READ_NANOS + router.peers.slownessNanos(admittedNanos);
+      askOtherNanos =
+          admittedNanos + Tuning.DIRECT_READ_NANOS + router.peers.slownessNanos(admittedNanos);
       Entry entry = table.entries.get(key.name());
       if ((entry == null ? router.hints.uses(key) < 0 : !entry.loaded()) && askStore()) {
         return;
@@ -129,11 +129,11 @@ private @Nullable Call lookup;
       }
     } else if (!askedOwner) {
       askOtherNanos = Long.MAX_VALUE;
-if (stored == null) {
-lookForOwner();
-} else {
-attempt();
-}
+      if (stored == null) {
+        lookForOwner();
+      } else {
+        attempt();
+      }
     } else if (nowNanos >= askOtherNanos) {
       askOtherNanos = askStore() ? Long.MAX_VALUE : nowNanos + Tuning.DIRECT_READ_NANOS / 4;
     }

@@ -179,7 +179,7 @@ public final class Router {
             call.key,
             confirmed,
             peer != null && host.wantsKey(ask, nowNanos),
-            host.mover.load(nowNanos),
+            host.mover.reportedLoad(nowNanos),
             (int) ((startByNanos - nowNanos) / Timing.MILLISECOND_NANOS),
             ask,
             after,

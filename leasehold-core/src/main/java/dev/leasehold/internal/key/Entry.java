@@ -21,7 +21,7 @@ public final class Entry {
       AtomicReferenceFieldUpdater.newUpdater(Entry.class, Object.class, "ready");
 
   private static final int LISTED_ABSENT = 1 << Value.TRAIT_BITS;
-private static final int MAX_USES = 100;
+  private static final int MAX_USES = 100;
   private static final int MAX_CREDIT = 3;
 
   /** Until when, by either clock, the value may be shown. */
@@ -143,7 +143,10 @@ private static final int MAX_USES = 100;
 
   /** Shows another owner's value, for as long as its lease on that copy lasts. */
   public void showUntil(Value copy, long untilNanos, long untilWallMillis) {
-    if (copy.bytes() != bytes) { hide(); keep(copy); }
+    if (copy.bytes() != bytes) {
+      hide();
+      keep(copy);
+    }
     window = new Window(untilNanos, untilWallMillis);
   }
 

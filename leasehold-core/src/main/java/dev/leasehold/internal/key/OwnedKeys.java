@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys that this member owns or is taking, by table, and the heap that they use. */
 public final class OwnedKeys {
-  /** The map's node and slot, the entry, and the headers of the key's string and of its ledger. */ private static final int OVERHEAD_BYTES = 168;
+  /** The map's node and slot, the entry, and the headers of the key's string and of its ledger. */
+  private static final int OVERHEAD_BYTES = 168;
 
   private static final int TRAFFIC_BYTES = 80;
 
@@ -91,7 +92,9 @@ public final class OwnedKeys {
     if (current) {
       entry.publish(value);
     } else {
-      entry.keep(value); } weigh(state, value);
+      entry.keep(value);
+    }
+    weigh(state, value);
     state.table.saw(value);
   }
 
@@ -103,7 +106,8 @@ public final class OwnedKeys {
 
   public void publish(KeyState state, long version, Value value) {
     state.entry.version = version;
-    state.entry.publish(value); weigh(state, value);
+    state.entry.publish(value);
+    weigh(state, value);
     if (value.bytes() != null && !state.table.hasSeenValue()) {
       state.table.saw(value);
     }

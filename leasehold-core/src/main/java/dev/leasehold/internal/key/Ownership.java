@@ -41,7 +41,7 @@ public final class Ownership {
   private final Hints hints;
   private final Budgets budgets;
   private final SilentOwners silentOwners;
-private int takes;
+  private int takes;
 
   public Ownership(
       Context context,
@@ -119,7 +119,7 @@ private int takes;
     Entry entry = new Entry(context.incarnation().lease());
     table.entries.put(key.name(), entry);
     takes++;
-return agenda.begin(key, table, entry, new Taking());
+    return agenda.begin(key, table, entry, new Taking());
   }
 
   private void acquire(KeyState state, Directory.Terms terms) {
@@ -158,7 +158,7 @@ return agenda.begin(key, table, entry, new Taking());
       context.count(Counters.Counter.CLAIMS);
       keys.load(granted, withLedger(reading.row(), reading.horizonMillis()), false);
       takes--;
-granted.presumed();
+      granted.presumed();
       agenda.wake(granted);
     } else {
       claimWithinBudget(granted);
@@ -202,7 +202,7 @@ granted.presumed();
     }
     keys.load(state, withLedger(row, claim.horizonMillis()), true);
     takes--;
-state.claimed(!entry.standsIn);
+    state.claimed(!entry.standsIn);
     agenda.wake(state);
   }
 
@@ -314,7 +314,7 @@ state.claimed(!entry.standsIn);
     }
     Invariant.check(state.sharing() == null || !context.joined(), "copies end before a tenure");
     takes -= entry.loaded() ? 0 : 1;
-agenda.drop(state);
+    agenda.drop(state);
     Taking taking = state.taking();
     if (taking != null) {
       silentOwners.remove(state);

@@ -129,6 +129,9 @@ public final class Tuning {
   /** Code that has run for this long, or an engine that is this late, is taken to hang. */
   public static final long HUNG_NANOS = 4000 * MS;
 
+  /** How long a closing member serves on, and hands each key to the first that calls for it. */
+  public static final long HANDING_OVER_NANOS = 250 * MS;
+
   /** How long a closing member goes on with other members' calls. */
   public static final long LEAVING_NANOS = 1000 * MS;
 

@@ -22,12 +22,12 @@ public final class ColdKeys {
   private static final int UNSAMPLED_READS = 1024;
 
   /** Taking is optional, so it yields while this many keys are being taken. */
-private static final int MOST_UNDER_WAY = 1024;
+  private static final int MOST_UNDER_WAY = 1024;
 
   private final Context context;
   private final OwnedKeys keys;
-  
-private final Ownership ownership;
+
+  private final Ownership ownership;
   private final Hints hints;
   private final Rounds rounds;
   private final List<Key> wanted = new ArrayList<>();

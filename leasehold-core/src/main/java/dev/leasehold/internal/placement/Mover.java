@@ -30,6 +30,12 @@ public final class Mover {
   /** Below this many calls a second, a member's load is not worth evening out. */
   private static final int BUSY_LOAD = 1000;
 
+  /** A JVM has compiled most of a call's path after this many calls. */
+  private static final int WARM_CALLS = 2000;
+
+  /** Added to the load that a member reports until then, so that nobody sheds busy keys to it. */
+  private static final int COLD_LOAD = 1 << 24;
+
   private static final int BACKLOG_JOBS = 500;
   private static final int QUEUED_LOANS = 3;
   private static final int MOST_CALLS_OF_A_LOAN = 256;
@@ -54,6 +60,8 @@ public final class Mover {
   private int shedLoad;
   private int shedKeys;
   private long unhealthyUntilNanos;
+  private int reports;
+  private boolean closing;
 
   public Mover(Context context, OwnedKeys keys, Agenda agenda, Ownership ownership) {
     this.context = context;
@@ -63,8 +71,32 @@ public final class Mover {
     rounds = new Rounds(context, this::handOverEarned);
   }
 
+  /** Returns the load to report with a call. */
+  public int reportedLoad(long nowNanos) {
+    reports = Math.min(WARM_CALLS, reports + 1);
+    return load(nowNanos) + (isWarm() ? 0 : COLD_LOAD);
+  }
+
+  private boolean isWarm() {
+    return reports == WARM_CALLS || Integer.compareUnsigned(served, WARM_CALLS) >= 0;
+  }
+
+  /** Whether a caller's JVM is no colder than this one. */
+  private boolean canServe(PeerMessage.Forward forward) {
+    return forward.load() < COLD_LOAD || !isWarm();
+  }
+
+  /**
+   * Hands each key to the next member that calls for it, since this one is about to close. Returns
+   * whether others have called of late.
+   */
+  public boolean close(long nowNanos) {
+    closing = true;
+    return load(nowNanos) > 0 || served != servedBefore;
+  }
+
   /** Returns the calls a second that this member serves for others. */
-  public int load(long nowNanos) {
+  private int load(long nowNanos) {
     if (nowNanos - secondNanos >= Timing.SECOND_NANOS) {
       load = (int) ((served - servedBefore) * Timing.SECOND_NANOS / (nowNanos - secondNanos));
       servedBefore = served;
@@ -77,7 +109,7 @@ public final class Mover {
 
   /** Whether this member could take a key now: it hears the coordinator, and the store is quick. */
   public boolean canTakeKeys(long nowNanos) {
-    return nowNanos >= unhealthyUntilNanos && context.hearsCoordinator(nowNanos);
+    return !closing && nowNanos >= unhealthyUntilNanos && context.hearsCoordinator(nowNanos);
   }
 
   /** Counts another member's call, and arranges to hand it the key if it should have it. */
@@ -115,13 +147,20 @@ public final class Mover {
     if (!forward.wantsKey()) {
       return null;
     }
+    if (closing) {
+      return canServe(forward) && entry.loaded() ? Reason.LOAD : null;
+    }
     return switch (context.settings.movePolicy()) {
       case ALWAYS_MOVE -> Reason.ALWAYS_MOVE;
       case NEVER_MOVE -> null;
       case ADAPTIVE ->
           behind
               ? null
-              : won ? Reason.TRAFFIC : rate > 0 && sheds(rate, forward.load()) ? Reason.LOAD : null;
+              : won
+                  ? Reason.TRAFFIC
+                  : rate > 0 && canServe(forward) && sheds(rate, forward.load() % COLD_LOAD)
+                      ? Reason.LOAD
+                      : null;
     };
   }
 

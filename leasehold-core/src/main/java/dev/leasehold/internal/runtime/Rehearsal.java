@@ -52,14 +52,13 @@ final class Rehearsal {
 
   private final AsyncTable<String> first;
   private final AsyncTable<String> second;
-  private final AsyncTable<String> orphans;
+
   private final long untilNanos;
   private final AtomicInteger keys = new AtomicInteger();
 
   private Rehearsal(Leasehold first, Leasehold second) {
     this.first = first.table("rehearsal", Codecs.string()).async();
     this.second = second.table("rehearsal", Codecs.string()).async();
-    orphans = first.table(Understudy.ORPHANS, Codecs.string()).async();
     untilNanos = Clock.SYSTEM.nanos() + LONGEST_NANOS;
   }
 
@@ -111,23 +110,23 @@ final class Rehearsal {
   }
 
   /**
-   * Takes a key, uses it at its owner and from elsewhere, moves it, and goes on to the next. An
-   * orphan is read on the way.
+   * Reads a key, takes it, uses it at its owner and from elsewhere, moves it, and goes on to the
+   * next.
    */
   private CompletableFuture<Void> playKeys() {
     int number = keys.incrementAndGet();
     String key = Integer.toString(number);
     return first
         .get(key)
-        .thenCompose(taken -> second.get(key))
+        .thenCompose(absent -> first.apply(key, SET, key, RequestId.of(number, Instant.now())))
+        .thenCompose(taken -> second.update(key, value -> key))
         .thenCompose(
             found ->
                 CompletableFuture.allOf(
                     first.get(key),
-                    orphans.get(key),
-                    first.apply(key, SET, key, RequestId.of(number, Instant.now())),
-                    second.apply(key, SET, key),
-                    second.update(key, value -> key)))
+                    second.get(key),
+                    first.apply(key, SET, key),
+                    second.apply(key, SET, key)))
         .thenCompose(written -> second.prefer(key))
         .thenCompose(
             moved ->

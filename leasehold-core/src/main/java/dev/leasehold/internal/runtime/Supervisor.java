@@ -137,8 +137,8 @@ final class Supervisor implements Actor {
   }
 
   /**
-   * Finishes this process's calls while still serving others, then the others' calls while taking
-   * no more, and then drops every key.
+   * Finishes this process's calls while still serving others and handing them keys, then the
+   * others' calls while taking no more, and then drops every key.
    */
   void close(Runnable done) {
     closed = done;
@@ -149,8 +149,10 @@ final class Supervisor implements Actor {
           // The keys are free once the coordinator hears that this member has left.
           drain(() -> engine.context.now() >= keys.copiesUntilNanos, Tuning.LEAVING_NANOS, done);
         };
+    long nowNanos = engine.context.now();
+    long handedOverNanos = nowNanos + (host.mover.close(nowNanos) ? Tuning.HANDING_OVER_NANOS : 0);
     drain(
-        calls::areAllAnswered,
+        () -> calls.areAllAnswered() && engine.context.now() >= handedOverNanos,
         settings.timeoutNanos(),
         () -> {
           host.leave();

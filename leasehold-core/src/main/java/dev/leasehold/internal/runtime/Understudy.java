@@ -13,7 +13,6 @@ import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.protocol.Layout;
-import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
@@ -36,13 +35,6 @@ import java.util.Map;
 
 /** Plays the coordinator and the store in a {@link Rehearsal}. It keeps no value and no lease. */
 final class Understudy implements Actor {
-  /** The table whose keys all belong to a member that cannot be reached. */
-  static final String ORPHANS = "orphans";
-
-  /** Port 0 fails without a dial. */
-  private static final Placement DEAD =
-      new Placement(new Member(Long.MAX_VALUE, new Address("127.0.0.1", 0)), 1, false);
-
   private static final Row BLANK = new Row(0, 0, new byte[0], null);
 
   private final Env env;
@@ -59,10 +51,7 @@ final class Understudy implements Actor {
   @Override
   public void receive(Address from, Message message) {
     if (message instanceof Request request) {
-      // A wait for a silent owner is left open, so that its reads go to the store.
-      if (!(request.body() instanceof Acquire acquire && acquire.terms().silentMember() != 0)) {
-        env.send(from, new Reply(request.call(), answer(request.body())));
-      }
+      env.send(from, new Reply(request.call(), answer(request.body())));
     } else if (message instanceof Probe probe) {
       env.send(from, probe.answer(true, null));
     }
@@ -76,7 +65,7 @@ final class Understudy implements Actor {
     } else if (request instanceof CommitWrites) {
       return new Verdict(true);
     } else if (request instanceof ReadKey) {
-      return new KeyRead(new Store.Reading(BLANK, 0));
+      return new KeyRead(new Store.Reading(BLANK, 0, 0));
     } else if (request instanceof FindReceipt) {
       return new ReceiptFound(new Store.Lookup(null, 0));
     } else if (request instanceof Join) {
@@ -88,7 +77,7 @@ final class Understudy implements Actor {
   }
 
   private Placement place(Acquire acquire) {
-    Placement held = acquire.key().table().equals(ORPHANS) ? DEAD : owners.get(acquire.key());
+    Placement held = owners.get(acquire.key());
     if (held != null
         && held.epoch() != acquire.terms().replacing()
         && !held.owner().equals(acquire.member())) {

@@ -12,7 +12,6 @@ import java.util.Objects;
  * objects a byte of encoding becomes. It is for one thread.
  */
 public final class HeapGauge {
-  
 
   /** Each size's first values are all measured, and then one in {@link #SAMPLE_EVERY}. */
   private static final int FIRST_SAMPLES = 4;
@@ -46,7 +45,7 @@ public final class HeapGauge {
         samples[band] = Math.min(WINDOW, samples[band] + 1);
         ratios[band] += (ratio - ratios[band]) / samples[band];
       }
-      value.heapBytes = (int) ( HeapSize.ofBytes(size) + ratio * size);
+      value.heapBytes = (int) (HeapSize.ofBytes(size) + ratio * size);
     }
     return value.heapBytes;
   }

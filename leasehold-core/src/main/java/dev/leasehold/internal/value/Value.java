@@ -21,7 +21,7 @@ public final class Value {
 
   public static final int TRAIT_BITS = 3;
 
-private static final byte UNREAD = 0;
+  private static final byte UNREAD = 0;
   private static final byte ALL_KNOWN = 1;
   private static final byte HAS_UNKNOWN = 2;
 

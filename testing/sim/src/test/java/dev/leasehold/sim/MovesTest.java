@@ -80,6 +80,25 @@ class MovesTest {
   }
 
   @Test
+  void aClosingMemberHandsABusyKeyToAWarmMemberThatUsesIt() {
+    for (int i = 0; i < 18_000; i++) {
+
+      use(i % 100 == 0 ? 3 : i % 3, 0, i % 11 == 0);
+      world.runFor(MILLISECOND);
+    }
+    Service owner = cluster.ownerOf(0);
+
+    owner.close(() -> {});
+    use(3, 0, false);
+    world.runFor(20 * MILLISECOND);
+    assertThat(cluster.services.get(3).leasehold().stats().claims()).isZero();
+    use(2, 0, false);
+    world.runFor(20 * MILLISECOND);
+
+    assertThat(cluster.ownerOf(0)).isSameAs(cluster.services.get(2));
+  }
+
+  @Test
   void aKeyStaysWhenItsOwnerAndAnotherWriteItInEqualBursts() {
     await(1, Kind.PUT, 0);
     for (int burst = 0; burst < 20; burst++) {
