@@ -40,6 +40,16 @@ final class Network {
       }
 
       @Override
+      public void runOrExecute(Runnable task) {
+        env.runOrExecute(task);
+      }
+
+      @Override
+      public boolean inline() {
+        return env.inline();
+      }
+
+      @Override
       public Clock clock() {
         return env.clock();
       }

@@ -14,19 +14,35 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
+
 /**
  * A node's thread. Each pass is one turn of the actor: the socket reads, then the tasks, then
  * {@link Actor#endTurn}, then the writes. The actor's next deadline becomes the selector's timeout,
  * so a timer costs no scheduled task.
+ *
+ * <p>A turn is taken under a lock, and the wait for the sockets is outside it. So while this thread
+ * sleeps, a caller can take a turn of its own and write to the socket, which saves a wake-up.
  */
 final class ActorLoop implements Executor {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long AFTER_FAILURE_NANOS = 100 * Timing.MILLISECOND_NANOS;
+
+  /**
+   * A caller's turn sets timers at least this far ahead. While such turns come, the thread sleeps no
+   * longer, so that they need not wake it to say so.
+   */
+  private static final long WATCHFUL_SLEEP_NANOS = 40 * Timing.MILLISECOND_NANOS;
+
+  private static final long WATCHFUL_NANOS = 4 * WATCHFUL_SLEEP_NANOS;
+
+  /** Calls that come closer together than this are a burst, which is better off sharing a turn. */
+  private static final long BURST_NANOS = 20_000;
 
   /** Linux lets a timer run this late, to share its interrupt. */
   private static final long OVERSLEEP_NANOS = 50_000;
@@ -45,14 +61,18 @@ final class ActorLoop implements Executor {
 
   private final AtomicBoolean mayBeAsleep = new AtomicBoolean();
   private final AtomicReference<@Nullable Thread> resting = new AtomicReference<>();
-  private volatile @Nullable Thread thread;
+  private final ReentrantLock lock = new ReentrantLock();
   private volatile boolean stopped;
   private volatile boolean ending;
   private @Nullable Actor actor;
   private LongUnaryOperator flush = now -> Long.MAX_VALUE;
   private boolean actorRan;
   private long actorNanos;
-  private long wakeNanos;
+  private boolean inline;
+  private long inlineNanos = -WATCHFUL_NANOS;
+
+  /** When the thread must wake at the latest. It is written under the lock. */
+  private volatile long wakeNanos;
 
   ActorLoop(NodeSettings settings) {
     this.settings = settings;
@@ -62,11 +82,15 @@ final class ActorLoop implements Executor {
    * Starts the turns. {@code writes} ends each: it takes the time, and returns when it is next due.
    */
   void start(Actor started, LongUnaryOperator writes) {
-    actor = started;
-    flush = writes;
+    lock.lock();
+    try {
+      actor = started;
+      flush = writes;
+    } finally {
+      lock.unlock();
+    }
     Thread first = new Thread(this::run, settings.name);
     first.setDaemon(true);
-    thread = first;
     first.start();
   }
 
@@ -86,7 +110,7 @@ final class ActorLoop implements Executor {
   }
 
   boolean inTurn() {
-    return Thread.currentThread().equals(thread);
+    return lock.isHeldByCurrentThread();
   }
 
   @Override
@@ -95,6 +119,53 @@ final class ActorLoop implements Executor {
       tasks.add(task);
       wake();
     }
+  }
+
+  /** Takes a turn for the task on this thread if the actor is idle, or else queues it. */
+  void runOrExecute(Runnable task) {
+    if (inTurn() || !tasks.isEmpty() || !lock.tryLock()) {
+      execute(task);
+      return;
+    }
+    boolean idle;
+    boolean mustWake;
+    try {
+      long now = Clock.SYSTEM.nanos();
+      idle = actor != null && !stopped && now - inlineNanos >= BURST_NANOS;
+      mustWake = idle && inlineTurn(task, now);
+    } finally {
+      lock.unlock();
+    }
+    if (!idle) {
+      execute(task);
+    } else if (mustWake) {
+      wake();
+    }
+  }
+
+  /** Returns whether the turn left something that is due before the thread would wake. */
+  private boolean inlineTurn(Runnable task, long now) {
+    long dueNanos = now;
+    inline = true;
+    try {
+      runTask(task);
+      endTurn();
+      dueNanos = write(now);
+    } catch (Throwable failure) {
+      failed(failure);
+    } finally {
+      inline = false;
+    }
+    inlineNanos = Clock.SYSTEM.nanos();
+    if (dueNanos >= wakeNanos) {
+      return false;
+    }
+    wakeNanos = dueNanos;
+    return true;
+  }
+
+  boolean isInline() {
+    return inline;
   }
 
   private void wake() {
@@ -133,8 +204,13 @@ final class ActorLoop implements Executor {
         LockSupport.parkNanos(Timing.MILLISECOND_NANOS);
       }
     }
-    stopActor();
-    poller.close();
+    lock.lock();
+    try {
+      stopActor();
+      poller.close();
+    } finally {
+      lock.unlock();
+    }
     ended.complete(null);
   }
 
@@ -168,17 +244,31 @@ final class ActorLoop implements Executor {
   }
 
   private void turn(long now) {
-    if (ending) {
-      return;
+    lock.lock();
+    try {
+      if (ending) {
+        return;
+      }
+      poller.handle(now);
+      runTasks();
+      if (actorRan || now >= actorNanos) {
+        endTurn();
+      }
+      long dueNanos = write(now);
+      wakeNanos =
+          now - inlineNanos < WATCHFUL_NANOS ? Math.min(dueNanos, now + WATCHFUL_SLEEP_NANOS) : dueNanos;
+    } catch (Throwable failure) {
+      failed(failure);
+      wakeNanos = now + AFTER_FAILURE_NANOS;
+    } finally {
+      lock.unlock();
     }
-    wakeNanos = now + AFTER_FAILURE_NANOS;
-    poller.handle(now);
-    runTasks();
-    if (actorRan || now >= actorNanos) {
-      endTurn();
-    }
+  }
+
+  /** Writes what the turn sent, and returns when the next turn is due. */
+  private long write(long now) {
     long flushNanos = flush.applyAsLong(now);
-    wakeNanos = Math.min(Math.min(actorNanos, flushNanos), poller.dueNanos());
+    return Math.min(Math.min(actorNanos, flushNanos), poller.dueNanos());
   }
 
   private void runTasks() {

@@ -191,6 +191,16 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public void runOrExecute(Runnable task) {
+      loop.runOrExecute(task);
+    }
+
+    @Override
+    public boolean inline() {
+      return loop.isInline();
+    }
+
+    @Override
     public void hurry() {
       loop.batching.skipNext();
     }

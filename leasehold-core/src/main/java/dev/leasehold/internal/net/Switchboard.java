@@ -122,7 +122,7 @@ final class Switchboard {
         bufferBytes += peer.unsentBytes();
       }
     }
-    if (now >= sweepNanos) {
+    if (now >= sweepNanos && !loop.isInline()) {
       sweepNanos = now + settings.sweepNanos;
       List.copyOf(links).forEach(Link::sweep);
       sockets.watchCertificate(now);
