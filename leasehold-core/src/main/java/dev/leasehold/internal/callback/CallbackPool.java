@@ -1,5 +1,7 @@
 package dev.leasehold.internal.callback;
 
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.actor.Clock;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -9,6 +11,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+
 
 /**
  * The threads on which one member's futures complete. Two run at a time, and one is added while a
@@ -27,6 +30,7 @@ public final class CallbackPool implements Executor {
 
   private final Executor workers;
   private final Executor helpers;
+  private volatile @Nullable DirectCallbacks direct;
 
   /** Callbacks get the context class loader of the thread that calls this. */
   public CallbackPool() {
@@ -71,7 +75,21 @@ public final class CallbackPool implements Executor {
 
   @Override
   public void execute(Runnable completion) {
+    DirectCallbacks quicker = direct;
+    if (quicker == null || !quicker.offer(completion)) {
+      enqueue(completion);
+    }
+  }
+
+  private void enqueue(Runnable completion) {
     workers.execute(() -> run(completion));
+  }
+
+  /** From now on, quick callbacks run on the engine's thread; see {@link DirectCallbacks}. */
+  public void borrowThreadOf(Node engine) {
+    DirectCallbacks quicker = new DirectCallbacks(engine, this::enqueue);
+    engine.afterEachTurn(quicker::runWaiting);
+    direct = quicker;
   }
 
   private void completeFor(Running caller, Runnable completion) {
@@ -88,7 +106,7 @@ public final class CallbackPool implements Executor {
               completion.run();
             }
           };
-      execute(once);
+      enqueue(once);
       caller.helped =
           caller.helped == null
               ? CompletableFuture.runAsync(() -> run(once), helpers)
@@ -96,13 +114,18 @@ public final class CallbackPool implements Executor {
     }
   }
 
-  private static void run(Runnable completion) {
+  private void run(Runnable completion) {
     Running running = new Running();
     RUNNING.set(running);
+    long beganNanos = Clock.SYSTEM.nanos();
     try {
       completion.run();
     } finally {
       RUNNING.set(null);
+      DirectCallbacks quicker = direct;
+      if (quicker != null) {
+        quicker.took(beganNanos, Clock.SYSTEM.nanos());
+      }
       CompletableFuture<Void> helped;
       synchronized (running) {
         running.returned = true;

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.net;
 
+import io.netty.util.concurrent.FastThreadLocalThread;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
@@ -15,10 +16,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 
 
 /**
@@ -53,6 +56,9 @@ final class ActorLoop implements Executor {
   final Poller poller = new Poller(this::wake);
   final PollBatching batching = new PollBatching();
   final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+  /** Runs outside the lock, and returns false if another thread has taken over meanwhile. */
+  volatile BooleanSupplier afterTurn = () -> true;
 
   private final NodeSettings settings;
 
@@ -89,9 +95,13 @@ final class ActorLoop implements Executor {
     } finally {
       lock.unlock();
     }
-    Thread first = new Thread(this::run, settings.name);
-    first.setDaemon(true);
-    first.start();
+    startThread();
+  }
+
+  void startThread() {
+    Thread thread = new FastThreadLocalThread(this::run, settings.name);
+    thread.setDaemon(true);
+    thread.start();
   }
 
   /** Never calls the actor again, and drops all tasks. The writes go on. */
@@ -199,6 +209,9 @@ final class ActorLoop implements Executor {
     while (!ending) {
       try {
         turn(await());
+        if (!afterTurn.getAsBoolean()) {
+          return;
+        }
       } catch (Throwable failure) {
         failed(failure);
         LockSupport.parkNanos(Timing.MILLISECOND_NANOS);

@@ -13,8 +13,10 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+
 
 /**
  * The shell that gives one {@link Actor} a thread, sockets and clocks. The thread is a daemon.
@@ -79,8 +81,27 @@ public final class Node implements AutoCloseable {
     return nextNanos;
   }
 
+  /** Whether the calling thread is taking one of the actor's turns. */
   public boolean inLoop() {
     return loop.inTurn();
+  }
+
+  /** Whether the node's own thread is calling, in a turn. */
+  public boolean inOwnTurn() {
+    return loop.inTurn() && !loop.isInline();
+  }
+
+  /**
+   * Gives the node's thread other work after each of its turns, while callers may take theirs. If
+   * the work is held up, {@link #replaceThread} lets the node go on, and the work must return false.
+   */
+  public void afterEachTurn(BooleanSupplier work) {
+    loop.afterTurn = work;
+  }
+
+  /** Starts a thread in place of one that is held up in {@link #afterEachTurn}'s work. */
+  public void replaceThread() {
+    loop.startThread();
   }
 
   /** Sets the cluster that this node has joined. From now on it talks to no other. */

@@ -3,18 +3,25 @@ package dev.leasehold.internal.runtime;
 import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.lease.MemoryClient;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.socket.Dial;
 import dev.leasehold.store.Store;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
+
 
 /** Gives a member its two threads and their sockets. */
 public final class MemberProcess {
@@ -46,12 +53,15 @@ public final class MemberProcess {
                 : engineSettings.advertise(launch.advertise()));
     keeperNode =
         Node.bind(new NodeSettings("leasehold-lease", Engine.READER).security(launch.security()));
+    if (launch.settings().callbacks() instanceof CallbackPool pool) {
+      pool.borrowThreadOf(engineNode);
+    }
     Hooks hooks = launch.hooks();
     assembly =
         new Assembly(
             hooks.wrap(engineNode.env()),
             hooks.wrap(keeperNode.env()),
-            launch.coordinators(),
+            withEveryAddress(launch.coordinators()),
             launch.settings(),
             this::mustNotBlock,
             MemberProcess::runOnNewThread,
@@ -71,6 +81,22 @@ public final class MemberProcess {
     }
     launch.hooks().started(process);
     return process.assembly.leasehold();
+  }
+
+  /**
+   * A name with several addresses, such as a headless service's, stands for several replicas. One
+   * connection to it could end at a replica that is up but cut off, and never find the others.
+   */
+  private static List<Address> withEveryAddress(List<Address> coordinators) {
+    List<Address> all = new ArrayList<>(coordinators);
+    if (coordinators.size() == 1) {
+      Address name = coordinators.get(0);
+      List<InetAddress> found = Dial.addressesOf(name.host());
+      if (found.size() > 1) {
+        found.forEach(each -> all.add(new Address(each.getHostAddress(), name.port())));
+      }
+    }
+    return all;
   }
 
   private static void runOnNewThread(Runnable task) {
