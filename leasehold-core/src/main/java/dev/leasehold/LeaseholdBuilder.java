@@ -133,9 +133,9 @@ public final class LeaseholdBuilder {
 
   /**
    * Sets where futures complete. By default quick callbacks run on the engine's thread between its
-   * turns, and slow ones on a pool of two threads. A callback may make blocking Leasehold calls; one
-   * that waits for anything else holds up other futures. With {@code Runnable::run} they complete
-   * inside the engine's turns, which must never be held up.
+   * turns, and slow ones on a pool of two threads. A callback may make blocking Leasehold calls;
+   * one that waits for anything else holds up other futures. With {@code Runnable::run} they
+   * complete inside the engine's turns, which must never be held up.
    */
   public LeaseholdBuilder callbackExecutor(Executor value) {
     callbacks = Objects.requireNonNull(value, "callbackExecutor");

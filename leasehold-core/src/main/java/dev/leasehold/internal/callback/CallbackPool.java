@@ -1,7 +1,7 @@
 package dev.leasehold.internal.callback;
 
-import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.net.Node;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -11,7 +11,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-
 
 /**
  * The threads on which one member's futures complete. Two run at a time, and one is added while a

@@ -1,7 +1,7 @@
 package dev.leasehold.internal.callback;
 
-import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,13 +12,15 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Completes futures on the engine's thread, after its turn, which saves waking another. The engine
- * is idle meanwhile, so this lasts only while callbacks are quick: slow ones send the later ones
- * to the pool for a while, and if one does not return, a standby gives the engine a new thread.
+ * is idle meanwhile, so this lasts only while callbacks are quick: slow ones send the later ones to
+ * the pool for a while, and if one does not return, a standby gives the engine a new thread.
  */
 final class DirectCallbacks {
   private static final long SLOW_NANOS = Timing.MILLISECOND_NANOS;
 
-  /** A delay is paid off in this many times its length, so delays take 0.5% of the engine's time. */
+  /**
+   * A delay is paid off in this many times its length, so delays take 0.5% of the engine's time.
+   */
   private static final int DEBT_TIMES = 200;
 
   /** So much is forgiven, since a collection or a busy machine can make any callback look slow. */
@@ -44,8 +46,9 @@ final class DirectCallbacks {
   /** When the oldest of the waiting completions came. */
   private volatile long offeredNanos;
 
-
-  /** When the debt will be paid. Threads that race may lose a delay, which the next makes up for. */
+  /**
+   * When the debt will be paid. Threads that race may lose a delay, which the next makes up for.
+   */
   private volatile long paidNanos;
 
   DirectCallbacks(Node engine, Executor pool) {
@@ -83,7 +86,8 @@ final class DirectCallbacks {
   void took(long beganNanos, long endedNanos) {
     long nanos = endedNanos - beganNanos;
     if (nanos >= SLOW_NANOS) {
-      long debtNanos = Math.max(0, paidNanos - endedNanos) + DEBT_TIMES * Math.min(nanos, LOOK_NANOS);
+      long debtNanos =
+          Math.max(0, paidNanos - endedNanos) + DEBT_TIMES * Math.min(nanos, LOOK_NANOS);
       paidNanos = endedNanos + Math.min(debtNanos, MOST_DEBT_NANOS);
     }
   }
@@ -96,7 +100,9 @@ final class DirectCallbacks {
     long began = Clock.SYSTEM.nanos();
     runningNanos.set(began);
     long now = began;
-    for (Runnable next = waiting.poll(); next != null; next = now - began < SLOW_NANOS ? waiting.poll() : null) {
+    for (Runnable next = waiting.poll();
+        next != null;
+        next = now - began < SLOW_NANOS ? waiting.poll() : null) {
       run(next);
       now = Clock.SYSTEM.nanos();
     }
@@ -129,7 +135,9 @@ final class DirectCallbacks {
         LockSupport.parkNanos(LOOK_NANOS);
         long began = runningNanos.get();
         long now = Clock.SYSTEM.nanos();
-        if (began != NONE && now - began >= STUCK_NANOS && runningNanos.compareAndSet(began, NONE)) {
+        if (began != NONE
+            && now - began >= STUCK_NANOS
+            && runningNanos.compareAndSet(began, NONE)) {
           took(began, now);
           engine.replaceThread();
           passOn();
@@ -143,6 +151,8 @@ final class DirectCallbacks {
   }
 
   private boolean isIdle() {
-    return waiting.isEmpty() && runningNanos.get() == NONE && Clock.SYSTEM.nanos() - offeredNanos > STANDBY_IDLE_NANOS;
+    return waiting.isEmpty()
+        && runningNanos.get() == NONE
+        && Clock.SYSTEM.nanos() - offeredNanos > STANDBY_IDLE_NANOS;
   }
 }

@@ -1,12 +1,12 @@
 package dev.leasehold.internal.net;
 
-import io.netty.util.concurrent.FastThreadLocalThread;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Message;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-
-
 /**
  * A node's thread. Each pass is one turn of the actor: the socket reads, then the tasks, then
  * {@link Actor#endTurn}, then the writes. The actor's next deadline becomes the selector's timeout,
@@ -37,8 +35,8 @@ final class ActorLoop implements Executor {
   private static final long AFTER_FAILURE_NANOS = 100 * Timing.MILLISECOND_NANOS;
 
   /**
-   * A caller's turn sets timers at least this far ahead. While such turns come, the thread sleeps no
-   * longer, so that they need not wake it to say so.
+   * A caller's turn sets timers at least this far ahead. While such turns come, the thread sleeps
+   * no longer, so that they need not wake it to say so.
    */
   private static final long WATCHFUL_SLEEP_NANOS = 40 * Timing.MILLISECOND_NANOS;
 
@@ -269,7 +267,9 @@ final class ActorLoop implements Executor {
       }
       long dueNanos = write(now);
       wakeNanos =
-          now - inlineNanos < WATCHFUL_NANOS ? Math.min(dueNanos, now + WATCHFUL_SLEEP_NANOS) : dueNanos;
+          now - inlineNanos < WATCHFUL_NANOS
+              ? Math.min(dueNanos, now + WATCHFUL_SLEEP_NANOS)
+              : dueNanos;
     } catch (Throwable failure) {
       failed(failure);
       wakeNanos = now + AFTER_FAILURE_NANOS;

@@ -17,7 +17,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-
 /**
  * The shell that gives one {@link Actor} a thread, sockets and clocks. The thread is a daemon.
  * Every method may be called from any thread.
@@ -93,7 +92,8 @@ public final class Node implements AutoCloseable {
 
   /**
    * Gives the node's thread other work after each of its turns, while callers may take theirs. If
-   * the work is held up, {@link #replaceThread} lets the node go on, and the work must return false.
+   * the work is held up, {@link #replaceThread} lets the node go on, and the work must return
+   * false.
    */
   public void afterEachTurn(BooleanSupplier work) {
     loop.afterTurn = work;

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-
-
 /** Gives a member its two threads and their sockets. */
 public final class MemberProcess {
   private static final Logger LOG = LoggerFactory.getLogger(MemberProcess.class);

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.callback;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.Node;
@@ -14,8 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DirectCallbacksTest implements Actor {
@@ -36,7 +36,8 @@ class DirectCallbacksTest implements Actor {
 
   /** Completes a future in a turn, as the engine does. */
   private <T> CompletableFuture<T> complete(Supplier<T> callback) {
-    return CompletableFuture.supplyAsync(callback, task -> engine.env().execute(() -> pool.execute(task)));
+    return CompletableFuture.supplyAsync(
+        callback, task -> engine.env().execute(() -> pool.execute(task)));
   }
 
   private static boolean isOnEngineThread() {
@@ -66,36 +67,51 @@ class DirectCallbacksTest implements Actor {
 
   @Test
   void slowCallbacksAreSoonLeftToThePool() {
-    Supplier<Boolean> slow = () -> {
-      LockSupport.parkNanos(10 * Timing.MILLISECOND_NANOS);
-      return isOnEngineThread();
-    };
-    assertThat(Stream.generate(() -> complete(slow).join()).limit(40).filter(direct -> direct).count()).isLessThan(20);
+    Supplier<Boolean> slow =
+        () -> {
+          LockSupport.parkNanos(10 * Timing.MILLISECOND_NANOS);
+          return isOnEngineThread();
+        };
+    assertThat(
+            Stream.generate(() -> complete(slow).join()).limit(40).filter(direct -> direct).count())
+        .isLessThan(20);
   }
 
   @Test
   void callbacksBehindOneThatBlocksStillRun() {
     CompletableFuture<Void> second = new CompletableFuture<>();
-    engine.env().execute(() -> {
-      pool.execute(release::join);
-      pool.execute(() -> second.complete(null));
-    });
+    engine
+        .env()
+        .execute(
+            () -> {
+              pool.execute(release::join);
+              pool.execute(() -> second.complete(null));
+            });
     assertThat(second).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test
   void aTurnThatHangsKeepsNoAnswerBack() {
     CompletableFuture<Void> answer = new CompletableFuture<>();
-    engine.env().execute(() -> {
-      pool.execute(() -> answer.complete(null));
-      release.join();
-    });
+    engine
+        .env()
+        .execute(
+            () -> {
+              pool.execute(() -> answer.complete(null));
+              release.join();
+            });
     assertThat(answer).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test
   void aCallbackMayCloseTheEngine() throws Exception {
-    assertThat(onceDirect(() -> { engine.close(); return "closed"; })).isEqualTo("closed");
+    assertThat(
+            onceDirect(
+                () -> {
+                  engine.close();
+                  return "closed";
+                }))
+        .isEqualTo("closed");
   }
 
   @Override

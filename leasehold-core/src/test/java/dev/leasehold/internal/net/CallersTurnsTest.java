@@ -1,5 +1,7 @@
 package dev.leasehold.internal.net;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
@@ -13,7 +15,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
 
 @Timeout(120)
 class CallersTurnsTest {
@@ -32,12 +33,13 @@ class CallersTurnsTest {
     AtomicBoolean taken = new AtomicBoolean();
     while (!taken.get()) {
       LockSupport.parkNanos(Timing.MILLISECOND_NANOS);
-      env.runOrExecute(() -> {
-        if (env.inline()) {
-          taken.set(true);
-          task.run();
-        }
-      });
+      env.runOrExecute(
+          () -> {
+            if (env.inline()) {
+              taken.set(true);
+              task.run();
+            }
+          });
     }
   }
 
@@ -45,10 +47,11 @@ class CallersTurnsTest {
   void aCallerDialsAndWritesEvenIfItIsInterrupted() throws Exception {
     for (int i = 0; i < 3; i++) {
       Note note = new Note(i, new byte[i == 2 ? 8 << 20 : 0]);
-      takeTurn(() -> {
-        Thread.currentThread().interrupt();
-        env.send(b.address(), note);
-      });
+      takeTurn(
+          () -> {
+            Thread.currentThread().interrupt();
+            env.send(b.address(), note);
+          });
       assertThat(Thread.interrupted()).isTrue();
       assertThat(b.nextNumber()).isEqualTo(i);
     }
@@ -58,16 +61,18 @@ class CallersTurnsTest {
   @Test
   void aDeadlineSetInACallersTurnWakesTheNodesThread() {
     CompletableFuture<Boolean> woken = new CompletableFuture<>();
-    takeTurn(() -> {
-      long dueNanos = Clock.SYSTEM.nanos() + 5 * Timing.MILLISECOND_NANOS;
-      a.onEndTurn = () -> {
-        if (env.inline() || Clock.SYSTEM.nanos() < dueNanos) {
-          return dueNanos;
-        }
-        woken.complete(true);
-        return Long.MAX_VALUE;
-      };
-    });
+    takeTurn(
+        () -> {
+          long dueNanos = Clock.SYSTEM.nanos() + 5 * Timing.MILLISECOND_NANOS;
+          a.onEndTurn =
+              () -> {
+                if (env.inline() || Clock.SYSTEM.nanos() < dueNanos) {
+                  return dueNanos;
+                }
+                woken.complete(true);
+                return Long.MAX_VALUE;
+              };
+        });
     assertThat(woken).succeedsWithin(Duration.ofSeconds(60));
   }
 
@@ -79,18 +84,21 @@ class CallersTurnsTest {
     List<Thread> callers = new ArrayList<>();
     for (int c = 0; c < last.length; c++) {
       int caller = c;
-      Thread thread = new Thread(() -> {
-        for (int i = 1; i <= 5000; i++) {
-          int number = i;
-          env.runOrExecute(() -> {
-            all[0]++;
-            if (++last[caller] != number) {
-              misordered.incrementAndGet();
-            }
-          });
-          LockSupport.parkNanos(i % 3);
-        }
-      });
+      Thread thread =
+          new Thread(
+              () -> {
+                for (int i = 1; i <= 5000; i++) {
+                  int number = i;
+                  env.runOrExecute(
+                      () -> {
+                        all[0]++;
+                        if (++last[caller] != number) {
+                          misordered.incrementAndGet();
+                        }
+                      });
+                  LockSupport.parkNanos(i % 3);
+                }
+              });
       thread.start();
       callers.add(thread);
     }
