@@ -7,11 +7,13 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Sends commits through the procedure {@code commit_2}. */
 final class Commits implements Lane.Work<Commits.Pending> {
@@ -24,67 +26,77 @@ final class Commits implements Lane.Work<Commits.Pending> {
   @Override
   public void send(Session session, List<Pending> offered) throws SQLException {
     List<Pending> batch = withDistinctKeys(offered);
-    List<Step> steps = new ArrayList<>();
-    List<Step> lateWrites = new ArrayList<>();
+    if (batch.isEmpty()) {
+      // A commit that has a key twice has it at two epochs, and the older one cannot fit.
+      offered.get(0).refused();
+      return;
+    }
+    List<Part> parts = new ArrayList<>();
     List<Archived> receipts = new ArrayList<>();
-    for (int n = 1; n <= batch.size(); n++) {
-      List<Commit.Write> writes = batch.get(n - 1).commit.writes();
-      for (Commit.Write write : writes) {
+    for (int n = 0; n < batch.size(); n++) {
+      Commit commit = batch.get(n).commit;
+      for (Commit.Write write : commit.writes()) {
         byte[] key = Schema.keyBytes(write.key());
-        steps.add(new Step(n, key, write, writes.size() == 1));
-        if (writes.size() > 1) {
-          lateWrites.add(new Step(n, key, write, true));
-        }
+        parts.add(new Part(n, commit, key, write));
         for (Receipt receipt : write.archive()) {
           receipts.add(new Archived(n, key, receipt));
         }
       }
     }
-    // If a commit has a key twice, the newer epoch's claim must come before the older one's check.
-    steps.sort(
-        Comparator.comparing((Step step) -> step.write.key())
-            .thenComparingLong(step -> -step.write.epoch()));
-    steps.addAll(lateWrites);
-    List<Step> erasures =
-        steps.stream().filter(step -> step.writes && step.write.erases()).toList();
+    parts.sort(Comparator.comparing(part -> part.write.key()));
     RowAges.Moment sent = ages.now();
-    String outcomes =
-        session.call(
-            String.class,
-            "commit_2",
-            Columns.numbers(batch, pending -> pending.commit.member()),
-            Columns.numbers(batch, pending -> pending.commit.sequence()),
-            Columns.numbers(batch, pending -> pending.commit.showOldMillis()),
-            Columns.numbers(steps, Step::commit),
-            Columns.bytes(steps, Step::key),
-            Columns.numbers(steps, step -> step.write.epoch()),
-            Columns.numbers(steps, step -> step.write.row().version()),
-            Columns.numbers(steps, step -> step.write.row().newestRequestMillis()),
-            Columns.bytes(steps, step -> step.writes ? step.write.row().ledger() : null),
-            Columns.bytes(steps, step -> step.writes ? step.write.row().value() : null),
-            Columns.numbers(steps, step -> step.write.margins().head()),
-            Columns.numbers(steps, step -> step.write.margins().tail()),
-            Columns.flags(steps, step -> step.write.claims()),
-            Columns.numbers(receipts, Archived::commit),
-            Columns.bytes(receipts, Archived::key),
-            Columns.numbers(receipts, archived -> archived.receipt.id().issuedAtMillis()),
-            Columns.bytes(receipts, archived -> Schema.requestBytes(archived.receipt.id())),
-            Columns.bytes(receipts, Archived::encoded),
-            Columns.numbers(erasures, Step::commit),
-            Columns.bytes(erasures, Step::key));
-    ages.saw(outcomes.substring(batch.size()), sent);
-    for (int i = 0; i < batch.size(); i++) {
-      Pending pending = batch.get(i);
-      pending.answer(pending.caller, outcomes.charAt(i) != 'F');
+    String[] answer = call(session, parts, receipts).split(";", -1);
+    ages.saw(answer[2], sent);
+    BitSet rejected = numbers(answer[0]);
+    rejected.andNot(numbers(answer[1]));
+    for (int n = 0; n < batch.size(); n++) {
+      Pending pending = batch.get(n);
+      pending.answer(pending.caller, !rejected.get(n));
     }
   }
 
-  /** A row that one commit has checked must not change before that commit writes it. */
+  private static String call(Session session, List<Part> parts, List<Archived> receipts)
+      throws SQLException {
+    return session.call(
+        String.class,
+        "commit_2",
+        Columns.numbers(parts, Part::number),
+        Columns.numbers(parts, part -> part.commit.member()),
+        Columns.numbers(parts, part -> part.commit.sequence()),
+        Columns.numbers(parts, part -> part.commit.showOldMillis()),
+        Columns.bytes(parts, Part::key),
+        Columns.numbers(parts, part -> part.write.epoch()),
+        Columns.numbers(parts, part -> part.write.row().version()),
+        Columns.numbers(parts, part -> part.write.row().newestRequestMillis()),
+        Columns.bytes(parts, part -> part.write.row().ledger()),
+        Columns.bytes(parts, part -> part.write.row().value()),
+        Columns.numbers(parts, part -> part.write.margins().head()),
+        Columns.numbers(parts, part -> part.write.margins().tail()),
+        Columns.flags(parts, part -> part.write.claims()),
+        Columns.flags(parts, part -> part.write.erases()),
+        Columns.numbers(receipts, Archived::commit),
+        Columns.bytes(receipts, Archived::key),
+        Columns.numbers(receipts, archived -> archived.receipt.id().issuedAtMillis()),
+        Columns.bytes(receipts, archived -> Schema.requestBytes(archived.receipt.id())),
+        Columns.bytes(receipts, Archived::encoded));
+  }
+
+  private static BitSet numbers(String list) {
+    BitSet numbers = new BitSet();
+    if (!list.isEmpty()) {
+      Stream.of(list.split(",")).mapToInt(Integer::parseInt).forEach(numbers::set);
+    }
+    return numbers;
+  }
+
+  /**
+   * Ends the batch before the first commit that repeats a key, since all rows are checked first.
+   */
   private static List<Pending> withDistinctKeys(List<Pending> offered) {
     Set<Key> keys = new HashSet<>();
     for (int i = 0; i < offered.size(); i++) {
       for (Commit.Write write : offered.get(i).commit.writes()) {
-        if (!keys.add(write.key()) && i > 0) {
+        if (!keys.add(write.key())) {
           return offered.subList(0, i);
         }
       }
@@ -92,8 +104,8 @@ final class Commits implements Lane.Work<Commits.Pending> {
     return offered;
   }
 
-  /** Locks and checks a row, and perhaps writes it. Commits are numbered from 1, as in SQL. */
-  private record Step(int commit, byte[] key, Commit.Write write, boolean writes) {}
+  /** A write, with its commit and that commit's number in the batch. */
+  private record Part(int number, Commit commit, byte[] key, Commit.Write write) {}
 
   private record Archived(int commit, byte[] key, Receipt receipt) {
     byte[] encoded() {

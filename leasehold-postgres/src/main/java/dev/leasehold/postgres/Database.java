@@ -12,12 +12,14 @@ final class Database {
   /** The settings that the operator has declared safe to have off, with commas between them. */
   final String durableWithout;
 
+  final boolean preparesStatements;
   final Progress progress = new Progress();
   final RowAges ages = new RowAges(System::nanoTime);
 
   private volatile @Nullable UUID lineage;
 
-  Database(Connector connector, String durableWithout) {
+  Database(Connector connector, String durableWithout, boolean preparesStatements) {
+    this.preparesStatements = preparesStatements;
     this.connector = connector;
     this.durableWithout = durableWithout;
   }

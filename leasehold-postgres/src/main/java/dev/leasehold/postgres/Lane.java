@@ -48,9 +48,9 @@ final class Lane<R extends Request> {
 
   /** What a lane carries. */
   enum Kind {
-    COMMITS(true, 1000),
+    COMMITS(true, 1500),
     QUICK_READS(true, 400),
-    LOADS(false, 1000),
+    LOADS(false, 3000),
     CHORES(false, 0);
 
     /** Whether a connection is kept free for it, whatever waits in the lanes that are not. */

@@ -11,7 +11,9 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +67,13 @@ final class Loads implements Lane.Work<Loads.Ask> {
 
   @Override
   public void send(Session session, List<Ask> offered) throws SQLException {
-    List<Ask> batch = offered.stream().sorted(Comparator.comparing(ask -> ask.key)).toList();
+    // Every row is read before any is claimed, so a second claim of a key waits for the next batch.
+    Set<Key> claimed = new HashSet<>();
+    List<Ask> batch =
+        offered.stream()
+            .filter(ask -> !ask.isClaim || claimed.add(ask.key))
+            .sorted(Comparator.comparing(ask -> ask.key))
+            .toList();
     RowAges.Old old = ages.old();
     RowAges.Moment sent = ages.now();
     ByteBuf in =

@@ -41,8 +41,11 @@ public final class PostgresStore implements Store.Provider {
   private final Database.Connector connector;
   private final String durableWithout;
   private final int connections;
+  private final boolean prepares;
 
-  private PostgresStore(Database.Connector connector, String durableWithout, int connections) {
+  private PostgresStore(
+      Database.Connector connector, String durableWithout, int connections, boolean prepares) {
+    this.prepares = prepares;
     this.connector = connector;
     this.durableWithout = durableWithout;
     this.connections = connections;
@@ -67,12 +70,12 @@ public final class PostgresStore implements Store.Provider {
     if (password != null) {
       settings.setProperty("password", password);
     }
-    return new PostgresStore(() -> new Driver().connect(parsed.place, settings), "", 2);
+    return new PostgresStore(() -> new Driver().connect(parsed.place, settings), "", 2, false);
   }
 
   /** Takes connections from a source, and keeps them until they fail or the member closes. */
   public static PostgresStore from(DataSource source) {
-    return new PostgresStore(source::getConnection, "", 2);
+    return new PostgresStore(source::getConnection, "", 2, false);
   }
 
   /**
@@ -90,7 +93,7 @@ public final class PostgresStore implements Store.Provider {
       throw new IllegalArgumentException(
           "durable-without can name only " + String.join(" and ", DECLARABLE) + ", not " + names);
     }
-    return new PostgresStore(connector, String.join(",", names), connections);
+    return new PostgresStore(connector, String.join(",", names), connections, prepares);
   }
 
   /** Returns a store that holds up to this many connections. The default is 2, and 1 is enough. */
@@ -99,7 +102,16 @@ public final class PostgresStore implements Store.Provider {
       throw new IllegalArgumentException(
           "connections must be from 1 to " + MOST_CONNECTIONS + ", not " + most);
     }
-    return new PostgresStore(connector, durableWithout, most);
+    return new PostgresStore(connector, durableWithout, most, prepares);
+  }
+
+  /**
+   * Returns a store that lets the driver prepare statements, as gateways do. That saves the
+   * database about a third of each read. It is off by default because PgBouncer before 1.21 cannot
+   * pass them on; turn it on where no such pooler is in the way. See journal/gateways.md.
+   */
+  public PostgresStore preparingStatements() {
+    return new PostgresStore(connector, durableWithout, connections, true);
   }
 
   /** Opens the store outside any cluster, so with no check against what a cluster remembers. */
@@ -116,7 +128,7 @@ public final class PostgresStore implements Store.Provider {
    */
   @Override
   public Store open(String clusterId, Duration retention, Executor engine, ClusterMemory memory) {
-    Database database = new Database(connector, durableWithout);
+    Database database = new Database(connector, durableWithout, prepares);
     List<Session> sessions =
         Stream.generate(() -> new Session(database)).limit(connections).toList();
     // The store goes on with this connection, which may be the only one that it can have.

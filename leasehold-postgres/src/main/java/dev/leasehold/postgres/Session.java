@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One connection, made when it is needed and used by one thread. It leaves no state in the server
- * between statements, as a pooler in transaction mode requires.
+ * One connection, made when it is needed and used by one thread. Unless it may prepare statements,
+ * it leaves no state in the server between them, as a pooler in transaction mode requires.
  */
 final class Session implements AutoCloseable {
   /** How long the server may be silent before it counts as gone. */
@@ -61,6 +61,7 @@ final class Session implements AutoCloseable {
   /** A firewall may drop an idle connection without a word, so such a one is tried before use. */
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final int CALLS_KEPT = 32;
   private static final int PROBE_MILLIS = 500;
 
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
@@ -73,6 +74,7 @@ final class Session implements AutoCloseable {
   private volatile @Nullable Connection connection;
   private long calls;
   private long answeredCall;
+  private long oldestKeptCall = 1;
   private long answeredNanos = System.nanoTime();
   private long usedNanos;
 
@@ -84,7 +86,9 @@ final class Session implements AutoCloseable {
   <T> T call(Class<T> answer, String procedure, @Nullable Object... arguments) throws SQLException {
     long number = ++calls;
     List<Progress.Answered> known = database.progress.answered();
-    LongStream.Builder numbers = LongStream.builder().add(lane).add(number).add(answeredCall);
+    boolean tidies = number - oldestKeptCall >= CALLS_KEPT;
+    LongStream.Builder numbers =
+        LongStream.builder().add(lane).add(number).add(tidies ? oldestKeptCall : 0);
     known.forEach(each -> numbers.add(each.lane()).add(each.call()));
     long[] ticket = numbers.build().toArray();
     UUID lineage = database.lineage();
@@ -98,6 +102,7 @@ final class Session implements AutoCloseable {
               "CALL leasehold." + procedure + "(" + "?, ".repeat(all.length) + "NULL)",
               all);
       answeredCall = number;
+      oldestKeptCall = tidies ? number : oldestKeptCall;
       answeredNanos = System.nanoTime();
       database.progress.advance(known, lastAnswered());
       return result;
@@ -154,11 +159,13 @@ final class Session implements AutoCloseable {
     return bytes;
   }
 
-  private static Object run(Connection open, String sql, @Nullable Object[] arguments)
+  private Object run(Connection open, String sql, @Nullable Object[] arguments)
       throws SQLException {
     try (PreparedStatement statement = open.prepareStatement(sql)) {
       // A named statement would be lost when a pooler changes the server connection.
-      statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+      if (!database.preparesStatements) {
+        statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+      }
       for (int i = 0; i < arguments.length; i++) {
         statement.setObject(i + 1, arguments[i]);
       }

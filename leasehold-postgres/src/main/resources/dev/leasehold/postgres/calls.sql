@@ -4,7 +4,7 @@
 -- lock is held while the server waits for its caller, however slowly that sends or reads. Names end
 -- in the format's number where processes of format 1 may still be calling a procedure of their own.
 
--- The newest call on each connection. A call adds a row and deletes the one before, because a row
+-- The newest calls on each connection. A call adds a row, and now and then deletes those before it, because a row
 -- that was updated instead would get slower to find for as long as any snapshot stayed open.
 CREATE TABLE leasehold.calls (
   lane      bigint,
@@ -24,10 +24,12 @@ CREATE FUNCTION leasehold.server() RETURNS text LANGUAGE sql STABLE
 AS $$ SELECT extract(epoch FROM pg_postmaster_start_time())::text || '/'
   || 'leasehold.store'::regclass::oid::text || '/' || hashtext(current_database())::text $$;
 
--- Names the transactions that have ended. It must be taken before the caller's own has an id, so
--- that no id in it can be given out again after a crash.
-CREATE FUNCTION leasehold.snapshot() RETURNS text LANGUAGE sql STABLE
-AS $$ SELECT leasehold.server() || ' ' || pg_current_snapshot()::text $$;
+-- Whether a row's writer had ended by a snapshot. A row has only the low 32 bits of that id, which is
+-- taken to be the last such below next_id. So a very old row may seem new, but no new one old.
+CREATE FUNCTION leasehold.is_in(snapshot pg_snapshot, writer xid, next_id bigint) RETURNS boolean
+LANGUAGE sql STABLE
+AS $$ SELECT pg_visible_in_snapshot(
+  greatest(0, next_id - ((next_id - writer::text::bigint) & 4294967295))::text::xid8, snapshot) $$;
 
 CREATE FUNCTION leasehold.horizon(stored bigint, caller_now_millis bigint, retention_millis bigint)
 RETURNS bigint LANGUAGE sql STABLE
@@ -82,13 +84,18 @@ END $$;
 
 -- Starts every transaction. A setting can change at any time, so each one checks them.
 --
--- A ticket is the call's lane, its number, the number of that lane's last answered call, and then
--- the pairs that the database must not lack. "declared" names the settings that may be off.
+-- A ticket is the call's lane, its number, the number from which its lane's older calls are to be
+-- deleted or else 0, and then the pairs that the database must not lack. "declared" names the settings
+-- that may be off.
+--
+-- It returns the server and a snapshot, which names the transactions that have ended. That is taken
+-- before this one has an id, so no id in it can be given out again after a crash.
 CREATE FUNCTION leasehold.enter_2(ticket bigint[], known_lineage uuid, declared text)
-RETURNS void LANGUAGE plpgsql
+RETURNS text LANGUAGE plpgsql
 AS $$
 DECLARE
-  store leasehold.store;
+  server text := leasehold.server();
+  store record;
   ignored text;
   lost constant text := 'The database has lost acknowledged writes, as when an asynchronous '
     'standby is promoted. Bring back the copy that has them, or accept the loss: stop every '
@@ -123,9 +130,12 @@ BEGIN
     || set_config('lock_timeout', '2s', true)
     -- A server process that waits for its standby does not notice that its caller has hung up.
     -- Resends queue behind it here, so that they do not leave one more such process each.
-    || pg_advisory_xact_lock(ticket[1])::text
-    || leasehold.await_predecessor()::text;
-  SELECT * INTO store FROM leasehold.store WHERE only_row;
+    || pg_advisory_xact_lock(ticket[1])::text;
+  SELECT s.lineage, s.halted, l.name, pg_current_snapshot()::text AS snapshot INTO store
+    FROM leasehold.store s, leasehold.last_server l WHERE s.only_row AND l.only_row;
+  IF store.name <> server THEN
+    PERFORM leasehold.await_predecessor();
+  END IF;
   IF known_lineage <> store.lineage THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE =
       'The database has been restored or replaced since this process started. Restart it.';
@@ -137,8 +147,11 @@ BEGIN
   -- A commit that was cancelled, or cut short by a restart, is visible before the standby has it.
   -- This row makes even a transaction that only reads write to the log behind all that it saw, and
   -- wait for the standby.
-  DELETE FROM leasehold.calls WHERE lane = ticket[1] AND call >= ticket[3] AND call < ticket[2];
   INSERT INTO leasehold.calls (lane, call) VALUES (ticket[1], ticket[2]) ON CONFLICT DO NOTHING;
+  IF ticket[3] > 0 THEN
+    DELETE FROM leasehold.calls WHERE lane = ticket[1] AND call >= ticket[3] AND call < ticket[2];
+  END IF;
+  RETURN server || ' ' || store.snapshot;
 END $$;
 
 CREATE OR REPLACE PROCEDURE leasehold.halt(known_lineage uuid, INOUT answer boolean)
@@ -163,8 +176,7 @@ DECLARE
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  seen := leasehold.snapshot();
-  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  seen := leasehold.enter_2(ticket, known_lineage, declared);
   SELECT concat_ws(' ', lineage, leasehold.now_millis(), horizon_millis,
                    (NOT leasehold.lacks(remembered))::text, seen)
     INTO answer FROM leasehold.store WHERE only_row;

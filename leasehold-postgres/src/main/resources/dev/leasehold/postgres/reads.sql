@@ -13,8 +13,7 @@ SET plan_cache_mode = force_generic_plan SET jit = off
 AS $$
 DECLARE
   earlier pg_snapshot := split_part(old_snapshot, ' ', 2);
-  -- A row's xmin has only the low 32 bits of its id. One from long ago may so seem new.
-  next_id bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint;
+  next_id bigint := pg_snapshot_xmax(pg_current_snapshot())::text;
 BEGIN
   IF split_part(old_snapshot, ' ', 1) <> leasehold.server() THEN
     RETURN '';
@@ -24,8 +23,7 @@ BEGIN
       SELECT string_agg(coalesce((
           SELECT CASE
             WHEN octet_length(ledger) + coalesce(octet_length(value), 0) <= max_row_bytes
-              AND pg_visible_in_snapshot(
-                greatest(0, next_id - ((next_id - xmin::text::bigint) & 4294967295))::text::xid8, earlier)
+              AND leasehold.is_in(earlier, xmin, next_id)
             THEN '\x01'::bytea || int4send(show_old_millis) || int8send(version)
               || int8send(newest_request_millis) || int4send(octet_length(ledger)) || ledger
               || coalesce(int4send(octet_length(value)) || value, int4send(-1))

@@ -40,6 +40,7 @@ final class DatabaseOptions {
     }
     return PostgresStore.at(chosen, null, System.getenv("LEASEHOLD_POSTGRES_PASSWORD"))
         .durableWithout(durableWithout.toArray(String[]::new))
+        .preparingStatements()
         .connections(Math.min(GATEWAY_CONNECTIONS, CLUSTER_CONNECTIONS / gateways));
   }
 }

@@ -66,7 +66,7 @@ class ConnectionTest {
         server.createStatement().execute("update leasehold.store set lineage = '" + lineage + "'");
       }
       Connection pool = pool(new ArrayDeque<>(List.of(primary, deposed, primary)));
-      Database database = new Database(() -> pool, "");
+      Database database = new Database(() -> pool, "", false);
       database.serve(lineage);
       Session session = new Session(database);
       Upkeep.purge(session, TestServer.RETENTION, 0);

@@ -34,7 +34,7 @@ class GatewayTest {
   @BeforeEach
   void start() throws Exception {
     servers = new TestGateways(folder, TestServer.RETENTION);
-    store = PostgresStore.at(SERVER.postgres.url());
+    store = PostgresStore.at(SERVER.postgres.url()).preparingStatements();
   }
 
   @AfterEach

@@ -84,7 +84,7 @@ final class TestServer
 
   /** Returns a session of its own, outside any store. */
   Session session() {
-    return new Session(new Database(() -> DriverManager.getConnection(postgres.url()), ""));
+    return new Session(new Database(() -> DriverManager.getConnection(postgres.url()), "", false));
   }
 
   /** Runs a statement as an operator, and returns the first column of its rows. */

@@ -29,6 +29,9 @@ public final class TunedPostgres {
     List<String> settings = new ArrayList<>(SETTINGS);
     settings.add("max_connections = " + (connections + SPARE_CONNECTIONS));
     settings.addAll(List.of(moreSettings));
+    // Such as checkpoint_timeout=60s, so that a short run has checkpoints in it.
+    settings.addAll(
+        List.of(System.getenv().getOrDefault("LEASEHOLD_POSTGRES_SETTINGS", "").split(";", -1)));
     return LocalPostgres.start(
         processes.data(),
         servers,
