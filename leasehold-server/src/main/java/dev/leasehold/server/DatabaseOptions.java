@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** How a gateway reaches PostgreSQL. It is not in the cluster file, which holds no secret. */
-final class DatabaseOptions {
+/** How a gateway, or a command that joins a cluster without any, reaches PostgreSQL. It is not in the cluster file, which holds no secret. */
+public final class DatabaseOptions {
   private static final int CLUSTER_CONNECTIONS = 32;
   private static final int GATEWAY_CONNECTIONS = 8;
 
@@ -16,7 +16,7 @@ final class DatabaseOptions {
       names = "--postgres",
       paramLabel = "URL",
       description =
-          "A gateway's JDBC URL. Default: LEASEHOLD_POSTGRES_URL. Give the password in"
+          "PostgreSQL's JDBC URL. Default: LEASEHOLD_POSTGRES_URL. Give the password in"
               + " LEASEHOLD_POSTGRES_PASSWORD, since other users can see a command line.")
   @Nullable String url;
 
@@ -31,12 +31,12 @@ final class DatabaseOptions {
     return url != null || !durableWithout.isEmpty();
   }
 
-  /** Returns the store of one among so many gateways. */
-  Store.Provider store(int gateways) {
+  /** Returns the store of one among so many gateways. A command counts as one. */
+  public Store.Provider store(int gateways) {
     String chosen = url != null ? url : System.getenv("LEASEHOLD_POSTGRES_URL");
     if (chosen == null || chosen.isBlank()) {
       throw new IllegalArgumentException(
-          "A gateway needs its database: set LEASEHOLD_POSTGRES_URL, or give --postgres URL");
+          "This needs the cluster's database: set LEASEHOLD_POSTGRES_URL, or give --postgres URL");
     }
     return PostgresStore.at(chosen, null, System.getenv("LEASEHOLD_POSTGRES_PASSWORD"))
         .durableWithout(durableWithout.toArray(String[]::new))

@@ -1,5 +1,7 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.server.DatabaseOptions;
+import picocli.CommandLine.Mixin;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
@@ -37,7 +39,9 @@ abstract class MemberCommand extends InspectCommand {
           "Where members reach this command. Default: a free port of the address that reaches the coordinator.")
   @Nullable String listen;
 
-  /** What a command does once its arguments are known to be good. */
+  @Mixin DatabaseOptions database = new DatabaseOptions();
+
+/** What a command does once its arguments are known to be good. */
   interface Work {
     Report run(Table<byte[]> table) throws IOException, InterruptedException;
   }
@@ -64,8 +68,10 @@ abstract class MemberCommand extends InspectCommand {
     if (listen != null || cluster.protection().mode() != Protection.Mode.LOOPBACK) {
       builder.listen(listen != null ? listen : ownAddress(cluster).toString());
     }
-    try {
-      return builder.start();
+    if (cluster.shards().isEmpty() && cluster.gateways().isEmpty()) {
+ builder.store(database.store(1));
+}
+try { return builder.start();
     } catch (IllegalStateException e) {
       throw new IOException(e.getMessage(), e);
     }
