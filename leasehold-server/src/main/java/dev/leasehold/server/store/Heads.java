@@ -29,6 +29,9 @@ final class Heads {
   private long generationNanos;
   private boolean warming;
 
+/** Whether every key that has a record is in memory, so that storage need not be asked for others. */
+private boolean complete;
+
   Heads(Storage storage, Env env, long generationBytes) {
     this.storage = storage;
     this.env = env;
@@ -46,8 +49,8 @@ final class Heads {
       return decode(claimKey, cached);
     }
     cached = cached == null ? old.get(claimKey) : cached;
-    Head head =
-        cached != null && cached.length != UNKNOWN.length
+if (cached == null && complete) { return null; }
+Head head = cached != null && cached.length != UNKNOWN.length
             ? decode(claimKey, cached)
             : load(claimKey);
     if (head != null) {
@@ -60,12 +63,11 @@ final class Heads {
   void addRecordsOf(byte[] claimKey, List<byte[]> records) {
     byte[] cached = young.get(claimKey);
     cached = cached == null ? old.get(claimKey) : cached;
-    if (cached == null || cached.length == UNKNOWN.length) {
+    if (cached == null ? !complete : cached.length == UNKNOWN.length) {
       records.addAll(List.of(claimKey, Records.rowKey(claimKey), Records.patchKey(claimKey)));
       return;
     }
-    Head head = decode(claimKey, cached);
-    if (head != null && head.landedNanos() != Head.NEVER) {
+    Head head = cached == null ? null : decode(claimKey, cached); if (head != null && head.landedNanos() != Head.NEVER) {
       records.add(Records.rowKey(claimKey));
       if (head.patched()) {
         records.add(Records.patchKey(claimKey));
@@ -93,7 +95,8 @@ final class Heads {
 
   private void keep(byte[] claimKey, byte[] fields) {
     if (young.bytes() > generationBytes) {
-      old = young;
+      complete &= old.isEmpty();
+old = young;
       young = old.successor();
       warming = false;
       // What is dropped was last written before the generation that has just ended.
@@ -142,7 +145,13 @@ final class Heads {
     warmFrom(Records.KEYS);
   }
 
-  void stopWarming() {
+  /** Hears that the storage holds no key. */
+void startEmpty() { complete = true; }
+
+/** Hears that records are being loaded that do not pass through here. */
+void bypassed() { complete = false; warming = false; }
+
+void stopWarming() {
     warming = false;
   }
 
@@ -164,9 +173,7 @@ final class Heads {
         var unused = get(key);
       }
     }
-    if (warming && !page.isEmpty()) {
-      warmFrom(page.get(page.size() - 1).nextKey());
-    }
+    if (warming && page.isEmpty()) { complete = true; } else if (warming) { warmFrom(page.get(page.size() - 1).nextKey()); }
   }
 
   private static byte @Nullable [] valueIf(Entry entry, byte[] key) {

@@ -21,7 +21,8 @@ final class RecordTable {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final int OFFSET_BITS = 22;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
-  private static final int MOST_SLABS = 1 << (Integer.SIZE - OFFSET_BITS);
+  private static final long PLACE_MASK = 0xFFFF_FFFFL;
+private static final int MOST_SLABS = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int FIRST_SLAB_BYTES = 1024;
 
   /** Leaves room for an array's header, so that a slab fills whole regions of the heap. */
@@ -92,29 +93,29 @@ final class RecordTable {
    * table must not change while they are read.
    */
   Stream<Entry> entries() {
-    long[] order =
-        IntStream.range(0, slots.length).filter(i -> slots[i] != 0).asLongStream().toArray();
+    // In the order of their places, so that keys which begin alike are read from memory in sequence.
+long[] order = Arrays.stream(slots).filter(slot -> slot != 0).map(slot -> slot & PLACE_MASK).sorted().toArray();
     sort(order, 0, order.length, 0);
     return Arrays.stream(order)
-        .map(item -> slots[(int) item])
+        
         .mapToObj(slot -> new Entry(key(slot), value(slot)));
   }
 
   /**
-   * Sorts slots' indexes, whose keys agree up to {@code depth}, by putting the next four bytes of
+   * Sorts records' places, whose keys agree up to {@code depth}, by putting the next four bytes of
    * each key in the high half of its item. So it makes no object, and reads each key seldom.
    */
   private void sort(long[] order, int from, int to, int depth) {
     boolean longer = false;
     for (int i = from; i < to; i++) {
-      long slot = slots[(int) order[i]];
+      long slot = order[i];
       int length = field(slot, KEY_LENGTH);
       int digits = 0;
       for (int at = depth; at < depth + Integer.BYTES; at++) {
         digits =
             digits << Byte.SIZE | (at < length ? slab(slot)[offset(slot) + KEY + at] & 0xFF : 0);
       }
-      order[i] = (long) (digits ^ Integer.MIN_VALUE) << Integer.SIZE | (int) order[i];
+      order[i] = (long) (digits ^ Integer.MIN_VALUE) << Integer.SIZE | (slot & PLACE_MASK);
       longer |= length > depth + Integer.BYTES;
     }
     Arrays.sort(order, from, to);

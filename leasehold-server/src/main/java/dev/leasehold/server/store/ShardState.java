@@ -235,7 +235,8 @@ final class ShardState {
       // The check carries the time. A horizon past that would drop every receipt that is loaded.
       return summary.horizonMillis < load.horizonMillis() ? Outcome.ACCEPTED : Outcome.REFUSED;
     }
-    summary.backup = load.backup();
+    heads.bypassed();
+summary.backup = load.backup();
     summary.loading = !last;
     summary.versionFloor = Math.max(summary.versionFloor, load.versionFloor());
     advance(0, load.horizonMillis());

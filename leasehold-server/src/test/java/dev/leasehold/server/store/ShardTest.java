@@ -371,4 +371,25 @@ class ShardTest {
     assertThat(higher.join().row()).isNotNull();
     assertThat(fenced.join()).extracting("row", "epoch").containsExactly(null, 3L);
   }
+
+
+  @Test
+  void aKeyIsTakenForAbsentUnreadOnlyWhileEveryHeadIsInMemory() {
+    Storage storage = new MemoryStorage();
+    ShardState state = new ShardState(storage, cluster.env(), Audit.NONE, 4096);
+    state.heads.startEmpty();
+    List<Key> keys = IntStream.range(0, 1000).mapToObj(i -> new Key("t", "k" + i)).toList();
+    for (Key each : keys) {
+      state.apply(1, new ClaimKey(each, 1));
+    }
+    assertThat(keys).allMatch(each -> state.rows.head(each) != null);
+
+    for (int bytes : new int[] {4096, 1 << 20}) {
+      ShardState restored = new ShardState(storage, cluster.env(), Audit.NONE, bytes);
+      restored.heads.startWarming();
+      assertThat(restored.rows.head(keys.get(999))).isNotNull();
+      cluster.settle();
+      assertThat(keys).allMatch(each -> restored.rows.head(each) != null);
+    }
+  }
 }
