@@ -7,7 +7,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** How a gateway, or a command that joins a cluster without any, reaches PostgreSQL. It is not in the cluster file, which holds no secret. */
+/**
+ * How a gateway, or a command that joins a cluster without any, reaches PostgreSQL. It is not in
+ * the cluster file, which holds no secret.
+ */
 public final class DatabaseOptions {
   private static final int CLUSTER_CONNECTIONS = 32;
   private static final int GATEWAY_CONNECTIONS = 8;

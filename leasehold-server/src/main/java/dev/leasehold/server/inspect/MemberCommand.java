@@ -1,7 +1,5 @@
 package dev.leasehold.server.inspect;
 
-import dev.leasehold.server.DatabaseOptions;
-import picocli.CommandLine.Mixin;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
@@ -10,6 +8,7 @@ import dev.leasehold.Limits;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.DatabaseOptions;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Protection;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -29,6 +29,11 @@ import picocli.CommandLine.Option;
 abstract class MemberCommand extends InspectCommand {
   /** Outlasts a dead owner's lease. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * The keys that a command takes are of no use to it afterwards, and are better given up early.
+   */
+  private static final long MOST_MEMORY_BYTES = 64 << 20;
 
   private static final int PAGE_TRIES = 3;
 
@@ -41,21 +46,22 @@ abstract class MemberCommand extends InspectCommand {
 
   @Mixin DatabaseOptions database = new DatabaseOptions();
 
-/** What a command does once its arguments are known to be good. */
+  /** What a command does once its arguments are known to be good. */
   interface Work {
     Report run(Table<byte[]> table) throws IOException, InterruptedException;
   }
 
   final Report withTable(Inquiry inquiry, String table, Work work)
       throws IOException, InterruptedException {
-    try (Leasehold member = join(inquiry.cluster)) {
+    try (Leasehold member = join(inquiry.cluster, 1)) {
       return work.run(member.table(table, Codecs.bytes()));
     } catch (LeaseholdException | UnsupportedOperationException e) {
       throw new IOException(e.getMessage(), e);
     }
   }
 
-  private Leasehold join(ClusterFile cluster) throws IOException {
+  /** Starts one of so many members in this process. */
+  final Leasehold join(ClusterFile cluster, int members) throws IOException {
     LeaseholdBuilder builder =
         Leasehold.builder()
             .coordinators(
@@ -63,15 +69,18 @@ abstract class MemberCommand extends InspectCommand {
                     .map(Address::toString)
                     .collect(Collectors.joining(",")))
             .security(cluster.protection().load())
+            .maxMemoryBytes(
+                Math.min(MOST_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 3 / members))
             .startTimeout(TIMEOUT)
             .timeout(TIMEOUT);
     if (listen != null || cluster.protection().mode() != Protection.Mode.LOOPBACK) {
       builder.listen(listen != null ? listen : ownAddress(cluster).toString());
     }
     if (cluster.shards().isEmpty() && cluster.gateways().isEmpty()) {
- builder.store(database.store(1));
-}
-try { return builder.start();
+      builder.store(database.store(1));
+    }
+    try {
+      return builder.start();
     } catch (IllegalStateException e) {
       throw new IOException(e.getMessage(), e);
     }

@@ -29,8 +29,10 @@ final class Heads {
   private long generationNanos;
   private boolean warming;
 
-/** Whether every key that has a record is in memory, so that storage need not be asked for others. */
-private boolean complete;
+  /**
+   * Whether every key that has a record is in memory, so that storage need not be asked for others.
+   */
+  private boolean complete;
 
   Heads(Storage storage, Env env, long generationBytes) {
     this.storage = storage;
@@ -49,8 +51,11 @@ private boolean complete;
       return decode(claimKey, cached);
     }
     cached = cached == null ? old.get(claimKey) : cached;
-if (cached == null && complete) { return null; }
-Head head = cached != null && cached.length != UNKNOWN.length
+    if (cached == null && complete) {
+      return null;
+    }
+    Head head =
+        cached != null && cached.length != UNKNOWN.length
             ? decode(claimKey, cached)
             : load(claimKey);
     if (head != null) {
@@ -67,7 +72,8 @@ Head head = cached != null && cached.length != UNKNOWN.length
       records.addAll(List.of(claimKey, Records.rowKey(claimKey), Records.patchKey(claimKey)));
       return;
     }
-    Head head = cached == null ? null : decode(claimKey, cached); if (head != null && head.landedNanos() != Head.NEVER) {
+    Head head = cached == null ? null : decode(claimKey, cached);
+    if (head != null && head.landedNanos() != Head.NEVER) {
       records.add(Records.rowKey(claimKey));
       if (head.patched()) {
         records.add(Records.patchKey(claimKey));
@@ -96,7 +102,7 @@ Head head = cached != null && cached.length != UNKNOWN.length
   private void keep(byte[] claimKey, byte[] fields) {
     if (young.bytes() > generationBytes) {
       complete &= old.isEmpty();
-old = young;
+      old = young;
       young = old.successor();
       warming = false;
       // What is dropped was last written before the generation that has just ended.
@@ -146,12 +152,17 @@ old = young;
   }
 
   /** Hears that the storage holds no key. */
-void startEmpty() { complete = true; }
+  void startEmpty() {
+    complete = true;
+  }
 
-/** Hears that records are being loaded that do not pass through here. */
-void bypassed() { complete = false; warming = false; }
+  /** Hears that records are being loaded that do not pass through here. */
+  void bypassed() {
+    complete = false;
+    warming = false;
+  }
 
-void stopWarming() {
+  void stopWarming() {
     warming = false;
   }
 
@@ -173,7 +184,11 @@ void stopWarming() {
         var unused = get(key);
       }
     }
-    if (warming && page.isEmpty()) { complete = true; } else if (warming) { warmFrom(page.get(page.size() - 1).nextKey()); }
+    if (warming && page.isEmpty()) {
+      complete = true;
+    } else if (warming) {
+      warmFrom(page.get(page.size() - 1).nextKey());
+    }
   }
 
   private static byte @Nullable [] valueIf(Entry entry, byte[] key) {

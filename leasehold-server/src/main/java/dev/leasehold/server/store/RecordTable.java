@@ -7,7 +7,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,7 @@ final class RecordTable {
   private static final int OFFSET_BITS = 22;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final long PLACE_MASK = 0xFFFF_FFFFL;
-private static final int MOST_SLABS = 1 << (Integer.SIZE - OFFSET_BITS);
+  private static final int MOST_SLABS = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int FIRST_SLAB_BYTES = 1024;
 
   /** Leaves room for an array's header, so that a slab fills whole regions of the heap. */
@@ -93,12 +92,16 @@ private static final int MOST_SLABS = 1 << (Integer.SIZE - OFFSET_BITS);
    * table must not change while they are read.
    */
   Stream<Entry> entries() {
-    // In the order of their places, so that keys which begin alike are read from memory in sequence.
-long[] order = Arrays.stream(slots).filter(slot -> slot != 0).map(slot -> slot & PLACE_MASK).sorted().toArray();
+    // In the order of their places, so that keys which begin alike are read from memory in
+    // sequence.
+    long[] order =
+        Arrays.stream(slots)
+            .filter(slot -> slot != 0)
+            .map(slot -> slot & PLACE_MASK)
+            .sorted()
+            .toArray();
     sort(order, 0, order.length, 0);
-    return Arrays.stream(order)
-        
-        .mapToObj(slot -> new Entry(key(slot), value(slot)));
+    return Arrays.stream(order).mapToObj(slot -> new Entry(key(slot), value(slot)));
   }
 
   /**

@@ -83,7 +83,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     this.storage = storage;
     this.audit = audit;
     this.state = new ShardState(storage, founding, env, audit, TABLE_BYTES);
-state.heads.startEmpty();
+    state.heads.startEmpty();
   }
 
   @Override

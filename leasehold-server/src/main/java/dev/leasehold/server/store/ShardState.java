@@ -236,7 +236,7 @@ final class ShardState {
       return summary.horizonMillis < load.horizonMillis() ? Outcome.ACCEPTED : Outcome.REFUSED;
     }
     heads.bypassed();
-summary.backup = load.backup();
+    summary.backup = load.backup();
     summary.loading = !last;
     summary.versionFloor = Math.max(summary.versionFloor, load.versionFloor());
     advance(0, load.horizonMillis());

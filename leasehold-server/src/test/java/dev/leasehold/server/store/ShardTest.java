@@ -372,7 +372,6 @@ class ShardTest {
     assertThat(fenced.join()).extracting("row", "epoch").containsExactly(null, 3L);
   }
 
-
   @Test
   void aKeyIsTakenForAbsentUnreadOnlyWhileEveryHeadIsInMemory() {
     Storage storage = new MemoryStorage();
