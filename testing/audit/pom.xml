@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>leasehold-audit</artifactId>
-  <description>Checks the promises from outside, through the public API and the command line. Not shipped.</description>
+  <description>Members that use only the public API, and the check of what they saw. The lab runs them. Not shipped.</description>
 
   <dependencies>
     <dependency>
@@ -22,16 +22,6 @@
       <groupId>dev.leasehold</groupId>
       <artifactId>leasehold-postgres</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.leasehold</groupId>
-      <artifactId>leasehold-local-postgres</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
     </dependency>
   </dependencies>
 </project>

@@ -67,16 +67,15 @@
       <artifactId>jmh-core</artifactId>
       <version>${jmh.version}</version>
     </dependency>
-    <!-- Only so that the launcher finds these among the lab's jars. -->
-    <dependency>
-      <groupId>dev.leasehold</groupId>
-      <artifactId>leasehold-sim</artifactId>
-      <version>${project.version}</version>
-      <scope>runtime</scope>
-    </dependency>
     <dependency>
       <groupId>dev.leasehold</groupId>
       <artifactId>leasehold-audit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <!-- Only so that the launcher finds it among the lab's jars. -->
+    <dependency>
+      <groupId>dev.leasehold</groupId>
+      <artifactId>leasehold-sim</artifactId>
       <version>${project.version}</version>
       <scope>runtime</scope>
     </dependency>

@@ -2,6 +2,7 @@ package dev.leasehold.lab;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.lab.audit.AuditCommand;
 import dev.leasehold.lab.micro.CallsCommand;
 import dev.leasehold.lab.micro.CodecCommand;
 import dev.leasehold.lab.micro.CoordinatorCommand;
@@ -23,10 +24,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 
-/** The command line of the lab, the demo and the trial cluster. */
+/** The command line of the lab, the audit, the demo and the trial cluster. */
 @CommandLine.Command(
     name = "leasehold",
-    subcommands = {Main.Lab.class, DemoCommand.class, Main.Trial.class})
+    subcommands = {Main.Lab.class, DemoCommand.class, AuditCommand.class, Main.Trial.class})
 public final class Main {
   @CommandLine.Option(
       names = {"-h", "--help"},

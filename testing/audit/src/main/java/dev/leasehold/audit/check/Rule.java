@@ -18,8 +18,7 @@ public enum Rule {
   NOT_CONSERVED,
   /** A call ended in a way that the documentation does not allow for it. */
   WRONG_OUTCOME,
-  /** A shard that had lost all its disks said that it was ready (P1). */
-  STARTED_ANEW,
+
   /** A call waited past its deadline (P4). */
   LATE,
   /** A request, a key or a process did not come back once the faults allowed it. */

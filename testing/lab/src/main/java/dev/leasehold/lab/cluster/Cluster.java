@@ -388,6 +388,20 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
+  /** Whether any replica of a group says that it leads or follows. */
+  public boolean serves(Group group) {
+    return replicas.statuses(group.replicas()).stream()
+        .map(ReplicaStatus::state)
+        .anyMatch(Set.of(ReplicaStatus.State.LEADER, ReplicaStatus.State.FOLLOWER)::contains);
+  }
+
+  /** Crashes PostgreSQL's standby, which holds up all commits, and later starts it again. */
+  public void crashStandby(long downMillis) throws IOException, InterruptedException {
+    Objects.requireNonNull(postgres).stopStandby();
+    Thread.sleep(downMillis);
+    postgres.startStandby();
+  }
+
   /** Crashes PostgreSQL, and then either promotes its standby or starts it again. */
   public void crashPostgres(boolean promote) throws IOException, InterruptedException {
     LocalPostgres database = Objects.requireNonNull(postgres);

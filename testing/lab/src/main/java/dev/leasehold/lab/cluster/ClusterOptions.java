@@ -66,6 +66,23 @@ public final class ClusterOptions {
       description = "One more option for the servers' JVMs. It may be repeated.")
   List<String> jvmOptions = new ArrayList<>();
 
+  /**
+   * Returns the options of servers that restart every few seconds, for which the optimizing
+   * compiler would take the whole machine.
+   *
+   * @param shards 0 for PostgreSQL
+   * @param direct whether members connect to PostgreSQL without gateways
+   */
+  public static ClusterOptions restarting(int shards, boolean direct) {
+    ClusterOptions options = new ClusterOptions();
+    options.jvmOptions = List.of("-Xmx2g", "-XX:-AlwaysPreTouch", "-XX:TieredStopAtLevel=1");
+    options.store = shards == 0 ? StoreKind.POSTGRES : StoreKind.BUNDLED;
+    options.shards = Math.max(1, shards);
+    options.directories = 2;
+    options.gateways = direct ? Integer.valueOf(0) : null;
+    return options;
+  }
+
   /** Returns the options of the smallest cluster that survives any one server's failure. */
   public static ClusterOptions small() {
     ClusterOptions options = new ClusterOptions();

@@ -85,15 +85,24 @@ public final class Server {
     }
   }
 
-  /** Stops it as an operator would, and starts it on the lab's own build. */
-  public void upgrade() throws IOException {
+  /** Stops it as an operator would, and fails unless it ends cleanly. */
+  public void stop() throws IOException {
     Child old = Objects.requireNonNull(child);
     child = null;
     old.sampleCpu();
     old.process().toHandle().destroy();
-    old.process().onExit().join();
+    old.awaitCleanEnd();
+  }
+
+  /** Stops it, and starts it on the lab's own build. */
+  public void upgrade() throws IOException {
+    stop();
     build = Build.OWN;
     start();
+  }
+
+  public long pid() {
+    return Objects.requireNonNull(child).process().pid();
   }
 
   /** Ends servers all at once, as a crash would. */

@@ -1,6 +1,9 @@
 package dev.leasehold.lab.fault;
 
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Random;
+import java.util.Set;
 
 /** The faults that a run can have. docs/lab.md describes each. */
 public enum Fault {
@@ -16,8 +19,12 @@ public enum Fault {
   KILL_FOLLOWER(Target.GROUP),
   PAUSE_FOLLOWER(Target.GROUP),
   PARTITION_FOLLOWER(Target.GROUP),
+  STOP_REPLICA(Target.GROUP),
   WIPE_REPLICA(Target.GROUP),
   ROLLBACK_REPLICA(Target.GROUP),
+  CRASH_GROUP(Target.GROUP),
+  DROP_PACKETS(Target.GROUP),
+  HIDE_SHARD(Target.DISKS),
   KILL_GATEWAY(Target.GATEWAYS),
   PAUSE_GATEWAY(Target.GATEWAYS),
   PARTITION_GATEWAY(Target.GATEWAYS),
@@ -25,7 +32,7 @@ public enum Fault {
   COORDINATOR_OUTAGE(Target.SERVERS),
   KILL_ALL(Target.EVERYTHING),
   OVERLOAD(Target.EVERYTHING),
-  RESHARD(Target.OTHER),
+  RESHARD(Target.SHAPE),
   KILL_HOST(Target.OTHER),
   UPGRADE(Target.OTHER),
   MIXED(Target.OTHER);
@@ -36,6 +43,8 @@ public enum Fault {
     GROUP,
     GATEWAYS,
     SERVERS,
+    DISKS,
+    SHAPE,
     EVERYTHING,
     OTHER
   }
@@ -44,6 +53,25 @@ public enum Fault {
 
   Fault(Target target) {
     this.target = target;
+  }
+
+  /**
+   * Returns those that {@code mixed} draws. None needs privileges, or harms most of a group's
+   * disks.
+   */
+  public static Set<Fault> mixed() {
+    Set<Fault> faults = EnumSet.complementOf(EnumSet.of(DROP_PACKETS, HIDE_SHARD, RESHARD));
+    faults.removeIf(fault -> fault.target == Target.OTHER);
+    return faults;
+  }
+
+  /** Returns how long one of many faults lasts: a moment, about one lease, or well past it. */
+  public static long lengthMillis(Random random) {
+    return switch (random.nextInt(3)) {
+      case 0 -> random.nextLong(50, 1000);
+      case 1 -> random.nextLong(2300, 3500);
+      default -> random.nextLong(3500, 8000);
+    };
   }
 
   /** Whether it works when the members are on several hosts and the servers are not the lab's. */

@@ -1,6 +1,7 @@
 package dev.leasehold.lab.fault;
 
 import dev.leasehold.lab.fleet.Host;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,7 @@ public final class FaultOptions {
   }
 
   /** Refuses what cannot be done, before anything is started. */
-  public void check(int members, Host host, boolean ownServers) {
+  public void check(int members, Host host, boolean ownServers) throws IOException {
     if (victims.size() != 1 && victims.size() != faults.size()) {
       throw new IllegalArgumentException("--victims takes one number, or one for each of --faults");
     }
@@ -84,6 +85,9 @@ public final class FaultOptions {
     }
     if (faults.contains(Fault.UPGRADE) && !upgrades) {
       throw new IllegalArgumentException("The fault upgrade needs --upgrade-from");
+    }
+    if (faults.contains(Fault.DROP_PACKETS)) {
+      Network.requireOwnNamespace();
     }
     for (Fault fault : faults) {
       if (fault == Fault.KILL_HOST

@@ -1,5 +1,6 @@
 package dev.leasehold.lab.fault;
 
+import dev.leasehold.lab.cluster.Cluster;
 import dev.leasehold.lab.fleet.Fleet;
 import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.history.State;
@@ -11,7 +12,9 @@ import dev.leasehold.lab.process.Cut;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,11 +23,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Faults of members. Each call harms some, waits for the others to recover, and undoes the harm.
  */
-final class MemberFaults {
+final class MemberFaults implements Members {
   /** How long players take to notice that their member has failed. */
   private static final long NOTICE_MILLIS = 200;
 
@@ -46,6 +50,7 @@ final class MemberFaults {
   private static final int RESTART_SECONDS = 7;
 
   private final Fleet fleet;
+  private final @Nullable Cluster cluster;
   private final World world;
   private final Owners owners;
   private final Agenda agenda;
@@ -53,19 +58,84 @@ final class MemberFaults {
   private final Consumer<String> say;
   private final List<Span.Recovery> recoveries = new CopyOnWriteArrayList<>();
 
+  private int victimCount = 1;
+
   /** Something done to some members. */
   private interface Harm {
     void inflict() throws IOException;
   }
 
-  MemberFaults(Fleet fleet, Owners owners, Agenda agenda, Consumer<String> say) {
+  MemberFaults(
+      Fleet fleet, @Nullable Cluster cluster, Owners owners, Agenda agenda, Consumer<String> say) {
     this.agenda = agenda;
+    this.cluster = cluster;
     this.fleet = fleet;
     this.world = fleet.world();
     this.owners = owners;
     this.say = say;
     deck = new ArrayList<>(new TreeSet<>(everyone()));
     Collections.shuffle(deck, new Random(State.tag(world.seed())));
+  }
+
+  void hitAtOnce(int victims) {
+    victimCount = victims;
+  }
+
+  @Override
+  public int count() {
+    return world.members();
+  }
+
+  @Override
+  public void inflict(Fault fault, boolean mixed, Random random)
+      throws IOException, InterruptedException {
+    Set<Integer> victims = draw(victimCount);
+    switch (fault) {
+      case KILL_OWNER -> kill(victims);
+      case KILL_HOST -> killHost();
+      case PAUSE_OWNER -> pause(victims);
+      case ROLLING_RESTART -> restartInTurn(List.copyOf(mixed ? victims : everyone()));
+      case PARTITION_OWNER -> isolate(victims, Cut.ALL, "cutting off");
+      case ONE_WAY_PARTITION -> {
+        boolean out = random.nextBoolean();
+        String how = "losing all messages " + (out ? "from" : "to");
+        cutSome(victims, Cut.ALL.oneWay(out), how);
+      }
+      case PARTIAL_PARTITION -> partition(victims, random);
+
+      case OVERLOAD -> Overload.inflict(fleet, say);
+      default -> throw new IllegalArgumentException(fault + " is not a fault of members");
+    }
+  }
+
+  private void partition(Set<Integer> victims, Random random) throws InterruptedException {
+    Cluster own = Objects.requireNonNull(cluster);
+    Set<Integer> coordinators = own.ports(own.coordinators());
+    Set<Integer> servers = own.ports(own.servers());
+    Set<Integer> store = new HashSet<>(servers);
+    store.removeAll(coordinators);
+    switch (random.nextInt(4)) {
+      case 0 -> cutSome(victims, Cut.from(coordinators), "cutting the coordinator from");
+      case 1 -> cutSome(victims, Cut.from(store), "cutting the store from");
+      case 2 -> cutSome(victims, Cut.fromAllBut(servers), "cutting other members from");
+      default -> cutSome(victims, Cut.fromAllBut(store), "cutting all but the store from");
+    }
+  }
+
+  @Override
+  public void killAll(Meanwhile first, Meanwhile then) throws IOException, InterruptedException {
+    fleet.doom(everyone());
+    first.run();
+    fleet.kill(everyone());
+    then.run();
+    fleet.restart(everyone());
+    welcomeBack(everyone());
+  }
+
+  @Override
+  public void upgrade(int member) throws IOException, InterruptedException {
+    fleet.upgrade(member);
+    restartInTurn(List.of(member));
   }
 
   List<Span.Recovery> takeRecoveries() {

@@ -16,6 +16,10 @@ import java.util.concurrent.TimeUnit;
 /** A process that the lab started. */
 public final class Child {
   private static final int LOG_TAIL_LINES = 30;
+  private static final int PATIENCE_SECONDS = 120;
+
+  /** A higher status is that of a signal. */
+  private static final int STATUS_OF_SIGNALS = 128;
 
   private final String kind;
   private final String name;
@@ -53,6 +57,17 @@ public final class Child {
   /** Sends processes a signal, such as STOP or CONT, all at once. */
   public static void signal(String signal, List<Child> children) {
     Commands.signal(signal, children.stream().map(child -> child.process.toHandle()).toList());
+  }
+
+  /** Waits for the end that it was asked for, and fails if that is long in coming or an error. */
+  public void awaitCleanEnd() throws IOException {
+    process.onExit().completeOnTimeout(process, PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+    if (process.isAlive()) {
+      throw failure("did not stop");
+    }
+    if (process.exitValue() != 0 && process.exitValue() <= STATUS_OF_SIGNALS) {
+      throw failure();
+    }
   }
 
   /** Adds a line to its log. */

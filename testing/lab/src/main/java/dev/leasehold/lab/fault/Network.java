@@ -1,6 +1,5 @@
-package dev.leasehold.audit.cluster;
+package dev.leasehold.lab.fault;
 
-import dev.leasehold.audit.record.Call;
 import dev.leasehold.processes.Commands;
 import java.net.NetworkInterface;
 import java.net.SocketException;
@@ -16,20 +15,25 @@ import java.util.regex.Pattern;
  * Drops a process's packets in the kernel, by the ports of its sockets. The ports are looked up
  * again five times a second, so a new connection works for a moment, as on a flapping link.
  */
-final class Network {
+public final class Network {
   private static final Pattern SOCKET = Pattern.compile(":(\\d+) +\\S+ +users:.*?pid=(\\d+),");
 
-  Network() throws SocketException {
+  private Network() {}
+
+  public static void requireOwnNamespace() throws SocketException {
     for (NetworkInterface device : Collections.list(NetworkInterface.getNetworkInterfaces())) {
       if (!device.isLoopback() && device.isUp()) {
         throw new IllegalArgumentException(
-            "--partitions changes the loopback device, so it needs a network namespace of its own");
+            "Dropping packets changes the loopback device, so it needs a network namespace of its own");
       }
     }
   }
 
-  /** Cuts a process off for a time: in one direction or both, from all its peers or from some. */
-  synchronized void cut(Child victim, long millis, RandomGenerator random)
+  /**
+   * Cuts the process with this id off for a time: in one direction or both, from all its peers or
+   * from some.
+   */
+  public static synchronized void cut(long victim, long millis, RandomGenerator random)
       throws InterruptedException {
     List<String> directions =
         List.of(List.of("sport"), List.of("dport"), List.of("sport", "dport"))
@@ -43,7 +47,7 @@ final class Network {
             "qdisc add dev lo parent 1:1 pfifo limit 0"));
     try {
       Set<String> known = new HashSet<>();
-      for (long end = Call.nowMicros() + millis * 1000; Call.nowMicros() < end; ) {
+      for (long start = System.nanoTime(); System.nanoTime() - start < millis * 1_000_000; ) {
         List<String> filters = new ArrayList<>();
         for (String port : ports(victim)) {
           if (known.add(port) && (!partial || random.nextBoolean())) {
@@ -63,11 +67,11 @@ final class Network {
         .formatted(direction, port);
   }
 
-  private static List<String> ports(Child victim) {
+  private static List<String> ports(long victim) {
     return SOCKET
         .matcher(Commands.run(List.of("ss", "-Htanp")))
         .results()
-        .filter(socket -> Long.parseLong(socket.group(2)) == victim.pid())
+        .filter(socket -> Long.parseLong(socket.group(2)) == victim)
         .map(socket -> socket.group(1))
         .toList();
   }

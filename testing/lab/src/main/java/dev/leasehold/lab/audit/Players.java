@@ -1,13 +1,20 @@
-package dev.leasehold.audit.cluster;
+package dev.leasehold.lab.audit;
 
 import dev.leasehold.audit.member.Member;
 import dev.leasehold.audit.record.Records;
 import dev.leasehold.audit.record.Request;
-import dev.leasehold.processes.Commands;
+import dev.leasehold.lab.cluster.Access;
+import dev.leasehold.lab.member.MemberProcess;
+import dev.leasehold.lab.process.Build;
+import dev.leasehold.lab.process.Child;
+import dev.leasehold.lab.process.Processes;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -18,8 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 
-/** The members. Each has a seat, which a new process takes when the last one has ended. */
-final class Fleet implements AutoCloseable {
+/** The audit's members. Each has a seat, which a new process takes when the last one has ended. */
+final class Players implements AutoCloseable {
   private static final int RETRY_TICK_MILLIS = 10;
 
   /** A start takes seconds of CPU, so hundreds at once would starve the members that serve. */
@@ -34,16 +41,30 @@ final class Fleet implements AutoCloseable {
   private final List<Future<?>> adoptions = new ArrayList<>();
   private final LongAdder answered = new LongAdder();
   private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(3);
+  private final Processes launcher;
+  private final Build build;
+  private final Set<Integer> upgraded = ConcurrentHashMap.newKeySet();
   private int processes;
 
-  private record Seated(Child child, int process) {}
+  private record Seated(Player player, int process) {}
 
-  /** The URL is empty for the bundled store. */
   @SuppressWarnings("FutureReturnValueIgnored") // if it fails, requests stay open and are reported
-  Fleet(Run run, String coordinators, String url, int retriesPerSecond, SplittableRandom random) {
+  Players(
+      Run run,
+      Processes launcher,
+      Build build,
+      Access access,
+      int retriesPerSecond,
+      SplittableRandom random) {
     this.run = run;
+    this.launcher = launcher;
+    this.build = build;
     this.random = random;
-    cluster = List.of(run.records().toString(), coordinators, url);
+    cluster =
+        List.of(
+            run.records().toString(),
+            access.coordinators(),
+            Objects.requireNonNullElse(access.postgres(), ""));
     int batch = Math.max(1, retriesPerSecond * RETRY_TICK_MILLIS / 1000);
     SplittableRandom own = random.split();
     threads.scheduleWithFixedDelay(
@@ -58,27 +79,33 @@ final class Fleet implements AutoCloseable {
     return answered.sum();
   }
 
-  List<Child> all() {
-    return seats.values().stream().map(Seated::child).toList();
+  List<Player> all() {
+    return seats.values().stream().map(Seated::player).toList();
+  }
+
+  /** Returns the process in a seat, whose successors will be of the lab's own build. */
+  Player upgrade(int seat) {
+    upgraded.add(seat);
+    return Objects.requireNonNull(seats.get(seat)).player();
   }
 
   /** Fills every seat, and waits until all are ready. */
-  void fill(int members, double rateEach) {
+  void fill(int members, double rateEach) throws IOException {
     while (!startSome(members, rateEach)) {
-      all().stream().filter(Child::isStarting).findAny().ifPresent(Child::awaitReady);
+      all().stream().filter(Player::isStarting).findAny().ifPresent(Player::awaitReady);
     }
-    all().forEach(Child::awaitReady);
+    all().forEach(Player::awaitReady);
   }
 
   /**
    * Starts processes in empty seats, and has others finish what the last ones left open. Returns
    * whether every seat is taken.
    */
-  synchronized boolean startSome(int members, double rateEach) {
-    long room = MOST_STARTING - all().stream().filter(Child::isStarting).count();
+  synchronized boolean startSome(int members, double rateEach) throws IOException {
+    long room = MOST_STARTING - all().stream().filter(Player::isStarting).count();
     for (int seat = 0; seat < members; seat++) {
       Seated last = seats.get(seat);
-      if (last == null || !last.child().isAlive()) {
+      if (last == null || !last.player().isAlive()) {
         if (room-- <= 0) {
           return false;
         }
@@ -105,7 +132,7 @@ final class Fleet implements AutoCloseable {
     return retries.size() == 0;
   }
 
-  private Seated start(int seat, int process, double rate) {
+  private Seated start(int seat, int process, double rate) throws IOException {
     List<String> options =
         List.of(
             // One seat gets the optimizing compiler, whose reorderings can show a data race.
@@ -117,9 +144,11 @@ final class Fleet implements AutoCloseable {
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
     List<String> arguments = new ArrayList<>(cluster);
     arguments.addAll(List.of("" + seat, "" + process, "" + random.nextLong(), "" + rate));
-    List<String> command = Commands.java(options, Member.class, arguments);
-    return new Seated(
-        new Child("member-" + process, new ProcessBuilder(command), run, this::hear), process);
+    List<String> command =
+        (upgraded.contains(seat) ? Build.OWN : build).java(options, Member.class, arguments);
+    Child child =
+        launcher.start(MemberProcess.KIND, "member-" + process, new ProcessBuilder(command));
+    return new Seated(new Player(child, run, this::hear), process);
   }
 
   private void hear(String line) {
@@ -134,7 +163,7 @@ final class Fleet implements AutoCloseable {
   }
 
   private void sendRetries(int most, RandomGenerator own) {
-    List<Child> serving = all().stream().filter(Child::isServing).toList();
+    List<Player> serving = all().stream().filter(Player::isServing).toList();
     for (int i = 0; i < most && !serving.isEmpty(); i++) {
       retries
           .next()
@@ -145,7 +174,6 @@ final class Fleet implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
-    all().forEach(Child::kill);
-    all().forEach(Child::awaitEnd);
+    Player.kill(all());
   }
 }

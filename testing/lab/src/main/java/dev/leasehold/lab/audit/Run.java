@@ -1,4 +1,4 @@
-package dev.leasehold.audit.cluster;
+package dev.leasehold.lab.audit;
 
 import dev.leasehold.audit.check.Verdict;
 import dev.leasehold.audit.record.Call;
@@ -12,18 +12,9 @@ public record Run(Path folder, Verdict verdict) {
     return folder.resolve("records");
   }
 
-  Path log(String name) {
-    return folder.resolve(name + ".log");
-  }
-
   /** Prints an event with the logs' time and the record's. */
   public void note(String event) {
     System.out.printf(
         "%tT %d %s%n", LocalTime.now(ZoneId.systemDefault()), Call.nowMicros(), event);
-  }
-
-  void fault(String kind, Object victims) {
-    verdict.count("fault: " + kind, 1);
-    note(kind + " " + victims);
   }
 }

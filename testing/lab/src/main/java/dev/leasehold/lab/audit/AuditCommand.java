@@ -1,16 +1,13 @@
-package dev.leasehold.audit;
+package dev.leasehold.lab.audit;
 
 import dev.leasehold.audit.check.Verdict;
 import dev.leasehold.audit.check.WorldCheck;
-import dev.leasehold.audit.cluster.Run;
-import dev.leasehold.audit.cluster.Trial;
 import dev.leasehold.audit.record.Records;
 import dev.leasehold.audit.record.Request;
-import dev.leasehold.processes.Commands;
+import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
@@ -19,12 +16,12 @@ import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The audit: a check of the promises that knows only the public API and the command line. */
+/** The audit: a check of the promises that sees only what callers of the public API see. */
 @CommandLine.Command(
-    name = "leasehold audit",
+    name = "audit",
     showDefaultValues = true,
     description = "Runs servers and members under faults, and checks all that the callers saw.")
-public final class Main implements Callable<Integer> {
+public final class AuditCommand implements Callable<Integer> {
   @Mixin final Trial trial = new Trial();
 
   @Option(names = "--folder", description = "Where the run's folder is made.")
@@ -35,21 +32,6 @@ public final class Main implements Callable<Integer> {
 
   @Option(names = "--check", description = "Only checks the record in an earlier run's folder.")
   @Nullable Path earlier;
-
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Shows this help.")
-  boolean help;
-
-  public static void main(String[] args) {
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () ->
-                    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
-    System.exit(new CommandLine(new Main()).execute(args));
-  }
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
@@ -74,7 +56,7 @@ public final class Main implements Callable<Integer> {
     run.note("checked\n" + verdict);
     boolean passed = verdict.broken().isEmpty();
     if (passed && !keep && earlier == null) {
-      Commands.run(List.of("rm", "-r", run.folder().toString()));
+      Folders.delete(run.folder());
     }
     return passed ? 0 : 1;
   }

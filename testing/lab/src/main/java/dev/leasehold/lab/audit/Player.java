@@ -1,11 +1,9 @@
-package dev.leasehold.audit.cluster;
+package dev.leasehold.lab.audit;
 
 import dev.leasehold.audit.check.Rule;
 import dev.leasehold.audit.member.Member;
-import dev.leasehold.processes.Commands;
+import dev.leasehold.lab.process.Child;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,29 +11,25 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** One life of a server's or a member's process. */
-final class Child {
+/** One life of an audit member's process, which talks to the lab in lines of text. */
+final class Player {
   private static final long PATIENCE_SECONDS = 120;
 
   private final String name;
+  private final Child child;
   private final Process process;
-  private final CompletableFuture<Process> ended;
+
   private final Run run;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private volatile boolean endExpected;
   private volatile boolean paused;
 
-  /** Starts it. Its errors go to a log, and the other lines that it prints to {@code listener}. */
-  Child(String name, ProcessBuilder command, Run run, Consumer<String> listener) {
-    this.name = name;
+  /** The lines that it prints go to {@code listener}. */
+  Player(Child child, Run run, Consumer<String> listener) {
+    this.child = child;
     this.run = run;
-    try {
-      process = command.redirectError(Redirect.appendTo(run.log(name).toFile())).start();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    // Asked for later, it would wait for whatever has been given the process's id since.
-    ended = process.onExit();
+    name = child.name();
+    process = child.process();
     Thread reader = new Thread(() -> listen(listener), name);
     reader.setDaemon(true);
     reader.start();
@@ -53,9 +47,9 @@ final class Child {
     } catch (IOException e) {
       run.note("lost the output of " + name + ": " + e);
     }
-    int status = ended.join().exitValue();
+
     if (!endExpected) {
-      run.verdict().violation(Rule.CRASH, name + " ended with status " + status);
+      run.verdict().violation(Rule.CRASH, child.failure());
     }
     ready.complete(false);
   }
@@ -96,26 +90,21 @@ final class Child {
     }
   }
 
-  void pause() {
-    paused = true;
-    signal("STOP");
+  static void pause(List<Player> players, long millis) throws InterruptedException {
+    players.forEach(player -> player.paused = true);
+    Child.signal("STOP", children(players));
+    Thread.sleep(millis);
+    Child.signal("CONT", children(players));
+    players.forEach(player -> player.paused = false);
   }
 
-  void resume() {
-    signal("CONT");
-    paused = false;
+  static void kill(List<Player> players) {
+    players.forEach(player -> player.endExpected = true);
+    Child.kill(children(players));
   }
 
-  /** Sends SIGKILL, without waiting, so that many can be killed at one moment. */
-  void kill() {
-    endExpected = true;
-    process.toHandle().destroyForcibly();
-  }
-
-  /** Sends SIGTERM. */
-  void terminate() {
-    endExpected = true;
-    process.toHandle().destroy();
+  private static List<Child> children(List<Player> players) {
+    return players.stream().map(player -> player.child).toList();
   }
 
   /** Ends its standard input, which tells a member to close. */
@@ -131,20 +120,11 @@ final class Child {
   /** Waits for the end that it was asked for. */
   void awaitEnd() {
     try {
-      int status = ended.copy().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join().exitValue();
-      // A status above 128 is that of a signal.
-      if (status != 0 && status <= 128) {
-        run.verdict().violation(Rule.CRASH, name + " stopped with status " + status);
-      }
-    } catch (CompletionException e) {
-      run.verdict().violation(Rule.STUCK, name + " did not stop");
-      kill();
-      ended.join();
+      child.awaitCleanEnd();
+    } catch (IOException e) {
+      run.verdict().violation(process.isAlive() ? Rule.STUCK : Rule.CRASH, e);
+      kill(List.of(this));
     }
-  }
-
-  private void signal(String signal) {
-    Commands.signal(signal, List.of(process.toHandle()));
   }
 
   @Override

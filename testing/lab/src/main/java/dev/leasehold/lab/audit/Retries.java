@@ -1,4 +1,4 @@
-package dev.leasehold.audit.cluster;
+package dev.leasehold.lab.audit;
 
 import dev.leasehold.audit.record.Call;
 import dev.leasehold.audit.record.Outcome;

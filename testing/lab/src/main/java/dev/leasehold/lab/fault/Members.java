@@ -1,0 +1,23 @@
+package dev.leasehold.lab.fault;
+
+import java.io.IOException;
+import java.util.Random;
+
+/** A run's members, as the faults reach them. Each call undoes its harm, or has that done soon. */
+public interface Members {
+  /** Something that is done while every member is dead. */
+  interface Meanwhile {
+    void run() throws IOException, InterruptedException;
+  }
+
+  int count();
+
+  /** Inflicts a fault of members, or an overload. */
+  void inflict(Fault fault, boolean mixed, Random random) throws IOException, InterruptedException;
+
+  /** Runs {@code first}, kills every member at once, and runs {@code then} before any is back. */
+  void killAll(Meanwhile first, Meanwhile then) throws IOException, InterruptedException;
+
+  /** Closes a member, and replaces it by one of the lab's own build. */
+  void upgrade(int member) throws IOException, InterruptedException;
+}
