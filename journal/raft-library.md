@@ -47,7 +47,7 @@ commits every 10 ms.
 | **the same, and rounds at least 1 ms apart** | 3.18 | 2.4 / 5.5 |
 | the same, 2 ms apart | 2.40 | 3.6 / 7.6 |
 
-The last row is the cheapest, but leaves too little of a 10 ms limit. `Reign` now keeps only the gap; see
+The last row is the cheapest, but leaves too little of a 10 ms limit. `LeaderTerm` now keeps only the gap; see
 [wake-ups.md](wake-ups.md#rounds-of-replication).
 
 Two hops were avoided from the start, and not measured apart. Answers to appends run on the Raft thread instead of a pool,
@@ -84,7 +84,7 @@ A wiped follower of a real shard copied a 671 MiB snapshot and the log after it,
 | It does this | So |
 |---|---|
 | Reads the whole previous entry from the log for its term, before every append | `RecentEntries` keeps the last 2 MiB. |
-| Refuses an entry when a queue is full, and accepts the next | `Reign` never fills a queue, so a role's entries have no gaps. |
+| Refuses an entry when a queue is full, and accepts the next | `LeaderTerm` never fills a queue, so a role's entries have no gaps. |
 | Applies a deposed leader's entries without their callbacks before it reports the loss of leadership | `RoleHost` ends the term at the first such entry. |
 | Forwards a follower's read-index request to the new leader, and reports success | `RaftCalls` refuses to send it. |
 | Lets a leader grant a pre-vote against itself | `RaftLink` refuses it. |
@@ -93,7 +93,7 @@ A wiped follower of a real shard copied a 671 MiB snapshot and the log after it,
 | Gives a snapshot's copy five minutes, whether it is slow or its request was lost | The request is repeated each second, with no limit. |
 | Ignores a failure to flush a copied file | `Snapshots` checks every file's size before it is used. |
 | Does not wait for a cancelled copy, which then deletes the next one's folder | `RaftPool`'s tasks cannot be cancelled. The churn test's log showed the interrupt. |
-| Confirms a read index with the new replicas alone while a change of replicas is uncommitted, when the old ones can still elect a leader | `Reign` counts no confirmation in that stretch. It needed a replaced server that was not dead, and was found by reading. |
+| Confirms a read index with the new replicas alone while a change of replicas is uncommitted, when the old ones can still elect a leader | `LeaderTerm` counts no confirmation in that stretch. It needed a replaced server that was not dead, and was found by reading. |
 | Creates the snapshots folder without syncing its name | `Replica` creates it first. |
 | Sends heartbeats whatever the state machine does | After 4 s without a turn of the role, `RaftCalls` sends nothing, so the others elect a leader and this replica wins no vote. |
 

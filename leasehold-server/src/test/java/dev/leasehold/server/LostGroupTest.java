@@ -1,5 +1,6 @@
 package dev.leasehold.server;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -198,6 +199,24 @@ class LostGroupTest {
     assertRefusesSaying("their disks are older");
     restartOnOtherFolders(shard);
     assertThat(get()).isEqualTo("new");
+  }
+
+  @Test
+  void aLoneReplicaWhoseLastWriteIsDamagedDoesNotTakeItForATornOne() throws Exception {
+    startCluster(1, 0);
+    put("the last write");
+    // The mark is on its way to the coordinator.
+    Thread.sleep(3000);
+    stop(shard);
+    for (Path file : Folders.list(data(shard.get(0)).resolve("shard-0/log"))) {
+      String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
+      int at = bytes.indexOf("the last write");
+      if (at >= 0) {
+        Files.writeString(file, bytes.substring(0, at), StandardCharsets.ISO_8859_1);
+      }
+    }
+    start(shard);
+    assertRefusesSaying("their disks are older");
   }
 
   @Test

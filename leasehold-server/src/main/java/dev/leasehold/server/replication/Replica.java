@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One running replica: a {@link Role} on one thread and port, Raft's messages on another, and a log
- * on disk. A call comes in through {@link Reception}. An entry goes from {@link Reign} through
+ * on disk. A call comes in through {@link Reception}. An entry goes from {@link LeaderTerm} through
  * JRaft to {@link FileLog} and {@link RaftCalls}, and once committed comes back through {@link
  * Applier} to {@link RoleHost}.
  */

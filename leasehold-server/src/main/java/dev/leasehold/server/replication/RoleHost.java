@@ -35,7 +35,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   private final GroupFolder disk;
   private final Consumer<Throwable> onFailure;
   private @Nullable Role<T> role;
-  private @Nullable Reign<T> reign;
+  private @Nullable LeaderTerm<T> leading;
   private @Nullable Address leader;
   private List<Address> replicas;
   private long appliedIndex;
@@ -93,7 +93,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   }
 
   void apply(long index, byte[] entry, @Nullable Closure closure) {
-    Reign.Proposal<T> proposal = reign == null ? null : reign.applied(closure);
+    LeaderTerm.Proposal<T> proposal = leading == null ? null : leading.applied(closure);
     if (proposal == null) {
       // JRaft drops a deposed leader's proposals before it says that the term is over.
       stoppedLeading();
@@ -122,7 +122,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     }
     LOG.info("{} leads in term {}", settings.name(), Terms.elections(term));
     leader = settings.self();
-    reign = new Reign<>(term, raft, propose, env.clock()::nanos, task -> whileLeading(term, task));
+    leading = new LeaderTerm<>(term, raft, propose, env.clock()::nanos, task -> whileLeading(term, task));
     succession.startedLeading(term);
     groupLevel.startedLeading();
     role().startedLeading();
@@ -132,16 +132,16 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   private void whileLeading(long term, Runnable task) {
     env.execute(
         () -> {
-          if (reign != null && reign.term == term) {
+          if (leading != null && leading.term == term) {
             guard(task::run);
           }
         });
   }
 
   void stoppedLeading() {
-    if (reign != null) {
+    if (leading != null) {
       LOG.info("{} stopped leading", settings.name());
-      reign = null;
+      leading = null;
       follow(null);
       succession.stoppedLeading();
       role().stoppedLeading();
@@ -152,12 +152,12 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   void stop() {
     stopping = true;
     guard(this::stoppedLeading);
-    reign = null;
+    leading = null;
   }
 
   void silence() {
     failed = true;
-    reign = null;
+    leading = null;
   }
 
   void closeRole() {
@@ -179,14 +179,14 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
    * Changes the group's replicas if this one leads, and runs {@code done} once that is committed.
    */
   void changeReplicas(List<Address> wanted, Runnable done) {
-    if (reign != null) {
-      reign.setReplicas(Peers.configuration(wanted), () -> env.execute(done));
+    if (leading != null) {
+      leading.setReplicas(Peers.configuration(wanted), () -> env.execute(done));
     }
   }
 
   /** Returns what this replica has committed, if it leads. No later leader's log ends before. */
   LogPosition committed() {
-    return reign == null ? LogPosition.NONE : new LogPosition(reign.term, appliedIndex);
+    return leading == null ? LogPosition.NONE : new LogPosition(leading.term, appliedIndex);
   }
 
   String group() {
@@ -214,7 +214,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     ReplicaStatus.State state =
         !caughtUp
             ? ReplicaStatus.State.CATCHING_UP
-            : reign == null ? ReplicaStatus.State.FOLLOWER : ReplicaStatus.State.LEADER;
+            : leading == null ? ReplicaStatus.State.FOLLOWER : ReplicaStatus.State.LEADER;
     long term = disk.isRefilling() ? 0 : disk.term();
     return new ReplicaStatus(
         settings.group(), settings.self(), state, term, appliedIndex, replicas);
@@ -227,10 +227,10 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   private void endRoleTurn() throws IOException {
     nextTurnNanos = role().endTurn();
-    if (reign != null && !succession.holdsProposals()) {
+    if (leading != null && !succession.holdsProposals()) {
       nextTurnNanos = Math.min(nextTurnNanos, groupLevel.lead(this));
       long unsynced = Math.max(0, appliedIndex - disk.lastIndex());
-      nextTurnNanos = Math.min(nextTurnNanos, reign.endTurn(unsynced));
+      nextTurnNanos = Math.min(nextTurnNanos, leading.endTurn(unsynced));
     }
     boolean wasHolding = succession.holdsCalls();
     nextTurnNanos = Math.min(nextTurnNanos, succession.endTurn());
@@ -247,12 +247,12 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   @Override
   public boolean isSettled() {
-    return reign != null && reign.isSettled();
+    return leading != null && leading.isSettled();
   }
 
   @Override
   public void announceCommits() {
-    Objects.requireNonNull(reign).announceCommits();
+    Objects.requireNonNull(leading).announceCommits();
   }
 
   @Override
@@ -271,29 +271,29 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   @Override
   public void append(byte[] entry, @Nullable T attachment) {
-    if (reign != null) {
-      reign.append(entry, attachment);
+    if (leading != null) {
+      leading.append(entry, attachment);
     }
   }
 
   @Override
   public void confirm(Runnable then) {
-    if (reign != null) {
-      reign.confirm(then);
+    if (leading != null) {
+      leading.confirm(then);
     }
   }
 
   @Override
   public boolean holdsLease() {
     // A replica of 0.3.0 makes no promise.
-    return reign != null
+    return leading != null
         && (replicas.size() == 1
-            || (level().has(Level.V0_4) && reign.hasSteadyReplicas() && lease.test(reign.term)));
+            || (level().has(Level.V0_4) && leading.hasSteadyReplicas() && lease.test(leading.term)));
   }
 
   @Override
   public boolean wouldHold() {
-    return reign != null && !succession.holdsCalls() && reign.wouldHold();
+    return leading != null && !succession.holdsCalls() && leading.wouldHold();
   }
 
   @Override

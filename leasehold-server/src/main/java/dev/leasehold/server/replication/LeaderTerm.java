@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A role's proposals and confirmations in one term as leader, on the role's thread. When the term
  * ends this object is dropped, and all that waits in it.
  */
-final class Reign<T> {
+final class LeaderTerm<T> {
   /**
    * JRaft would refuse an entry when a queue is full, and take the next. So no more than this are
    * let past the last one that is both applied and on this replica's disk.
@@ -38,6 +38,9 @@ final class Reign<T> {
    */
   private static final long ROUND_GAP_NANOS = 1_500_000;
 
+  /** Where writers queue, rounds start at least this far apart, so that more of them share each. */
+  private static final long LEAST_GAP_NANOS = 1_000_000;
+
   private static final byte[] NO_CONTEXT = {};
 
   final long term;
@@ -50,6 +53,8 @@ final class Reign<T> {
   private List<Runnable> unconfirmed = new ArrayList<>();
   private @Nullable Configuration changingFrom;
   private boolean gathering;
+ private boolean queued;
+ private boolean crowded;
 
   private long steadyNanos;
   private boolean confirming;
@@ -63,7 +68,7 @@ final class Reign<T> {
   }
 
   /** Takes an executor that runs a task on the role's thread unless the term has ended. */
-  Reign(
+  LeaderTerm(
       long term,
       NodeImpl raft,
       Consumer<List<Task>> propose,
@@ -108,7 +113,11 @@ final class Reign<T> {
   }
 
   private long nextRoundNanos() {
-    return unapplied.size() > held.size() ? proposedNanos + ROUND_GAP_NANOS : 0;
+    return isRoundUnderWay() ? proposedNanos + ROUND_GAP_NANOS : crowded ? proposedNanos + LEAST_GAP_NANOS : 0;
+  }
+
+  private boolean isRoundUnderWay() {
+    return unapplied.size() > held.size();
   }
 
   void confirm(Runnable then) {
@@ -138,7 +147,9 @@ final class Reign<T> {
 
   /** Hands this turn's work to JRaft, and returns when another turn is needed. */
   long endTurn(long appliedButUnsynced) throws IOException {
-    long nextNanos =
+    // One writer that waits for each answer never finds a round under way, and is not held.
+ queued |= isRoundUnderWay() && (gathering || !held.isEmpty());
+long nextNanos =
         !held.isEmpty()
             ? propose(appliedButUnsynced)
             : gathering ? nextRoundNanos() : Long.MAX_VALUE;
@@ -169,6 +180,8 @@ final class Reign<T> {
     }
     if (!round.isEmpty()) {
       propose.accept(round);
+ crowded = queued;
+ queued = false;
       proposedNanos = now;
     }
     return held.isEmpty() ? Long.MAX_VALUE : now + RETRY_NANOS;

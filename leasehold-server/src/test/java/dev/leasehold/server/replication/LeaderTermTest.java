@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ReignTest {
+class LeaderTermTest {
   private static final long SECOND = 1000 * Timing.MILLISECOND_NANOS;
 
   private final List<Task> proposed = new ArrayList<>();
@@ -27,8 +27,8 @@ class ReignTest {
   private Configuration replicas = JRaftUtils.getConfiguration("a:1,b:1,c:1");
   private Closure change;
 
-  private final Reign<String> reign =
-      new Reign<>(
+  private final LeaderTerm<String> leading =
+      new LeaderTerm<>(
           7,
           new NodeImpl() {
 
@@ -53,8 +53,8 @@ class ReignTest {
           Runnable::run);
 
   private long appendAndEndTurn(String attachment, long unsynced) throws IOException {
-    reign.append(new byte[1], attachment);
-    return reign.endTurn(unsynced);
+    leading.append(new byte[1], attachment);
+    return leading.endTurn(unsynced);
   }
 
   @Test
@@ -64,26 +64,59 @@ class ReignTest {
     appendAndEndTurn("third", 0);
     assertThat(proposed).singleElement().extracting(Task::getExpectedTerm).isEqualTo(7L);
 
-    assertThat(reign.applied(proposed.get(0).getDone()).attachment()).isEqualTo("first");
+    assertThat(leading.applied(proposed.get(0).getDone()).attachment()).isEqualTo("first");
     now += Timing.MILLISECOND_NANOS;
-    reign.endTurn(0);
+    leading.endTurn(0);
     assertThat(proposed).hasSize(3);
+  }
+
+  @Test
+  void aLoneWriterIsNeverHeld() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      assertThat(leading.wouldHold()).isFalse();
+      appendAndEndTurn("lone", 0);
+      leading.applied(proposed.get(i).getDone());
+      now += 1000;
+    }
+  }
+
+  @Test
+  void writersThatQueueShareFewerRoundsAndTheRoleIsWokenForTheNext() throws IOException {
+    appendAndEndTurn("first", 0);
+    assertThat(leading.wouldHold()).isTrue();
+    leading.endTurn(0);
+    leading.applied(proposed.get(0).getDone());
+    appendAndEndTurn("second", 0);
+    leading.applied(proposed.get(1).getDone());
+    assertThat(leading.wouldHold()).isTrue();
+    now = leading.endTurn(0);
+    assertThat(leading.wouldHold()).isFalse();
+  }
+
+  @Test
+  void noLeaseCountsDuringAChangeOfReplicasOrJustAfterIt() {
+    leading.setReplicas(JRaftUtils.getConfiguration("a:1,b:1,d:1"), () -> {});
+    assertThat(leading.hasSteadyReplicas()).isFalse();
+    change.run(Status.OK());
+    assertThat(leading.hasSteadyReplicas()).isFalse();
+    now += VotePromise.NANOS;
+    assertThat(leading.hasSteadyReplicas()).isTrue();
   }
 
   @Test
   void theyDoNotWaitLongForASlowRound() throws IOException {
     appendAndEndTurn("first", 0);
     now = appendAndEndTurn("second", 0);
-    reign.endTurn(0);
+    leading.endTurn(0);
     assertThat(proposed).hasSize(2);
   }
 
   @Test
   void anEntryOutOfTurnIsNotTakenForOwn() throws IOException {
-    reign.append(new byte[1], "same");
+    leading.append(new byte[1], "same");
     appendAndEndTurn("same", 0);
-    assertThat(reign.applied(proposed.get(1).getDone())).isNull();
-    assertThat(reign.applied(null)).isNull();
+    assertThat(leading.applied(proposed.get(1).getDone())).isNull();
+    assertThat(leading.applied(null)).isNull();
   }
 
   @Test
@@ -91,33 +124,33 @@ class ReignTest {
     appendAndEndTurn("first", RaftSetup.QUEUE_SLOTS / 2);
     assertThat(proposed).isEmpty();
     now += 4 * SECOND;
-    assertThatThrownBy(() -> reign.endTurn(RaftSetup.QUEUE_SLOTS / 2)).hasMessageContaining("disk");
+    assertThatThrownBy(() -> leading.endTurn(RaftSetup.QUEUE_SLOTS / 2)).hasMessageContaining("disk");
   }
 
   @Test
   void aConfirmationNeverJoinsARoundThatBeganBeforeIt() throws IOException {
-    reign.confirm(() -> confirmed.add("early"));
-    reign.endTurn(0);
-    reign.confirm(() -> confirmed.add("late"));
-    reign.confirm(() -> confirmed.add("later"));
-    reign.endTurn(0);
+    leading.confirm(() -> confirmed.add("early"));
+    leading.endTurn(0);
+    leading.confirm(() -> confirmed.add("late"));
+    leading.confirm(() -> confirmed.add("later"));
+    leading.endTurn(0);
     rounds.get(0).run(Status.OK());
     assertThat(confirmed).containsExactly("early");
 
-    reign.endTurn(0);
+    leading.endTurn(0);
     rounds.get(1).run(Status.OK());
     assertThat(confirmed).containsExactly("early", "late", "later");
   }
 
   @Test
   void aRoundWithoutAQuorumIsTriedAgain() throws IOException {
-    reign.confirm(() -> confirmed.add("only"));
-    reign.endTurn(0);
+    leading.confirm(() -> confirmed.add("only"));
+    leading.endTurn(0);
     rounds.get(0).run(new Status(-1, "no quorum"));
     assertThat(confirmed).isEmpty();
 
-    now = reign.endTurn(0);
-    reign.endTurn(0);
+    now = leading.endTurn(0);
+    leading.endTurn(0);
     rounds.get(1).run(Status.OK());
     assertThat(confirmed).containsExactly("only");
   }
@@ -125,18 +158,18 @@ class ReignTest {
   @Test
   void aQuorumOfTheNewReplicasAloneConfirmsNothingUntilTheChangeIsCommitted() throws IOException {
     Configuration next = JRaftUtils.getConfiguration("a:1,b:1,d:1");
-    reign.setReplicas(next, () -> confirmed.add("changed"));
-    reign.confirm(() -> confirmed.add("while d copies"));
-    reign.endTurn(0);
+    leading.setReplicas(next, () -> confirmed.add("changed"));
+    leading.confirm(() -> confirmed.add("while d copies"));
+    leading.endTurn(0);
     rounds.get(0).run(Status.OK());
 
     replicas = next;
-    reign.confirm(() -> confirmed.add("midway"));
-    reign.endTurn(0);
+    leading.confirm(() -> confirmed.add("midway"));
+    leading.endTurn(0);
     rounds.get(1).run(Status.OK());
     change.run(Status.OK());
-    now = reign.endTurn(0);
-    reign.endTurn(0);
+    now = leading.endTurn(0);
+    leading.endTurn(0);
     rounds.get(2).run(Status.OK());
 
     assertThat(confirmed).containsExactly("while d copies", "changed", "midway");
