@@ -29,9 +29,6 @@ import java.util.function.Consumer;
 final class Pipeline {
   private static final long SLOW_SYNC_NANOS = 100 * Timing.MILLISECOND_NANOS;
   private static final long DISTRUST_DISK_NANOS = 10_000 * Timing.MILLISECOND_NANOS;
-  /** For measurement: where the syncs run. One of threads, inline, lazy and background. */
-  private static final String SYNC = System.getProperty("leasehold.sync", "background");
-
   private static final int SMALL_ROUND_BYTES = 256 << 10;
 
   /** A group with fewer rounds, as the leases' is, has nothing to save for the risk of a stall. */
@@ -152,20 +149,10 @@ final class Pipeline {
 
   /** Finishes what this turn of the Raft thread began, and says whether more is left. */
   boolean endTurn() {
-    boolean sent = !sends.isEmpty();
     while (!sends.isEmpty()) {
       sends.remove().run();
     }
-    boolean leader = raft.isLeader(false);
-    if (leader && SYNC.equals("inline") && sent) {
-      passOnCommits();
-      return true;
-    }
-    if (leader && SYNC.equals("lazy") && env.clock().nanos() - syncedNanos < 5_000_000) {
-      passOnCommits();
-      return false;
-    }
-    if (syncs.hasWork() && (!leader || SYNC.equals("inline")) && !SYNC.equals("threads") && isSyncQuick()) {
+    if (syncs.hasWork() && !raft.isLeader(false) && isSyncQuick()) {
       sync(syncs::run);
     } else {
       passOnCommits();
