@@ -53,8 +53,8 @@ final class LeaderTerm<T> {
   private List<Runnable> unconfirmed = new ArrayList<>();
   private @Nullable Configuration changingFrom;
   private boolean gathering;
- private boolean queued;
- private boolean crowded;
+  private boolean queued;
+  private boolean crowded;
 
   private long steadyNanos;
   private boolean confirming;
@@ -113,7 +113,9 @@ final class LeaderTerm<T> {
   }
 
   private long nextRoundNanos() {
-    return isRoundUnderWay() ? proposedNanos + ROUND_GAP_NANOS : crowded ? proposedNanos + LEAST_GAP_NANOS : 0;
+    return isRoundUnderWay()
+        ? proposedNanos + ROUND_GAP_NANOS
+        : crowded ? proposedNanos + LEAST_GAP_NANOS : 0;
   }
 
   private boolean isRoundUnderWay() {
@@ -148,8 +150,8 @@ final class LeaderTerm<T> {
   /** Hands this turn's work to JRaft, and returns when another turn is needed. */
   long endTurn(long appliedButUnsynced) throws IOException {
     // One writer that waits for each answer never finds a round under way, and is not held.
- queued |= isRoundUnderWay() && (gathering || !held.isEmpty());
-long nextNanos =
+    queued |= isRoundUnderWay() && (gathering || !held.isEmpty());
+    long nextNanos =
         !held.isEmpty()
             ? propose(appliedButUnsynced)
             : gathering ? nextRoundNanos() : Long.MAX_VALUE;
@@ -180,8 +182,8 @@ long nextNanos =
     }
     if (!round.isEmpty()) {
       propose.accept(round);
- crowded = queued;
- queued = false;
+      crowded = queued;
+      queued = false;
       proposedNanos = now;
     }
     return held.isEmpty() ? Long.MAX_VALUE : now + RETRY_NANOS;

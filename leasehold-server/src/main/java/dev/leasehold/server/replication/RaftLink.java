@@ -268,7 +268,10 @@ final class RaftLink implements Actor {
     if (pipeline == null) {
       return calls.endTurn();
     }
-    timers.run(now);
+    // A turn that the role takes, to send a round, must not wait for an election's syncs.
+    if (!env.inline()) {
+      timers.run(now);
+    }
     long nextNanos = Math.min(catchUp.endTurn(), calls.endTurn());
     boolean more = pipeline.endTurn();
     // The round has made calls, which have deadlines.

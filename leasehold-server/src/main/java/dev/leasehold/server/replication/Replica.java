@@ -169,7 +169,7 @@ public final class Replica<T> implements AutoCloseable {
   }
 
   private void propose(List<Task> entries) {
-    raftNode.env().execute(() -> link.propose(entries));
+    raftNode.env().runOrExecute(() -> link.propose(entries));
   }
 
   private boolean holdsLease(long term) {

@@ -122,7 +122,8 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     }
     LOG.info("{} leads in term {}", settings.name(), Terms.elections(term));
     leader = settings.self();
-    leading = new LeaderTerm<>(term, raft, propose, env.clock()::nanos, task -> whileLeading(term, task));
+    leading =
+        new LeaderTerm<>(term, raft, propose, env.clock()::nanos, task -> whileLeading(term, task));
     succession.startedLeading(term);
     groupLevel.startedLeading();
     role().startedLeading();
@@ -288,7 +289,9 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     // A replica of 0.3.0 makes no promise.
     return leading != null
         && (replicas.size() == 1
-            || (level().has(Level.V0_4) && leading.hasSteadyReplicas() && lease.test(leading.term)));
+            || (level().has(Level.V0_4)
+                && leading.hasSteadyReplicas()
+                && lease.test(leading.term)));
   }
 
   @Override

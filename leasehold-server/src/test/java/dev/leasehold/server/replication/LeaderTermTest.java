@@ -124,7 +124,8 @@ class LeaderTermTest {
     appendAndEndTurn("first", RaftSetup.QUEUE_SLOTS / 2);
     assertThat(proposed).isEmpty();
     now += 4 * SECOND;
-    assertThatThrownBy(() -> leading.endTurn(RaftSetup.QUEUE_SLOTS / 2)).hasMessageContaining("disk");
+    assertThatThrownBy(() -> leading.endTurn(RaftSetup.QUEUE_SLOTS / 2))
+        .hasMessageContaining("disk");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.leasehold.server.replication.log;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import dev.leasehold.server.disk.DiskFiles;
 import io.netty.buffer.ByteBuf;
@@ -13,11 +11,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One use of a log file: a header, then consecutive entries. One thread writes; any may read. */
 final class Segment {
   private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
-private static final int KIND = 0x4C484C47; // "LHLG"
+  private static final int KIND = 0x4C484C47; // "LHLG"
 
   final Path path;
   final FileChannel file;
@@ -86,9 +86,12 @@ private static final int KIND = 0x4C484C47; // "LHLG"
       LogEntry entry = header == null ? null : Records.entryAt(header, bytes, at);
       if (header == null || entry == null || header.index() != nextIndex()) {
         requireTornTail(bytes, at);
- if (header != null && header.index() == nextIndex()) {
- LOG.warn("Entry {} in {} is not whole. It is taken for a write that a crash cut short, and dropped", nextIndex(), path);
- }
+        if (header != null && header.index() == nextIndex()) {
+          LOG.warn(
+              "Entry {} in {} is not whole. It is taken for a write that a crash cut short, and dropped",
+              nextIndex(),
+              path);
+        }
         // A process that crashed may have left these entries in the page cache alone.
         file.force(false);
         return;

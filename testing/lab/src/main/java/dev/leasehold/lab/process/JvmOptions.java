@@ -68,7 +68,7 @@ public final class JvmOptions {
     }
     if (!TunedJvm.jvmHas("ShenandoahGCHeuristics")) {
       options.replaceAll(option -> option.replace("UseShenandoahGC", "UseZGC"));
- options.removeIf(option -> option.contains("Shenandoah"));
+      options.removeIf(option -> option.contains("Shenandoah"));
     }
     long roomMib = MACHINE_MIB / 4 / servers;
     if (roomMib < SERVER_HEAP_MIB) {
