@@ -26,5 +26,8 @@ public final class Limits {
    */
   public static final int MAX_REMEMBERED_UPDATE_BYTES = 256;
 
+  /** The most watches that one member has open. */
+  public static final int MAX_WATCHES = 100_000;
+
   private Limits() {}
 }

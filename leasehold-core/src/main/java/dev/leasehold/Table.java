@@ -156,4 +156,12 @@ public interface Table<V> {
 
   /** Returns the key's owner, for routing, or nothing if it has none. It may change at any time. */
   Optional<Owner> owner(String key);
+
+  /**
+   * Opens a watch on a key, which has blocking and asynchronous calls. Watching moves no key. Close
+   * the watch when it is no longer needed.
+   *
+   * @throws NotAppliedException if the member is closed, or has {@link Limits#MAX_WATCHES} open
+   */
+  Watch<V> watch(String key);
 }

@@ -8,6 +8,7 @@ import dev.leasehold.Page;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.TableKey;
+import dev.leasehold.Watch;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedTable;
@@ -175,6 +176,13 @@ final class BlockingTable<V> implements Table<V> {
   @Override
   public Optional<Owner> owner(String key) {
     return gate.await(calls.owner(key));
+  }
+
+  @Override
+  public Watch<V> watch(String key) {
+    KeyWatch<V> watch = new KeyWatch<>(gate, calls.key(key), codec);
+    gate.watches.add(watch);
+    return watch;
   }
 
   boolean isOf(Gate other) {

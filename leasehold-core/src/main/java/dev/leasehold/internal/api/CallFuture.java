@@ -86,14 +86,19 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
     failure = cause;
     answerBytes = resultBytes;
     answered = true;
-    try {
-      executor.execute(this);
-    } catch (RuntimeException | OutOfMemoryError e) {
-      // The user's executor has shut down or cannot start a thread, and the caller must hear the
-      // outcome all the same.
-      run();
-    }
+    run(this, executor);
     return true;
+  }
+
+  /** Runs a completion on the user's executor. */
+  static void run(Runnable completion, Executor executor) {
+    try {
+      executor.execute(completion);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // It has shut down or cannot start a thread, and the caller must hear the outcome all the
+      // same.
+      completion.run();
+    }
   }
 
   /** Gives the caller its answer. */

@@ -12,6 +12,7 @@ import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.value.UserCode;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.watch.Watches;
 import dev.leasehold.store.Key;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class Gate {
     /** Returns the calling half of the engine, on the engine's thread. */
     Router router();
 
+    /** Returns the engine's side of the watches, on its thread. */
+    Watches watches();
+
     /** Whether the calling thread is in one of the engine's turns. */
     boolean mustNotBlock();
   }
@@ -44,16 +48,28 @@ public final class Gate {
   final Clock clock;
   final Entrance entrance;
   final CallsInFlight calls;
+  final OpenWatches watches;
   final MemberSettings settings;
   final Env env;
   final long timeoutNanos;
 
-  public Gate(Env env, MemberSettings settings, CallsInFlight calls, Entrance entrance) {
-    this(env, settings, calls, entrance, settings.timeoutNanos());
+  public Gate(
+      Env env,
+      MemberSettings settings,
+      CallsInFlight calls,
+      OpenWatches watches,
+      Entrance entrance) {
+    this(env, settings, calls, watches, entrance, settings.timeoutNanos());
   }
 
   private Gate(
-      Env env, MemberSettings settings, CallsInFlight calls, Entrance entrance, long timeoutNanos) {
+      Env env,
+      MemberSettings settings,
+      CallsInFlight calls,
+      OpenWatches watches,
+      Entrance entrance,
+      long timeoutNanos) {
+    this.watches = watches;
     this.env = env;
     this.settings = settings;
     this.calls = calls;
@@ -63,7 +79,8 @@ public final class Gate {
   }
 
   Gate withTimeout(Duration timeout) {
-    return new Gate(env, settings, calls, entrance, MemberSettings.checkTimeout(timeout).toNanos());
+    return new Gate(
+        env, settings, calls, watches, entrance, MemberSettings.checkTimeout(timeout).toNanos());
   }
 
   /** Stamps a write. All but the id are its {@link Arguments}. */

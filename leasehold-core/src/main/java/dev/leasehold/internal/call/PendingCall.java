@@ -27,6 +27,8 @@ public abstract class PendingCall extends Timer {
   /** The number of the forward that is waiting for its response; 0 if none is. */
   long number;
 
+  long lastNumber;
+
   /** Where the last forward went. The peer is null if that was this member. */
   @Nullable Member callee;
 

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.NotAppliedException;
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.lease.Locator;
@@ -25,6 +26,8 @@ public final class ReadCall extends PendingCall {
   /** When to ask whichever of the owner and the store has not been asked. */
   private long askOtherNanos = Long.MAX_VALUE;
 
+  private Ask ask = Ask.Plain.READ;
+  private boolean foundByOwner;
   private boolean askedOwner;
   private boolean askedStore;
   private boolean answeredCaller;
@@ -41,6 +44,24 @@ public final class ReadCall extends PendingCall {
     this.completion = completion;
   }
 
+  /** Makes a read that always goes to the owner, and leaves an alarm there. */
+  public static ReadCall watching(
+      Router router, Key key, OwnedTable table, Completion<Value> completion) {
+    ReadCall call = new ReadCall(router, key, table, completion);
+    call.ask = Ask.Plain.WATCH;
+    return call;
+  }
+
+  /** Returns the owner that answered, or null if the store did. */
+  public @Nullable Address alarmOwner() {
+    return foundByOwner && callee != null ? callee.address() : null;
+  }
+
+  /** Returns the name of the alarm that the owner's answer came with. */
+  public long alarm() {
+    return lastNumber;
+  }
+
   @Override
   long bytes() {
     return table.likelyBytes();
@@ -52,7 +73,8 @@ public final class ReadCall extends PendingCall {
       askOtherNanos =
           admittedNanos + Tuning.DIRECT_READ_NANOS + router.peers.slownessNanos(admittedNanos);
       Entry entry = table.entries.get(key.name());
-      if ((entry == null ? router.hints.uses(key) < 0 : !entry.loaded()) && askStore()) {
+      boolean cold = entry == null ? router.hints.uses(key) < 0 : !entry.loaded();
+      if (cold && ask == Ask.Plain.READ && askStore()) {
         return;
       }
     }
@@ -67,13 +89,14 @@ public final class ReadCall extends PendingCall {
 
   @Override
   Ask ask(Member owner) {
-    return Ask.Plain.READ;
+    return ask;
   }
 
   @Override
   void answered(Result result) {
     if (result instanceof Result.Found found) {
       table.saw(found.value());
+      foundByOwner = true;
       succeed(found.value());
     } else if (result == Result.Plain.NO_LEASE) {
       // An owner that has lost touch with a coordinator that is up is about to lose the key.

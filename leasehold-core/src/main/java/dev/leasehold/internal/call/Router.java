@@ -161,6 +161,7 @@ public final class Router {
     }
     Ask ask = call.ask(to);
     call.number = context.nextNumber();
+    call.lastNumber = call.number;
     call.callee = to;
     call.peer = peer;
     call.sentNanos = nowNanos;

@@ -27,7 +27,7 @@ public final class JobQueue {
   private long heldNanos;
 
   public void add(Job job) {
-    if (job.ask() == Ask.Plain.READ) {
+    if (job.ask().reads()) {
       if (reads.isEmpty()) {
         reads = new ArrayList<>(2);
       }

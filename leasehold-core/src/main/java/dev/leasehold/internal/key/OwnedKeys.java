@@ -24,6 +24,7 @@ public final class OwnedKeys {
   private final Map<String, OwnedTable> tables = new ConcurrentHashMap<>();
   private final Counters counters;
   private final Observer observer;
+  private @Nullable Alarms alarms;
 
   /** Until when any reader may show a copy of one of these keys. It outlasts a failed engine. */
   public long copiesUntilNanos;
@@ -33,8 +34,14 @@ public final class OwnedKeys {
     this.observer = observer;
   }
 
+  /** Sets the alarms of the present engine. */
+  public void ringOnChange(Alarms present) {
+    alarms = present;
+  }
+
   /** Forgets every key without a word to anyone. The lease must have ended. */
   public void clear() {
+    alarms = null;
     tables.values().forEach(table -> table.copies.clear());
     for (Iterator<Key> all = iterator(); all.hasNext(); ) {
       Key key = all.next();
@@ -68,6 +75,7 @@ public final class OwnedKeys {
   void remove(Key key, Entry entry) {
     entry.hide();
     table(key.table()).entries.remove(key.name());
+    ring(key);
     if (entry.loaded()) {
       counters.add(Counter.OWNED_KEYS, -1);
       counters.add(Counter.OWNED_BYTES, -entry.heapBytes);
@@ -107,9 +115,16 @@ public final class OwnedKeys {
   public void publish(KeyState state, long version, Value value) {
     state.entry.version = version;
     state.entry.publish(value);
+    ring(state.key);
     weigh(state, value);
     if (value.bytes() != null && !state.table.hasSeenValue()) {
       state.table.saw(value);
+    }
+  }
+
+  private void ring(Key key) {
+    if (alarms != null) {
+      alarms.ring(key);
     }
   }
 

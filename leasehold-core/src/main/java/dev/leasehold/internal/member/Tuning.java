@@ -124,6 +124,17 @@ public final class Tuning {
    */
   public static final long COPY_WRITE_GAP_NANOS = 500 * MS;
 
+  // Watches.
+
+  /** The least time between two reads of one watch. */
+  public static final long WATCH_GAP_NANOS = 4 * MS;
+
+  /** How often a watcher asks each owner whether its alarms still stand. */
+  public static final long ALARM_CHECK_NANOS = 2000 * MS;
+
+  /** An owner forgets an alarm that nobody has asked about for this long. */
+  public static final long ALARM_NANOS = 5000 * MS;
+
   // The member.
 
   /** Code that has run for this long, or an engine that is this late, is taken to hang. */
@@ -136,6 +147,7 @@ public final class Tuning {
   public static final long LEAVING_NANOS = 1000 * MS;
 
   static {
+    ascending(WATCH_GAP_NANOS, ALARM_CHECK_NANOS + RESEND_NANOS, ALARM_NANOS);
     ascending(COPY_RENEWAL_NANOS, Timing.COPY_LEASE_NANOS, COPY_WRITE_GAP_NANOS, COPY_IDLE_NANOS);
     ascending(PING_NANOS, QUIET_BORROWER_NANOS, SILENT_NANOS, RESEND_NANOS, Timing.LEASE_NANOS);
     ascending(Timing.SHOW_OLD_VALUE_MILLIS * MS, DIRECT_READ_NANOS, SILENT_NANOS);

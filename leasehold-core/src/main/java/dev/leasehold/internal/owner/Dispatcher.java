@@ -5,6 +5,7 @@ import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.copy.CopyGrants;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
+import dev.leasehold.internal.key.Alarms;
 import dev.leasehold.internal.key.Batch;
 import dev.leasehold.internal.key.Committer;
 import dev.leasehold.internal.key.Entry;
@@ -41,6 +42,7 @@ final class Dispatcher {
   private final Writer writer;
   private final Evictor evictor;
   private final CopyGrants copyGrants;
+  private final Alarms alarms;
   private final Committer committer;
   private final List<KeyState> toCommit = new ArrayList<>();
 
@@ -56,7 +58,9 @@ final class Dispatcher {
       Writer writer,
       Committer committer,
       Evictor evictor,
-      CopyGrants copyGrants) {
+      CopyGrants copyGrants,
+      Alarms alarms) {
+    this.alarms = alarms;
     this.copyGrants = copyGrants;
     this.evictor = evictor;
     this.context = context;
@@ -106,7 +110,7 @@ final class Dispatcher {
         jobs.giveBackForOwnKey(job);
       }
       state.queue.add(job);
-      if (job.ask() == Ask.Plain.READ) {
+      if (job.ask().reads()) {
         agenda.lookBy(state, nowNanos + Tuning.DIRECT_READ_NANOS);
       }
     }
@@ -237,6 +241,9 @@ final class Dispatcher {
     if (value != null || !state.entry.isLeased(clock)) {
       Result result = value == null ? Result.Plain.NO_LEASE : new Result.Found(value);
       for (Job job : state.queue.takeReads()) {
+        if (value != null && !job.isAnswered()) {
+          alarms.shown(job.from, job.forward);
+        }
         jobs.answer(job, result);
       }
     }
@@ -309,7 +316,7 @@ final class Dispatcher {
         evictor.releaseUnwanted(state);
         jobs.answer(job, Result.Plain.OK);
       }
-      case READ -> throw new IllegalStateException("A read is never queued");
+      case READ, WATCH -> throw new IllegalStateException("A read is never queued");
     }
   }
 

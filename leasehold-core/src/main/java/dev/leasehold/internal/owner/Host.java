@@ -7,6 +7,7 @@ import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.copy.CopyGrants;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
+import dev.leasehold.internal.key.Alarms;
 import dev.leasehold.internal.key.Committer;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.Job;
@@ -51,6 +52,7 @@ public final class Host implements Directory.Listener {
   public final Evictor evictor;
   public final ColdKeys coldKeys;
   public final CopyGrants copyGrants;
+  public final Alarms alarms;
   public final Inspector inspector;
 
   private final Context context;
@@ -72,12 +74,14 @@ public final class Host implements Directory.Listener {
     this.keys = keys;
     this.hints = hints;
     Budgets budgets = new Budgets(context.settings);
+    alarms = new Alarms(context);
+    keys.ringOnChange(alarms);
     agenda = new Agenda(context, keys);
     jobs = new Jobs(context, agenda, peers);
     ownership = new Ownership(context, keys, agenda, jobs, peers, hints, budgets);
     lender = new Lender(context, keys, agenda, ownership, peers);
     mover = new Mover(context, keys, agenda, ownership);
-    evictor = new Evictor(context, keys, ownership);
+    evictor = new Evictor(context, keys, ownership, alarms);
     coldKeys = new ColdKeys(context, keys, ownership, hints);
     copyGrants = new CopyGrants(context, keys, agenda);
     inspector = new Inspector(context, keys, agenda, ownership, copyGrants);
@@ -97,7 +101,8 @@ public final class Host implements Directory.Listener {
             writer,
             committer,
             evictor,
-            copyGrants);
+            copyGrants,
+            alarms);
     agenda.onRest(evictor::rested);
     agenda.onTimeout(this::timeOut);
   }
@@ -125,10 +130,11 @@ public final class Host implements Directory.Listener {
     }
     if (result == null && entry != null) {
       account(from, forward, entry, local, nowNanos);
-      Value value = ask == Ask.Plain.READ ? entry.peek(context.env.clock()) : null;
+      Value value = ask.reads() ? entry.peek(context.env.clock()) : null;
       if (value != null) {
         context.respond(from, forward.call(), new Result.Found(value));
-        if (!local) {
+        alarms.shown(from, forward);
+        if (!local && ask == Ask.Plain.READ) {
           copyGrants.read(from, forward.key(), entry);
         }
         return;
@@ -199,7 +205,10 @@ public final class Host implements Directory.Listener {
         : null;
   }
 
-  /** Counts a call towards eviction and moves. A loan or a swap is part of one that was counted. */
+  /**
+   * Counts a call towards eviction and moves. A loan or a swap is part of one that was counted, and
+   * a watch moves no key.
+   */
   private void account(
       Address from, PeerMessage.Forward forward, Entry entry, boolean local, long nowNanos) {
     Ask ask = forward.ask();
@@ -207,7 +216,9 @@ public final class Host implements Directory.Listener {
     if (!local) {
       context.count(Counters.Counter.SERVED);
     }
-    if (ask.borrows() || (ask instanceof Ask.Swap swap && swap.after() != 0)) {
+    if (ask.borrows()
+        || ask == Ask.Plain.WATCH
+        || (ask instanceof Ask.Swap swap && swap.after() != 0)) {
       entry.addCredit(1);
     } else if (local) {
       entry.calledLocally();

@@ -19,6 +19,11 @@ public sealed interface Ask {
     return this;
   }
 
+  /** Whether it asks for the committed value. */
+  default boolean reads() {
+    return this == Plain.READ || this == Plain.WATCH;
+  }
+
   /** Whether it asks for a loan. */
   default boolean borrows() {
     return this == Plain.BORROW || this == Plain.TRY_BORROW;
@@ -54,13 +59,15 @@ public sealed interface Ask {
     /** That the owner give the key up. */
     RELEASE,
     /** A loan, unless that means waiting for another transaction. */
-    TRY_BORROW;
+    TRY_BORROW,
+    /** As {@link #READ}, and an alarm that rings when the value changes. */
+    WATCH;
 
     private static final List<Plain> ALL = List.of(values());
 
     @Override
     public Ask plain() {
-      return this == TRY_BORROW ? BORROW : this;
+      return this == TRY_BORROW ? BORROW : this == WATCH ? READ : this;
     }
 
     @Override

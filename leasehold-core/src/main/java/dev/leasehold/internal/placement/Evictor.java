@@ -1,6 +1,7 @@
 package dev.leasehold.internal.placement;
 
 import dev.leasehold.internal.inspect.Departure.Reason;
+import dev.leasehold.internal.key.Alarms;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedKeys;
@@ -37,6 +38,7 @@ public final class Evictor {
   private final Context context;
   private final OwnedKeys keys;
   private final Ownership ownership;
+  private final Alarms alarms;
   private final Timer idleTimer = Timer.of(this::stepIdly);
   private final Timer absentTimer = Timer.of(this::releaseAbsent);
   private final Timer pressureTimer = Timer.of(unused -> {});
@@ -47,7 +49,8 @@ public final class Evictor {
   private long absentBytes;
   private long steppedNanos;
 
-  public Evictor(Context context, OwnedKeys keys, Ownership ownership) {
+  public Evictor(Context context, OwnedKeys keys, Ownership ownership, Alarms alarms) {
+    this.alarms = alarms;
     this.context = context;
     this.keys = keys;
     this.ownership = ownership;
@@ -128,7 +131,8 @@ public final class Evictor {
       return;
     }
     entry.takeUses();
-    if (!entry.spendCredit()) {
+    // A watcher would only take it again.
+    if (!entry.spendCredit() && (reason == Reason.MEMORY || !alarms.isWatched(key))) {
       keys.table(key.table()).saw(entry.committed());
       evict(key, entry, reason);
     }
@@ -178,7 +182,8 @@ public final class Evictor {
       }
       // The call that took or deleted it is one use.
       boolean used = entry.takeUses() > 1 || (entry.traffic != null && entry.spendCredit());
-      if (entry.state() != null || used || !context.hearsCoordinator(nowNanos)) {
+      boolean watched = !crowded && alarms.isWatched(oldest.key);
+      if (entry.state() != null || used || watched || !context.hearsCoordinator(nowNanos)) {
         list(oldest.key, entry, nowNanos);
       } else {
         evict(oldest.key, entry, crowded ? Reason.MEMORY : Reason.IDLE);

@@ -9,6 +9,7 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.api.CallsInFlight;
 import dev.leasehold.internal.api.Client;
 import dev.leasehold.internal.api.Gate;
+import dev.leasehold.internal.api.OpenWatches;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.Lease;
@@ -17,6 +18,7 @@ import dev.leasehold.internal.lease.Membership;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.watch.Watches;
 import dev.leasehold.store.Store;
 import java.time.Instant;
 import java.util.List;
@@ -42,6 +44,7 @@ public final class Assembly {
   private final Counters counters = new Counters();
   private final MemberSettings settings;
   private final CallsInFlight calls;
+  private final OpenWatches watches = new OpenWatches();
   private final Supervisor supervisor;
   private final LeaseKeeper keeper;
   private final Client client;
@@ -79,10 +82,10 @@ public final class Assembly {
     this.closer = closer;
     calls = new CallsInFlight(settings);
     OwnedKeys keys = new OwnedKeys(counters, settings.observer());
-    supervisor = new Supervisor(engineEnv, settings, counters, keys, calls);
+    supervisor = new Supervisor(engineEnv, settings, counters, keys, calls, watches);
     keeper = new LeaseKeeper(keeperEnv, coordinators, engineEnv.self(), new KeeperLink());
     CallersLink link = new CallersLink();
-    client = new Client(new Gate(engineEnv, settings, calls, link), keys, counters, link);
+    client = new Client(new Gate(engineEnv, settings, calls, watches, link), keys, counters, link);
   }
 
   public Actor engine() {
@@ -123,6 +126,7 @@ public final class Assembly {
   /** Refuses new calls, finishes those in flight, and gives up every key. It does not block. */
   public CompletableFuture<Void> close() {
     if (calls.shut()) {
+      watches.close();
       env.execute(() -> supervisor.close(() -> keeper.leave(this::left)));
     }
     return closed;
@@ -136,6 +140,7 @@ public final class Assembly {
   /** Stops answering at once, as a crash would. */
   public void abort() {
     calls.shut();
+    watches.close();
     calls.abandon(Long.MAX_VALUE, "The member stopped during the call");
     endLease();
   }
@@ -156,6 +161,11 @@ public final class Assembly {
     @Override
     public Router router() {
       return supervisor.engine().router;
+    }
+
+    @Override
+    public Watches watches() {
+      return supervisor.engine().watches;
     }
 
     @Override

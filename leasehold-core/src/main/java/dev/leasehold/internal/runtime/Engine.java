@@ -15,6 +15,7 @@ import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.owner.Host;
+import dev.leasehold.internal.peer.AlarmMessages;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
@@ -23,6 +24,7 @@ import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.RemoteStore;
 import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.watch.Watches;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Store;
 import java.util.function.BooleanSupplier;
@@ -43,6 +45,7 @@ public final class Engine implements Actor {
   public static final Message.Reader READER =
       PeerMessage.READER
           .or(CopyMessages.READER)
+          .or(AlarmMessages.READER)
           .or(
               Envelopes.reader(
                   ShardMessages.READER.or(CoordinatorMessages.READER).or(InspectMessages.READER)));
@@ -52,6 +55,7 @@ public final class Engine implements Actor {
 
   final Context context;
   final Router router;
+  final Watches watches;
   private final Host host;
   private final Copies copies;
 
@@ -67,6 +71,7 @@ public final class Engine implements Actor {
     this.context = context;
     router = new Router(context, keys, callersKeepUp);
     host = router.host;
+    watches = new Watches(context, router);
     copies = new Copies(context, keys);
     lastingRpc = Rpc.yielding(context.env);
   }
@@ -91,6 +96,10 @@ public final class Engine implements Actor {
       }
     } else if (message instanceof CopyMessage copyMessage) {
       handle(from, copyMessage);
+    } else if (message instanceof AlarmMessages.Ring ring) {
+      watches.rang(from, ring);
+    } else if (message instanceof AlarmMessages.Check check) {
+      host.alarms.check(from, check);
     } else if (message instanceof Request request) {
       host.inspector.receive(from, request);
     } else {
@@ -138,6 +147,7 @@ public final class Engine implements Actor {
       directory.rpc.disconnected(peer);
     }
     router.disconnected(peer);
+    watches.lost(peer);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.api.CallsInFlight;
+import dev.leasehold.internal.api.OpenWatches;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.member.Context;
@@ -33,6 +34,7 @@ final class Supervisor implements Actor {
   private final Counters counters;
   private final OwnedKeys keys;
   private final CallsInFlight calls;
+  private final OpenWatches watches;
   private volatile Engine engine;
   private volatile @Nullable Joined joined;
   private @Nullable Supplier<Store> store;
@@ -41,7 +43,13 @@ final class Supervisor implements Actor {
   private boolean broken;
 
   Supervisor(
-      Env env, MemberSettings settings, Counters counters, OwnedKeys keys, CallsInFlight calls) {
+      Env env,
+      MemberSettings settings,
+      Counters counters,
+      OwnedKeys keys,
+      CallsInFlight calls,
+      OpenWatches watches) {
+    this.watches = watches;
     this.env = env;
     this.settings = settings;
     this.counters = counters;
@@ -69,6 +77,7 @@ final class Supervisor implements Actor {
       if (store != null) {
         engine.context.use(store.get());
       }
+      watches.all().forEach(engine.watches::changed);
       broken = false;
       if (closed != null) {
         close(closed);

@@ -4,6 +4,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.copy.CopyMessages;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.peer.AlarmMessages;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.wire.Message;
@@ -32,7 +33,8 @@ final class Cluster implements AutoCloseable {
           CoordinatorMessages.READER
               .or(ShardRole.READER)
               .or(PeerMessage.READER)
-              .or(CopyMessages.READER));
+              .or(CopyMessages.READER)
+              .or(AlarmMessages.READER));
 
   final World world;
   final Mix mix;

@@ -33,6 +33,7 @@ public final class Simulation {
   private final Mix mix;
   private final Cluster cluster;
   private final Players players;
+  private final Watchers watchers;
   private final Operator operator;
 
   /**
@@ -69,6 +70,7 @@ public final class Simulation {
     this.mix = cluster.mix;
     this.cluster = cluster;
     this.players = new Players(cluster);
+    this.watchers = new Watchers(cluster);
     this.operator = new Operator(cluster);
   }
 
@@ -113,6 +115,9 @@ public final class Simulation {
     for (int round = world.random().nextInt(3, 12); round > 0; round--) {
       int key = world.random().nextInt(mix.keys());
       players.crowd(key);
+      if (world.chance(0.1)) {
+        watchers.watch(key);
+      }
       for (int i = mix.faults().isEmpty() ? 0 : world.random().nextInt(3); i > 0; i--) {
         world.runFor(world.between(MILLISECOND / 10, 100 * MILLISECOND));
         long nanos = faults.strike(world.pick(mix.faults()), key);
@@ -151,6 +156,7 @@ public final class Simulation {
         world.runUntil(operator::idle, 60 * SECOND),
         "recovery",
         () -> "a change of shape does not end");
+    watchers.finish(RECOVERY_NANOS);
     long deadlineNanos = world.now() + RECOVERY_NANOS;
     for (int key = 0; key < mix.keys(); key++) {
       for (Service service : cluster.services) {

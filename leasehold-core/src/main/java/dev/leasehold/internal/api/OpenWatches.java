@@ -1,0 +1,40 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.Limits;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.internal.watch.Watcher;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A member's watches. They outlive an engine that fails, and end with the member. */
+public final class OpenWatches {
+  private final Set<KeyWatch<?>> open = new LinkedHashSet<>();
+  private boolean closed;
+
+  synchronized void add(KeyWatch<?> watch) {
+    if (closed) {
+      throw new NotAppliedException("This member is closed");
+    } else if (open.size() >= Limits.MAX_WATCHES) {
+      throw new NotAppliedException("A member holds at most " + Limits.MAX_WATCHES + " watches");
+    }
+    open.add(watch);
+  }
+
+  synchronized void remove(KeyWatch<?> watch) {
+    open.remove(watch);
+  }
+
+  public synchronized List<Watcher> all() {
+    return List.copyOf(open);
+  }
+
+  public void close() {
+    List<KeyWatch<?>> ending;
+    synchronized (this) {
+      closed = true;
+      ending = List.copyOf(open);
+    }
+    ending.forEach(KeyWatch::close);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.leasehold.internal.key;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.AlarmMessages.Check;
+import dev.leasehold.internal.peer.AlarmMessages.Ring;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** The alarms that watchers have left on this member's keys. Each rings once. */
+public final class Alarms {
+  private static final class Alarm {
+    final Key key;
+    final Address watcher;
+    long checkedNanos;
+
+    Alarm(Key key, Address watcher, long nowNanos) {
+      this.key = key;
+      this.watcher = watcher;
+      checkedNanos = nowNanos;
+    }
+  }
+
+  private final Context context;
+  private final Map<Long, Alarm> byCall = new LinkedHashMap<>();
+  private final Map<Key, Set<Long>> byKey = new HashMap<>();
+  private final Timer sweeper = Timer.of(this::sweep);
+
+  public Alarms(Context context) {
+    this.context = context;
+  }
+
+  /** Sets an alarm, if a forward that has just been shown its key's value asks for one. */
+  public void shown(Address from, PeerMessage.Forward forward) {
+    if (forward.ask() == Ask.Plain.WATCH) {
+      long nowNanos = context.now();
+      byCall.put(forward.call(), new Alarm(forward.key(), from, nowNanos));
+      byKey.computeIfAbsent(forward.key(), unused -> new LinkedHashSet<>()).add(forward.call());
+      context.timers.setBy(sweeper, nowNanos + Tuning.ALARM_NANOS);
+    }
+  }
+
+  public boolean isWatched(Key key) {
+    return !byKey.isEmpty() && byKey.containsKey(key);
+  }
+
+  /** Hears that a key's value has changed, or that the key has left. */
+  void ring(Key key) {
+    Set<Long> calls = byKey.isEmpty() ? null : byKey.remove(key);
+    if (calls != null) {
+      for (Long call : calls) {
+        Alarm alarm = Objects.requireNonNull(byCall.remove(call));
+        context.env.send(alarm.watcher, new Ring(List.of(call)));
+      }
+    }
+  }
+
+  /** Without its lease, this member may have been replaced as the owner and not know. */
+  public void check(Address from, Check check) {
+    long nowNanos = context.now();
+    boolean leased =
+        context.joined()
+            && context.incarnation().lease().holds(nowNanos, context.env.clock().wallMillis());
+    List<Long> gone = new ArrayList<>();
+    for (Long call : check.alarms()) {
+      Alarm alarm = leased ? byCall.get(call) : null;
+      if (alarm == null) {
+        gone.add(call);
+      } else {
+        alarm.checkedNanos = nowNanos;
+      }
+    }
+    context.env.send(from, new Ring(gone));
+  }
+
+  private void sweep(long nowNanos) {
+    for (Iterator<Map.Entry<Long, Alarm>> all = byCall.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<Long, Alarm> each = all.next();
+      if (nowNanos - each.getValue().checkedNanos >= Tuning.ALARM_NANOS) {
+        Long call = each.getKey();
+        byKey.computeIfPresent(
+            each.getValue().key,
+            (key, calls) -> calls.remove(call) && calls.isEmpty() ? null : calls);
+        all.remove();
+      }
+    }
+    if (!byCall.isEmpty()) {
+      context.timers.set(sweeper, nowNanos + Tuning.ALARM_NANOS);
+    }
+  }
+}

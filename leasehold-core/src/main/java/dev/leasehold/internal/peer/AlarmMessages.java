@@ -1,0 +1,55 @@
+package dev.leasehold.internal.peer;
+
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What owners and watchers say about alarms. Each is named by the call that set it. */
+public final class AlarmMessages {
+  public static final Message.Reader READER =
+      (tag, in) ->
+          switch (tag) {
+            case Ring.TAG -> new Ring(Wire.getList(in, ByteBuf::readLong));
+            case Check.TAG -> new Check(Wire.getList(in, ByteBuf::readLong));
+            default -> null;
+          };
+
+  private AlarmMessages() {}
+
+  private interface AboutAlarms extends Message {
+    List<Long> alarms();
+
+    @Override
+    default void write(ByteBuf out) {
+      Wire.putList(out, alarms(), ByteBuf::writeLong);
+    }
+
+    @Override
+    default @Nullable Message at(Level level) {
+      return level.has(Level.V0_4) ? this : null;
+    }
+  }
+
+  /** These alarms stand no more, so their keys may have changed. */
+  public record Ring(List<Long> alarms) implements AboutAlarms {
+    static final int TAG = 32;
+
+    @Override
+    public int tag() {
+      return TAG;
+    }
+  }
+
+  /** The watcher counts on these alarms. It is answered by a {@link Ring}, if only an empty one. */
+  public record Check(List<Long> alarms) implements AboutAlarms {
+    static final int TAG = 33;
+
+    @Override
+    public int tag() {
+      return TAG;
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package dev.leasehold.internal.watch;
+
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+
+/** One open watch, as the engine sees it. Its caller's threads change it too. */
+public interface Watcher {
+  Key key();
+
+  boolean isClosed();
+
+  /** Whether its caller is waiting for a state. */
+  boolean wantsState();
+
+  /** Takes a state that was read after every one before it. It may be the same as the last. */
+  void found(Value value);
+}
