@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Roles {
   private final ClusterFile cluster;
   private final Network network;
-  private final ServerWitness witness;
+  private final ServerMemory memory;
   private final @Nullable Path auditFile;
   private final Consumer<Closeable> opened;
   private final Consumer<Throwable> onFailure;
@@ -37,13 +37,13 @@ final class Roles {
   Roles(
       ClusterFile cluster,
       Network network,
-      ServerWitness witness,
+      ServerMemory memory,
       @Nullable Path auditFile,
       Consumer<Closeable> opened,
       Consumer<Throwable> onFailure) {
     this.cluster = cluster;
     this.network = network;
-    this.witness = witness;
+    this.memory = memory;
     this.auditFile = auditFile;
     this.opened = opened;
     this.onFailure = onFailure;
@@ -58,7 +58,7 @@ final class Roles {
   CompletableFuture<Void> start(Group first, Address server, Path data, List<Replica<?>> replicas)
       throws IOException {
     if (first.kind() == Group.Kind.SHARD) {
-      replicas.add(witnessed(startShard(first.index(), settings(first, server, data))));
+      replicas.add(remembered(startShard(first.index(), settings(first, server, data))));
       return replicas.get(0).ready();
     }
     Audit audit = auditFile == null ? Audit.NONE : opened(AuditFile.open(auditFile));
@@ -106,11 +106,11 @@ final class Roles {
 
   private Replica<?> startInCoordinator(
       ReplicaSettings settings, Replica.RoleFactory<Runnable> role) throws IOException {
-    return witnessed(Replica.start(settings, network, witness, LeaseRole.READER, role, onFailure));
+    return remembered(Replica.start(settings, network, memory, LeaseRole.READER, role, onFailure));
   }
 
-  private Replica<?> witnessed(Replica<?> replica) {
-    var unused = replica.ready().thenRun(() -> witness.sawStart(replica.group()));
+  private Replica<?> remembered(Replica<?> replica) {
+    var unused = replica.ready().thenRun(() -> memory.sawStart(replica.group()));
     return replica;
   }
 
@@ -130,7 +130,7 @@ final class Roles {
                 cluster.receiptRetention(),
                 new RocksStorage(settings.folder().resolve("work")),
                 audit);
-    return Replica.start(settings, network, witness, ShardRole.READER, role, onFailure);
+    return Replica.start(settings, network, memory, ShardRole.READER, role, onFailure);
   }
 
   private ReplicaSettings settings(Group group, Address server, Path data) {

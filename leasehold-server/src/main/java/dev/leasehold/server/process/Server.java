@@ -61,16 +61,15 @@ public final class Server implements AutoCloseable {
     try {
       DataFolder folder = DataFolder.take(data, identity(cluster, self, groups.get(0)));
       server.files.push(folder);
-      ServerWitness witness =
-          new ServerWitness(cluster, self, folder.path, server.failure::complete);
-      server.files.push(witness);
+      ServerMemory memory = new ServerMemory(cluster, self, folder.path, server.failure::complete);
+      server.files.push(memory);
       Roles roles =
-          new Roles(cluster, network, witness, audit, server.files::push, server.failure::complete);
+          new Roles(cluster, network, memory, audit, server.files::push, server.failure::complete);
 
       server.stopChanges = roles::stop;
       server.ready = roles.start(groups.get(0), self, folder.path, server.replicas);
-      witness.start();
-      var unused = witness.refusal.thenAcceptAsync(server::refuse);
+      memory.start();
+      var unused = memory.refusal.thenAcceptAsync(server::refuse);
       return server;
     } catch (IOException | RuntimeException e) {
       server.abort();

@@ -23,7 +23,7 @@ final class CatchUp {
   private final NodeImpl raft;
   private final VoteFile votes;
   private final RestartRule rule;
-  private final Witness witness;
+  private final GroupMemory memory;
   private final Runnable onCaughtUp;
   private boolean withholding;
   private boolean done;
@@ -36,14 +36,14 @@ final class CatchUp {
       NodeImpl raft,
       VoteFile votes,
       RestartRule rule,
-      Witness witness,
+      GroupMemory memory,
       Runnable onCaughtUp) {
     this.env = env;
     this.settings = settings;
     this.raft = raft;
     this.votes = votes;
     this.rule = rule;
-    this.witness = witness;
+    this.memory = memory;
     this.onCaughtUp = onCaughtUp;
     this.explainNanos = env.clock().nanos() + EXPLAIN_NANOS;
     // A lone replica asks nobody for a vote, so only its own can be withheld.
@@ -88,8 +88,8 @@ final class CatchUp {
     if (done) {
       return Long.MAX_VALUE;
     }
-    Witness.Past past = witness.pastOf(settings.group());
-    rule.witnessed(past, witness.committedBy(settings.group()));
+    GroupMemory.Past past = memory.pastOf(settings.group());
+    rule.remembered(past, memory.committedBy(settings.group()));
     if (isEmpty() && rule.mayBeginLog()) {
       if (Terms.history(votes.getTerm()) == 0) {
         beginHistory();
@@ -121,11 +121,11 @@ final class CatchUp {
     return pollNanos;
   }
 
-  private void explain(Witness.Past past) {
+  private void explain(GroupMemory.Past past) {
     RestartRule.Loss loss = rule.loss();
     if (loss == null) {
       LOG.info("{} is waiting for {}", settings.name(), rule.awaited());
-    } else if (loss == RestartRule.Loss.ALL_EMPTY && past == Witness.Past.UNKNOWN) {
+    } else if (loss == RestartRule.Loss.ALL_EMPTY && past == GroupMemory.Past.UNKNOWN) {
       LOG.info(
           "{} is empty, and waits for every coordinator, and a shard also for a server of every"
               + " other shard, to say that it is new",

@@ -64,7 +64,7 @@ final class RaftLink implements Actor {
       ReplicaSettings settings,
       NodeImpl raft,
       GroupFolder folder,
-      Witness witness,
+      GroupMemory memory,
       Applier<?> applier,
       Executor raftThread,
       Executor roleThread,
@@ -82,7 +82,7 @@ final class RaftLink implements Actor {
         new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);
     this.role = new RoleWatch(settings.name(), roleThread);
     this.calls = new RaftCalls(env, rule, role, this::voters);
-    this.catchUp = new CatchUp(env, settings, raft, folder.votes, rule, witness, applier::caughtUp);
+    this.catchUp = new CatchUp(env, settings, raft, folder.votes, rule, memory, applier::caughtUp);
   }
 
   /** The JRaft node has loaded its disk. */

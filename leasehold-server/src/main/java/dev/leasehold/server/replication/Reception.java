@@ -35,17 +35,17 @@ final class Reception implements Actor {
 
   private final RoleHost<?> host;
   private final Env env;
-  private final Witness witness;
+  private final GroupMemory memory;
   private final Runnable trustDisk;
   private final ArrayDeque<Runnable> held = new ArrayDeque<>();
   private boolean leaving;
   private LogPosition told = LogPosition.NONE;
   private long tellNanos;
 
-  Reception(RoleHost<?> host, Witness witness, Runnable trustDisk) {
+  Reception(RoleHost<?> host, GroupMemory memory, Runnable trustDisk) {
     this.host = host;
     this.env = host.env;
-    this.witness = witness;
+    this.memory = memory;
     this.trustDisk = trustDisk;
   }
 
@@ -64,7 +64,7 @@ final class Reception implements Actor {
       obey(order, () -> env.send(from, new Reply(request.call(), host.status())));
     } else if (message instanceof Request request
         && request.body() instanceof StartedGroups heard) {
-      env.send(from, new Reply(request.call(), witness.exchange(heard)));
+      env.send(from, new Reply(request.call(), memory.exchange(heard)));
     } else if (message instanceof Reply reply && reply.body() instanceof ReplicaStatus status) {
       host.succession.answered(reply.call(), status);
     } else if (host.hasCaughtUp()) {
@@ -132,13 +132,13 @@ final class Reception implements Actor {
         left.complete(null);
       }
     }
-    long nextNanos = Math.min(host.endTurn(), tellWitness());
+    long nextNanos = Math.min(host.endTurn(), reportCommit());
     boolean waitsForElection = host.leader() == null && (leaving || !held.isEmpty()) && holding;
     return waitsForElection ? Math.min(nextNanos, electionEndNanos()) : nextNanos;
   }
 
   /** Returns when there will be more to tell. */
-  private long tellWitness() {
+  private long reportCommit() {
     LogPosition committed = host.committed();
     if (!committed.isAheadOf(told)) {
       return Long.MAX_VALUE;
@@ -149,7 +149,7 @@ final class Reception implements Actor {
     }
     told = committed;
     tellNanos = now + TELL_NANOS;
-    witness.sawCommit(host.group(), committed);
+    memory.sawCommit(host.group(), committed);
     return Long.MAX_VALUE;
   }
 }

@@ -70,12 +70,12 @@ public final class Replica<T> implements AutoCloseable {
   public static <T> Replica<T> start(
       ReplicaSettings settings,
       Network network,
-      Witness witness,
+      GroupMemory memory,
       Message.Reader reader,
       RoleFactory<T> role,
       Consumer<Throwable> onFailure)
       throws IOException {
-    Replica<T> replica = new Replica<>(settings, network, witness, reader, onFailure);
+    Replica<T> replica = new Replica<>(settings, network, memory, reader, onFailure);
     try {
       replica.load(role);
       return replica;
@@ -88,7 +88,7 @@ public final class Replica<T> implements AutoCloseable {
   private Replica(
       ReplicaSettings settings,
       Network network,
-      Witness witness,
+      GroupMemory memory,
       Message.Reader reader,
       Consumer<Throwable> onFailure)
       throws IOException {
@@ -125,7 +125,7 @@ public final class Replica<T> implements AutoCloseable {
             disk,
             raftNode::requireLevel,
             this::fail);
-    this.reception = new Reception(host, witness, this::trustDisk);
+    this.reception = new Reception(host, memory, this::trustDisk);
     this.applier =
         new Applier<>(raft, host, new Snapshots(settings.snapshotBytes()), pool, this::fail);
     this.link =
@@ -134,7 +134,7 @@ public final class Replica<T> implements AutoCloseable {
             settings,
             raft,
             disk,
-            witness,
+            memory,
             applier,
             this::onRaftThread,
             host.env,

@@ -35,7 +35,7 @@ final class RestartRule {
   private List<Address> replicas;
   private RaftMessages.@Nullable Report newestSound;
   private RaftMessages.@Nullable Report leader;
-  private Witness.Past past = Witness.Past.UNKNOWN;
+  private GroupMemory.Past past = GroupMemory.Past.UNKNOWN;
   private @Nullable LogPosition committed;
   private LogPosition bestCandidate = LogPosition.NONE;
   private long floorTerm;
@@ -62,11 +62,11 @@ final class RestartRule {
 
   /** A sign that an election or a copy could destroy committed entries. */
   enum Loss {
-    /** Every replica is blank, and the {@link Witness} does not say that the group is new. */
+    /** Every replica is blank, and the {@link GroupMemory} does not say that the group is new. */
     ALL_EMPTY,
     /** A majority is blank, so it may have committed entries that the rest never saw. */
     MOST_EMPTY,
-    /** No candidate's log reaches what the {@link Witness} knows to have been committed. */
+    /** No candidate's log reaches what the {@link GroupMemory} knows to have been committed. */
     ROLLED_BACK,
     /** This replica's log and a peer's are of different histories; see {@link Terms}. */
     OTHER_HISTORY
@@ -99,7 +99,7 @@ final class RestartRule {
   }
 
   /** Takes what the other servers remember; {@code committed} is null while they are asked. */
-  void witnessed(Witness.Past past, @Nullable LogPosition committed) {
+  void remembered(GroupMemory.Past past, @Nullable LogPosition committed) {
     this.past = past;
     this.committed = committed;
   }
@@ -182,7 +182,7 @@ final class RestartRule {
     } else if (isMostEmpty()) {
       return Loss.MOST_EMPTY;
     } else if (disk.isBlank() && !seesLog()) {
-      return past == Witness.Past.NEW && disk.lastIndex() == 0 ? null : Loss.ALL_EMPTY;
+      return past == GroupMemory.Past.NEW && disk.lastIndex() == 0 ? null : Loss.ALL_EMPTY;
     }
     boolean led = leader != null && mayFollow(leader.term());
     return !led && committed().isAheadOf(bestCandidate) ? Loss.ROLLED_BACK : null;
@@ -190,7 +190,9 @@ final class RestartRule {
 
   /** Whether this replica, if it has no log, may stand for its group's first election. */
   boolean mayBeginLog() {
-    return polled && !seesLog() && (isExcused() || (past == Witness.Past.NEW && committed != null));
+    return polled
+        && !seesLog()
+        && (isExcused() || (past == GroupMemory.Past.NEW && committed != null));
   }
 
   /** Whether a replica that has no peers may elect itself. */

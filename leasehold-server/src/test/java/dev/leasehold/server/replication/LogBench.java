@@ -31,7 +31,7 @@ public final class LogBench {
                 null,
                 Path.of(args[2])),
             new Network("bench", 1, Security.loopbackOnly(), null),
-            new NoWitness(),
+            new NoMemory(),
             (tag, in) -> null,
             (env, log) -> {
               created.complete(new NumbersRole(env, log));

@@ -27,7 +27,7 @@ class RestartRuleTest {
 
   private RestartRule start() {
     RestartRule started = new RestartRule(A, group, disk, NONCE, 0);
-    started.witnessed(Witness.Past.STARTED, LogPosition.NONE);
+    started.remembered(GroupMemory.Past.STARTED, LogPosition.NONE);
     return started;
   }
 
@@ -135,10 +135,10 @@ class RestartRuleTest {
   void aCandidateMustReachWhatOtherServersSawCommitted() {
     restarted(B, 4);
     restarted(C, 4);
-    rule.witnessed(Witness.Past.STARTED, null);
+    rule.remembered(GroupMemory.Past.STARTED, null);
     assertThat(rule.mayVote(5, LOG)).as("while they are asked").isFalse();
     LogPosition committed = new LogPosition(LOG.term(), LOG.index() + 1);
-    rule.witnessed(Witness.Past.STARTED, committed);
+    rule.remembered(GroupMemory.Past.STARTED, committed);
     assertThat(rule.mayVote(5, LOG)).isFalse();
     assertThat(rule.loss()).isEqualTo(RestartRule.Loss.ROLLED_BACK);
     assertThat(rule.mayVote(5, committed)).isTrue();

@@ -69,7 +69,7 @@ final class TestGroup implements AutoCloseable {
                 folder,
                 SNAPSHOT_BYTES),
             new Network("test", 1, Security.loopbackOnly(), null),
-            new NoWitness(),
+            new NoMemory(),
             (tag, in) -> null,
             (env, log) -> {
               roles.put(address, new NumbersRole(env, log));

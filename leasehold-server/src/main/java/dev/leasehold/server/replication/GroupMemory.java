@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * What the cluster's servers remember of each other. A group whose replicas are all empty cannot
  * tell its first start from the loss of all its disks, so it asks here. Any thread may call.
  */
-public interface Witness {
+public interface GroupMemory {
   /** Whether a group has ever had a leader. */
   enum Past {
     UNKNOWN,

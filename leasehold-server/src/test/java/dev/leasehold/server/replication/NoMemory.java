@@ -1,7 +1,7 @@
 package dev.leasehold.server.replication;
 
 /** Takes every empty group for a new one. */
-final class NoWitness implements Witness {
+final class NoMemory implements GroupMemory {
   @Override
   public Past pastOf(String group) {
     return Past.NEW;

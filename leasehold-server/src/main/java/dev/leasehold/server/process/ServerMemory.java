@@ -13,9 +13,9 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.disk.DiskFiles;
+import dev.leasehold.server.replication.GroupMemory;
 import dev.leasehold.server.replication.LogPosition;
 import dev.leasehold.server.replication.StartedGroups;
-import dev.leasehold.server.replication.Witness;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * folder. It trades them with the other servers, so that the loss of a group's disks does not take
  * the memory of it along.
  */
-final class ServerWitness implements Witness, Actor, Closeable {
+final class ServerMemory implements GroupMemory, Actor, Closeable {
   private static final String FILE = "started-groups";
   private static final String FORMAT = "format=1";
   private static final long TRADE_NANOS = 5000 * Timing.MILLISECOND_NANOS;
@@ -50,7 +50,7 @@ final class ServerWitness implements Witness, Actor, Closeable {
   /** The shards' servers know too, in case the coordinators are empty, but need not be running. */
   private static final long WAIT_FOR_SHARDS_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
-  private static final Logger LOG = LoggerFactory.getLogger(ServerWitness.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ServerMemory.class);
 
   /** Completes with the reason if this server's cluster file has the wrong number of shards. */
   final CompletableFuture<IOException> refusal = new CompletableFuture<>();
@@ -61,7 +61,7 @@ final class ServerWitness implements Witness, Actor, Closeable {
   private final Path file;
   private final Node node;
   private final CommitMarks marks;
-  private final Pattern witnessed;
+  private final Pattern remembered;
   private final List<String> own;
   private final Set<String> started = new ConcurrentSkipListSet<>();
   private final Set<Address> answered = ConcurrentHashMap.newKeySet();
@@ -73,7 +73,7 @@ final class ServerWitness implements Witness, Actor, Closeable {
   private boolean newTerm;
   private long sendNanos;
 
-  ServerWitness(ClusterFile cluster, Address self, Path data, Consumer<Throwable> onFailure)
+  ServerMemory(ClusterFile cluster, Address self, Path data, Consumer<Throwable> onFailure)
       throws IOException {
     this.cluster = cluster;
     this.shardCount = new ShardCount(cluster, self);
@@ -82,13 +82,14 @@ final class ServerWitness implements Witness, Actor, Closeable {
     // A coordinator may start again from nothing, provided that all of it does. So nobody vouches
     // for the lease group, and only the coordinators do for the partitions.
     boolean coordinator = cluster.coordinators().contains(self);
-    this.witnessed = Pattern.compile(coordinator ? "(shard|directory)-\\d{1,9}" : "shard-\\d{1,9}");
+    this.remembered =
+        Pattern.compile(coordinator ? "(shard|directory)-\\d{1,9}" : "shard-\\d{1,9}");
     this.own = cluster.groupsOf(self).stream().map(Group::name).filter(this::witnesses).toList();
     load();
     this.marks = new CommitMarks(data);
     this.node =
         Node.bind(
-            new NodeSettings("witness", Envelopes.reader(StartedGroups.READER))
+            new NodeSettings("memory", Envelopes.reader(StartedGroups.READER))
                 .clusterId(cluster.clusterId())
                 .security(cluster.protection().load())
                 .onFailure(onFailure));
@@ -96,7 +97,7 @@ final class ServerWitness implements Witness, Actor, Closeable {
 
   /** A group may have been added since this server's cluster file was written. */
   private boolean witnesses(String group) {
-    return witnessed.matcher(group).matches();
+    return remembered.matcher(group).matches();
   }
 
   private void load() throws IOException {
