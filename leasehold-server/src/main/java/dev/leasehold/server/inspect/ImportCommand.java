@@ -1,7 +1,5 @@
 package dev.leasehold.server.inspect;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
@@ -12,12 +10,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Parameters;
 
@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class ImportCommand extends MemberCommand {
   private static final int MOST_MEMBERS = 3;
-private static final int BATCH_LINES = 100_000;
+  private static final int BATCH_LINES = 100_000;
   private static final long BATCH_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   /** So many bad lines at the start mean a file of another kind. */
@@ -73,22 +73,31 @@ private static final int BATCH_LINES = 100_000;
                 name,
                 inquiry.cluster.clusterId());
     Progress from = Progress.load(file, job);
-// One member's engine is one thread, which would set the pace. A given port has room for one.
-int count = listen != null && !listen.strip().endsWith(":0") ? 1 : Math.max(1, Math.min(MOST_MEMBERS, Runtime.getRuntime().availableProcessors() / 4));
-List<Leasehold> members = new ArrayList<>();
-try (InputStream in = Files.newInputStream(file)) {
-  in.skipNBytes(from.offset());
-  while (members.size() < count) { members.add(join(inquiry.cluster, count)); }
-  return copy(new LineReader(in, from.offset()), from, members.stream().map(member -> member.table(name, Codecs.bytes())).toList());
-} finally {
-  members.parallelStream().forEach(Leasehold::close);
-}
-}
+    // One member's engine is one thread, which would set the pace. A given port has room for one.
+    int count =
+        listen != null && !listen.strip().endsWith(":0")
+            ? 1
+            : Math.max(1, Math.min(MOST_MEMBERS, Runtime.getRuntime().availableProcessors() / 4));
+    List<Leasehold> members = new ArrayList<>();
+    try (InputStream in = Files.newInputStream(file)) {
+      in.skipNBytes(from.offset());
+      while (members.size() < count) {
+        members.add(join(inquiry.cluster, count));
+      }
+      return copy(
+          new LineReader(in, from.offset()),
+          from,
+          members.stream().map(member -> member.table(name, Codecs.bytes())).toList());
+    } finally {
+      members.parallelStream().forEach(Leasehold::close);
+    }
+  }
 
   /**
    * One batch is read while the one before is written. They never overlap, so a later line wins.
    */
-  private Report copy(LineReader lines, Progress from, List<Table<byte[]>> tables) throws IOException {
+  private Report copy(LineReader lines, Progress from, List<Table<byte[]>> tables)
+      throws IOException {
     if (from.lines() > 0) {
       say("Going on after line " + from.lines() + ".");
     }
@@ -117,13 +126,19 @@ try (InputStream in = Files.newInputStream(file)) {
     return new Imported(done.keys(), done.badLines());
   }
 
-  private static CompletableFuture<Void> putAll(Map<String, byte[]> values, List<Table<byte[]>> tables) {
- List<Map<String, byte[]>> shares = tables.stream().<Map<String, byte[]>>map(table -> new LinkedHashMap<>()).toList();
- values.forEach((key, value) -> shares.get(Math.floorMod(key.hashCode(), shares.size())).put(key, value));
- return CompletableFuture.allOf(IntStream.range(0, tables.size()).mapToObj(i -> tables.get(i).async().putAll(shares.get(i))).toArray(CompletableFuture<?>[]::new));
-}
+  private static CompletableFuture<Void> putAll(
+      Map<String, byte[]> values, List<Table<byte[]>> tables) {
+    List<Map<String, byte[]>> shares =
+        tables.stream().<Map<String, byte[]>>map(table -> new LinkedHashMap<>()).toList();
+    values.forEach(
+        (key, value) -> shares.get(Math.floorMod(key.hashCode(), shares.size())).put(key, value));
+    return CompletableFuture.allOf(
+        IntStream.range(0, tables.size())
+            .mapToObj(i -> tables.get(i).async().putAll(shares.get(i)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
 
-private static void await(CompletableFuture<Void> written, Progress done, boolean resumable)
+  private static void await(CompletableFuture<Void> written, Progress done, boolean resumable)
       throws IOException {
     try {
       written.join();
