@@ -13,19 +13,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param answer the first answer, if any try got one
  * @param startMicros when the first try began that may have run; {@link #NEVER} if none may have
+ * @param appliedByMicros when a try was first told that it had applied, without its result; or
+ *     {@link #NEVER}
  */
-record Fate(Request request, @Nullable Call answer, long startMicros) {
+record Fate(Request request, @Nullable Call answer, long startMicros, long appliedByMicros) {
   static final long NEVER = Long.MAX_VALUE;
 
   /** Returns the fate of a call that was tried once, and answered. */
   static Fate of(Call answer) {
-    return new Fate(answer.request(), answer, answer.startMicros());
+    return new Fate(answer.request(), answer, answer.startMicros(), NEVER);
   }
 
   /** Sums up the lines of a write, which are in the order of each process's record. */
   static Fate of(List<Call> lines, Verdict verdict) {
     Call first = null;
     long start = NEVER;
+    long appliedBy = NEVER;
     List<Call> unanswered = new ArrayList<>();
     for (Call call : lines) {
       if (call.outcome() == Outcome.SENT) {
@@ -40,6 +43,9 @@ record Fate(Request request, @Nullable Call answer, long startMicros) {
       if (call.outcome() != Outcome.NOT_APPLIED) {
         start = Math.min(start, call.startMicros());
       }
+      if (call.outcome() == Outcome.ALREADY_APPLIED) {
+        appliedBy = Math.min(appliedBy, call.endMicros());
+      }
       if (call.outcome().isAnswer()) {
         if (first != null && !sameAnswer(first, call)) {
           verdict.violation(Rule.ANSWER_CHANGED, lines.toArray());
@@ -50,7 +56,10 @@ record Fate(Request request, @Nullable Call answer, long startMicros) {
     for (Call sent : unanswered) {
       start = Math.min(start, sent.startMicros());
     }
-    return new Fate(lines.get(0).request(), first, start);
+    if (appliedBy != NEVER && first != null && first.outcome() != Outcome.OK) {
+      verdict.violation(Rule.ANSWER_CHANGED, lines.toArray());
+    }
+    return new Fate(lines.get(0).request(), first, start, appliedBy);
   }
 
   private static boolean sameAnswer(Call one, Call other) {
@@ -59,7 +68,7 @@ record Fate(Request request, @Nullable Call answer, long startMicros) {
   }
 
   long endMicros() {
-    return answer == null ? NEVER : answer.endMicros();
+    return Math.min(appliedByMicros, answer == null ? NEVER : answer.endMicros());
   }
 
   boolean is(Outcome outcome) {

@@ -144,9 +144,10 @@ final class PurseCheck {
     }
   }
 
-  /** A transaction that was seen on one key needs a version of each of its others. */
+  /** A write that was seen on one key, or was said to have applied, needs a version of each key. */
   private void checkWhole(Write write) {
-    if (Arrays.stream(write.versions()).allMatch(version -> version == 0)) {
+    if (write.fate().appliedByMicros() == Fate.NEVER
+        && Arrays.stream(write.versions()).allMatch(version -> version == 0)) {
       return;
     }
     for (int i = 0; i < write.versions().length; i++) {

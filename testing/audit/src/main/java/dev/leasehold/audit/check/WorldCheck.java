@@ -53,7 +53,7 @@ public final class WorldCheck {
       if (lines.stream().filter(call -> call.outcome() == Outcome.SENT).count() > 1) {
         count("writes tried more than once");
       }
-      if (fate.answer() == null && fate.mayHaveApplied()) {
+      if (fate.endMicros() == Fate.NEVER && fate.mayHaveApplied()) {
         count("writes left open by a killed caller");
       }
     }
@@ -81,6 +81,9 @@ public final class WorldCheck {
       case SENT, NOT_APPLIED -> true;
       case OK -> !kind.isFaulty();
       case REFUSED -> kind.isWrite() && !kind.isFaulty() && kind != Kind.PUT && kind != Kind.DELETE;
+      case ALREADY_APPLIED -> kind == Kind.UPDATE;
+      case ID_REUSED -> kind == Kind.REUSED_ID;
+      // A member of 0.3.0 reports a reused id as a failure.
       case FAILED -> kind == Kind.THROW || kind == Kind.REUSED_ID;
       case UNKNOWN -> kind.isWrite() || kind == Kind.SNAPSHOT;
       case BROKEN -> false;

@@ -1,10 +1,13 @@
 package dev.leasehold.audit.member;
 
+import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
+import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.audit.record.Call;
+import dev.leasehold.audit.record.Kind;
 import dev.leasehold.audit.record.Outcome;
 import dev.leasehold.audit.record.Records;
 import dev.leasehold.audit.record.Request;
@@ -63,7 +66,7 @@ final class Client {
               long end = Call.nowMicros();
               long frozen = freezes.totalMicros() - frozenBefore;
               Throwable error = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-              Outcome outcome = outcome(error);
+              Outcome outcome = outcome(request.kind(), error);
               String text = error == null ? shown : text(outcome, error);
               Call call = new Call(request, process, start, end, frozen, outcome, text);
               if (error instanceof OutcomeUnknownException unknown) {
@@ -93,13 +96,18 @@ final class Client {
     }
   }
 
-  private static Outcome outcome(@Nullable Throwable error) {
+  private static Outcome outcome(Kind kind, @Nullable Throwable error) {
     if (error == null) {
       return Outcome.OK;
     } else if (error instanceof RefusedException) {
       return Outcome.REFUSED;
     } else if (error instanceof UpdateFailedException) {
-      return Outcome.FAILED;
+      // This says that nothing changed, which of a reused id would be a lie.
+      return kind == Kind.REUSED_ID ? Outcome.BROKEN : Outcome.FAILED;
+    } else if (error instanceof AlreadyAppliedException) {
+      return Outcome.ALREADY_APPLIED;
+    } else if (error instanceof RequestIdReusedException) {
+      return Outcome.ID_REUSED;
     } else if (error instanceof NotAppliedException) {
       return Outcome.NOT_APPLIED;
     }

@@ -4,6 +4,7 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.audit.record.Call;
+import dev.leasehold.audit.record.Outcome;
 import dev.leasehold.audit.record.Records;
 import dev.leasehold.audit.record.Request;
 import dev.leasehold.postgres.PostgresStore;
@@ -166,7 +167,7 @@ public final class Member {
   }
 
   private static void reportIfSettled(Call call) {
-    if (call.outcome().isAnswer()) {
+    if (call.outcome().isAnswer() || call.outcome() == Outcome.ALREADY_APPLIED) {
       System.out.println(SETTLED + call.request().number());
     }
   }

@@ -10,6 +10,10 @@ public enum Outcome {
   FAILED,
   NOT_APPLIED,
   UNKNOWN,
+  /** It took effect, but its result is no longer kept. */
+  ALREADY_APPLIED,
+  /** Another request has run under its id. */
+  ID_REUSED,
   /** An exception that the documentation does not allow. */
   BROKEN;
 

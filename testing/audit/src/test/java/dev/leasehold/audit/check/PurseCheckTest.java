@@ -52,6 +52,20 @@ class PurseCheckTest {
   }
 
   @Test
+  void anUpdateThatWasAlreadyAppliedShowsFromThenOn() {
+    Request update = request(1, Kind.UPDATE, 0);
+    history.add(update, 10, 20, Outcome.ALREADY_APPLIED).ok(GET_A, 50, 60, TOUCHED);
+    assertThat(history.broken()).isEmpty();
+    assertThat(history.ok(GET_A, 30, 40, A0).broken()).containsExactly(Rule.NO_ORDER);
+  }
+
+  @Test
+  void anUpdateThatWasAlreadyAppliedIsLost() {
+    history.add(request(1, Kind.UPDATE, 0), 10, 20, Outcome.ALREADY_APPLIED).ok(GET_A, 30, 40, A0);
+    assertThat(history.broken()).containsExactly(Rule.TORN);
+  }
+
+  @Test
   void aLostUpdate() {
     history.ok(TOUCH, 10, 20, TOUCHED).ok(request(3, Kind.UPDATE, 0), 10, 20, touch(A0, 3));
     assertThat(history.broken()).contains(Rule.FORK);
