@@ -20,6 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class WriteOrder {
   static final long WAIT = -1;
 
+  /** An owner that turns a write away turns away all that follow it, and all are sent again. */
+  private static final int MOST_OUT_IN_A_LANE = 1024;
+
+  /** What the places of a lane share, once it has had more than one. */
+  private static final class Lane {
+    int out;
+    @Nullable Place waitingForRoom;
+  }
+
   /** One write's place among a thread's writes to one key. Places of one lane are equal. */
   static final class Place {
     private final Key key;
@@ -27,6 +36,8 @@ final class WriteOrder {
     private @Nullable WriteCall write;
     private @Nullable Place earlier;
     private @Nullable Place later;
+    private @Nullable Lane lane;
+    private boolean counted;
 
     private Place(Key key, WriteCall write) {
       this.key = key;
@@ -63,6 +74,7 @@ final class WriteOrder {
       place.earlier = lanes.put(place, place);
       if (place.earlier != null) {
         place.earlier.later = place;
+        place.lane = place.earlier.lane != null ? place.earlier.lane : new Lane();
         WriteCall earlier = write(place.earlier);
         if (earlier.admittedNanos == 0 && !earlier.done) {
           admission = Objects.requireNonNull(earlier.admission);
@@ -109,6 +121,11 @@ final class WriteOrder {
         write.blocked = true;
         return WAIT;
       }
+      if (place.lane != null && !place.counted && place.lane.out >= MOST_OUT_IN_A_LANE) {
+        place.lane.waitingForRoom = place;
+        write.blocked = true;
+        return WAIT;
+      }
       // Those before it on its other keys are on this key too, and so no later than this one.
       after = place.key.equals(write.key) ? earlier.number : after;
     }
@@ -119,12 +136,17 @@ final class WriteOrder {
   void sent(WriteCall write) {
     write.blocked = false;
     for (Place place : write.places) {
+      if (place.lane != null && !place.counted) {
+        place.counted = true;
+        place.lane.out++;
+      }
       unblock(place.later);
     }
   }
 
   void remove(WriteCall write) {
     for (Place place : write.places) {
+      leaveLane(place);
       if (place.earlier != null) {
         place.earlier.later = place.later;
       }
@@ -141,6 +163,18 @@ final class WriteOrder {
       place.earlier = null;
       place.later = null;
     }
+  }
+
+  private void leaveLane(Place place) {
+    Lane lane = place.lane;
+    if (lane == null) {
+      return;
+    }
+    lane.out -= place.counted ? 1 : 0;
+    if (lane.waitingForRoom != null && lane.waitingForRoom != place) {
+      unblock(lane.waitingForRoom);
+    }
+    lane.waitingForRoom = null;
   }
 
   private void unblock(@Nullable Place place) {

@@ -74,6 +74,12 @@ public final class Job extends Timer {
 
   List<Job> later = List.of();
 
+  /** Whether the write before it had ended when it came. */
+  boolean followsEnded;
+
+  /** The queue that counts it while it waits for that write. */
+  @Nullable JobQueue followsAt;
+
   private final Jobs jobs;
   private List<Value> sideInputs = List.of();
   private @Nullable Effect sideEffect;

@@ -23,6 +23,9 @@ public final class JobQueue {
   /** Jobs that are away, for a loan or a look-up, and keep the key from being lent meanwhile. */
   int away;
 
+  /** Writes that have left the queue to wait for an earlier one of their threads. */
+  int following;
+
   /** How long loans and reservations have lasted since other jobs last passed them. */
   private long heldNanos;
 
@@ -105,6 +108,11 @@ public final class JobQueue {
   /** Returns how many jobs wait, apart from reads. */
   public int size() {
     return jobs.size();
+  }
+
+  /** Returns how many jobs have yet to run, wherever they wait. */
+  public int backlog() {
+    return jobs.size() + away + following;
   }
 
   /** Returns how many jobs have left the queue. */

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * one has, in the same chain of commits, and is turned away if that one is.
  */
 public final class Jobs {
+  private static final int ENDED_WRITES = 1024;
+
   public final Loans loans;
 
   private final Context context;
@@ -35,6 +37,12 @@ public final class Jobs {
 
   /** By the numbers of their calls, which start at random in each process. */
   private final Map<Long, Job> writes = new HashMap<>();
+
+  /**
+   * Some writes that have lately ended. Without it, a write that crossed the answer to the one
+   * before would be turned away, and with it all that its thread had sent since.
+   */
+  private final long[] ended = new long[ENDED_WRITES];
 
   private final Queue<Job> resumed = new ArrayDeque<>();
   private long arrivals;
@@ -65,7 +73,10 @@ public final class Jobs {
     context.timers.set(job, expiresNanos);
     if (forward.ask() instanceof Ask.Write) {
       writes.put(forward.call(), job);
-      job.earlier = forward.after() == 0 ? null : writes.get(forward.after());
+      if (forward.after() != 0) {
+        job.earlier = writes.get(forward.after());
+        job.followsEnded = ended[slot(forward.after())] == forward.after();
+      }
     }
     if (forward.ask() instanceof Ask.Run run) {
       for (Loan loan : run.loans()) {
@@ -83,7 +94,7 @@ public final class Jobs {
    */
   public boolean isInOrder(Job job) {
     Job earlier = job.earlier;
-    if (job.forward.after() == 0) {
+    if (job.forward.after() == 0 || job.followsEnded) {
       return true;
     } else if (earlier == null || earlier.stage == Stage.TURNED_AWAY) {
       answer(job, Result.Plain.OUT_OF_ORDER);
@@ -93,6 +104,11 @@ public final class Jobs {
         earlier.later = new ArrayList<>(1);
       }
       earlier.later.add(job);
+      Entry entry = job.entry();
+      job.followsAt = entry == null || entry.state == null ? null : entry.state.queue;
+      if (job.followsAt != null) {
+        job.followsAt.following++;
+      }
       // The earlier one may have to queue behind a borrower, which would wait for this hold.
       unhold(job);
       return false;
@@ -102,8 +118,20 @@ public final class Jobs {
 
   /** Has a job that was away looked at again in this turn. */
   public void resume(Job job) {
+    stopFollowing(job);
     job.resumed = true;
     resumed.add(job);
+  }
+
+  private static void stopFollowing(Job job) {
+    if (job.followsAt != null) {
+      job.followsAt.following--;
+      job.followsAt = null;
+    }
+  }
+
+  private static int slot(long call) {
+    return (int) call & (ENDED_WRITES - 1);
   }
 
   public @Nullable Job nextResumed() {
@@ -120,8 +148,7 @@ public final class Jobs {
     if (job.isAnswered()) {
       return;
     }
-    boolean ended = result.isOutcome();
-    leaveWaiting(job, ended ? Stage.ENDED : Stage.TURNED_AWAY);
+    leaveWaiting(job, result.isOutcome() ? Stage.ENDED : Stage.TURNED_AWAY);
     if (job.onAnswer != null) {
       job.onAnswer.run();
     }
@@ -129,6 +156,9 @@ public final class Jobs {
     bytes -= carriedBytes(job);
     if (job.ask() instanceof Ask.Write) {
       writes.remove(job.forward.call());
+      if (job.stage == Stage.ENDED) {
+        ended[slot(job.forward.call())] = job.forward.call();
+      }
     }
     context.respond(job.from, job.forward.call(), result);
   }
@@ -136,6 +166,7 @@ public final class Jobs {
   private void leaveWaiting(Job job, Stage next) {
     job.stage = next;
     job.earlier = null;
+    stopFollowing(job);
     context.timers.cancel(job);
     giveBackKeys(job);
     if (!job.later.isEmpty()) {

@@ -170,7 +170,7 @@ public final class Mover {
    */
   private static boolean isBehind(Entry entry) {
     KeyState state = entry.state();
-    return !entry.loaded() || (state != null && state.queue.size() > BACKLOG_JOBS);
+    return !entry.loaded() || (state != null && state.queue.backlog() > BACKLOG_JOBS);
   }
 
   /**
