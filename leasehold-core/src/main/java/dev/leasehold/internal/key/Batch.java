@@ -50,6 +50,7 @@ public final class Batch {
       }
       for (Borrowed borrowed : job.loans) {
         carry(borrowed);
+        borrowed.uses++;
         borrowed.foreignUses += borrowed.lender.equals(job.from) ? -1 : 1;
       }
       job.loans = List.of();

@@ -27,6 +27,9 @@ public final class Borrowed {
   /** The {@link Job#arrival} of the latest job that has had it. */
   long lastArrival;
 
+  /** The transactions that have run on it. */
+  int uses;
+
   /** How many more of its transactions came from other members than from its lender. */
   int foreignUses;
 

@@ -100,6 +100,11 @@ public final class Job extends Timer {
     return held == state;
   }
 
+  /** Whether the write that it must follow has yet to run. */
+  public boolean waitsForEarlier() {
+    return earlier != null && earlier.stage == Stage.WAITING;
+  }
+
   public boolean holdsItsKey() {
     return held != null;
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import java.util.HashMap;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
@@ -22,8 +23,19 @@ public final class Loans {
   /** The lender's reads wait for the loan, so it takes on no more transactions after so many. */
   private static final int SHARED_COMMITS = 2;
 
+  private static final int BUSY_USES = 8;
+  private static final int MOST_RETURNED = 8;
+
   private final Context context;
   private final Map<Key, Borrowed> newest = new LinkedHashMap<>();
+
+  /**
+   * Busy loans that have just ended. The next loan of such a key goes on with what they knew of its
+   * archive; otherwise every transaction that had queued meanwhile would have to look there.
+   */
+  private final Map<Key, Borrowed> returned = new HashMap<>();
+
+  private final Timer forgetting = Timer.of(unused -> returned.clear());
   private final Timer reminder = Timer.of(this::remindLenders);
 
   Loans(Context context) {
@@ -35,6 +47,10 @@ public final class Loans {
     Borrowed borrowed =
         new Borrowed(lender, loan, job.borrowsAll() ? null : job.key(), context.now());
     borrowed.users = 1;
+    Borrowed last = returned.isEmpty() ? null : returned.remove(loan.key());
+    if (last != null && last.version() == loan.row().version()) {
+      borrowed.draft.ledger.learnFrom(last.draft.ledger);
+    }
     newest.put(loan.key(), borrowed);
     if (!reminder.isSet()) {
       context.timers.set(reminder, borrowed.sinceNanos + Tuning.PING_NANOS);
@@ -77,8 +93,14 @@ public final class Loans {
 
   /** Lets go of a loan, which goes back if nothing else uses it. */
   public void release(Borrowed borrowed) {
-    if (--borrowed.users == 0) {
-      end(borrowed, false);
+    if (--borrowed.users > 0 || borrowed.ended) {
+      return;
+    }
+    end(borrowed, false);
+    if (borrowed.uses >= BUSY_USES && returned.size() < MOST_RETURNED) {
+      borrowed.batch = null;
+      returned.put(borrowed.loan.key(), borrowed);
+      context.timers.setBy(forgetting, context.now() + Tuning.LONGEST_LOAN_NANOS);
     }
   }
 

@@ -75,8 +75,7 @@ final class Writer {
    */
   boolean looksUpEarly(Job job, KeyState state) {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
-    return stamp.supplied()
-        && job.forward.after() != 0
+    return job.waitsForEarlier()
         && job.archived == null
         && repeats.startsLookUp(job, stamp, drafts(job, state), state);
   }

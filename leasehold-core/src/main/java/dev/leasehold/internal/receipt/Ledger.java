@@ -143,6 +143,12 @@ public final class Ledger {
     erasing = true;
   }
 
+  /** Takes over what another ledger of this very version of the row knows of the archive. */
+  public void learnFrom(Ledger same) {
+    archive = same.archive;
+    archivedEarlierMillis = same.archivedEarlierMillis;
+  }
+
   public ArchiveCache archive() {
     if (archive == null) {
       archive = new ArchiveCache();
