@@ -1,5 +1,6 @@
 package dev.leasehold;
 
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.wire.Text;
 import java.time.Instant;
 
@@ -54,6 +55,21 @@ public record RequestId(String name, long member, long sequence, long issuedAtMi
   /** Whether the library made this id, not a caller. */
   public boolean generated() {
     return member != 0;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RequestId id
+        && sequence == id.sequence
+        && member == id.member
+        && issuedAtMillis == id.issuedAtMillis
+        && name.equals(id.name);
+  }
+
+  /** Written out, since the record's own is slow to link and to compile, and every write needs it. */
+  @Override
+  public int hashCode() {
+    return name.hashCode() + Long.hashCode(member * 0x9E3779B97F4A7C15L + sequence + (member == 0 ? issuedAtMillis : 0));
   }
 
   @Override

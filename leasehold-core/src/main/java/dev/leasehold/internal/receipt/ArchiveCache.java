@@ -25,6 +25,7 @@ public final class ArchiveCache {
 
   private final IdFilter droppedIds = new IdFilter();
   private List<Receipt> unsent = new ArrayList<>();
+  private boolean hasLibraryIds;
   private long bytes;
   private long sent;
   private long durable;
@@ -33,11 +34,12 @@ public final class ArchiveCache {
   void add(Receipt receipt) {
     receipts.put(receipt.id(), receipt);
     unsent.add(receipt);
+    hasLibraryIds |= receipt.id().generated();
     bytes += weight(receipt);
   }
 
   @Nullable Receipt find(RequestId id) {
-    return receipts.get(id);
+    return lacksAllLike(id) ? null : receipts.get(id);
   }
 
   /** Keeps only the ids and outcomes, as the store will. */
@@ -69,7 +71,12 @@ public final class ArchiveCache {
 
   /** Whether it may have had this request's receipt, and dropped it. */
   boolean mayHaveDropped(RequestId id) {
-    return droppedIds.mayHave(id);
+    return !lacksAllLike(id) && droppedIds.mayHave(id);
+  }
+
+  /** Most writes have the library's ids, which seldom get here, and the tables are large. */
+  private boolean lacksAllLike(RequestId id) {
+    return id.generated() && !hasLibraryIds;
   }
 
   /** Returns how many of this cache's receipts a look-up that begins now is sure to see. */

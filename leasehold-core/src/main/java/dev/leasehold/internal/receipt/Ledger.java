@@ -176,20 +176,8 @@ public final class Ledger {
     int mostBytes = MAX_ROW_BYTES + SMALL_RECEIPT_BYTES * recentReceipts;
     recentReceipts = Math.min(MAX_RECENT_RECEIPTS, recentReceipts * 3 / 4 + unsealedReceipts);
     unsealedReceipts = 0;
-    long bytes = 0;
-    for (Receipt receipt : inRow.values()) {
-      bytes += rowBytes(receipt, value);
-    }
-    for (Iterator<Receipt> receipts = inRow.values().iterator(); receipts.hasNext(); ) {
-      Receipt receipt = receipts.next();
-      long ageMillis = nowMillis - receipt.id().issuedAtMillis();
-      if (ageMillis > (inRow.size() > FEW_RECEIPTS ? CROWDED_ROW_MILLIS : QUIET_ROW_MILLIS)
-          || bytes > mostBytes
-          || (value.bytes() == null && isLargeUpdate(receipt))) {
-        bytes -= rowBytes(receipt, value);
-        toArchive(receipt);
-        receipts.remove();
-      }
+    if (!inRow.isEmpty()) {
+      thinOut(value, nowMillis, mostBytes);
     }
     Margins spared = spare(erasing ? null : stored, value.bytes());
     byte[] sent = value.bytes();
@@ -205,6 +193,30 @@ public final class Ledger {
     Commit.Write write = new Commit.Write(key, epoch, row, archived, spared, erasing);
     erasing = false;
     return write;
+  }
+
+  /** Moves receipts to the archive that are old, or too many, or copies of a deleted value. */
+  private void thinOut(Value value, long nowMillis, int mostBytes) {
+    long bytes = 0;
+    long oldestMillis = Long.MAX_VALUE;
+    for (Receipt receipt : inRow.values()) {
+      bytes += rowBytes(receipt, value);
+      oldestMillis = Math.min(oldestMillis, receipt.id().issuedAtMillis());
+    }
+    if (bytes <= mostBytes && nowMillis - oldestMillis <= CROWDED_ROW_MILLIS && value.bytes() != null) {
+      return;
+    }
+    for (Iterator<Receipt> receipts = inRow.values().iterator(); receipts.hasNext(); ) {
+      Receipt receipt = receipts.next();
+      long ageMillis = nowMillis - receipt.id().issuedAtMillis();
+      if (ageMillis > (inRow.size() > FEW_RECEIPTS ? CROWDED_ROW_MILLIS : QUIET_ROW_MILLIS)
+          || bytes > mostBytes
+          || (value.bytes() == null && isLargeUpdate(receipt))) {
+        bytes -= rowBytes(receipt, value);
+        toArchive(receipt);
+        receipts.remove();
+      }
+    }
   }
 
   private Receipt archivedForm(Receipt receipt, boolean marks) {
