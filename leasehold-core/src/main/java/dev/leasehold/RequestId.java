@@ -1,8 +1,8 @@
 package dev.leasehold;
 
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.wire.Text;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names a write, so that it takes effect at most once however often, and through whichever process,
@@ -66,10 +66,14 @@ public record RequestId(String name, long member, long sequence, long issuedAtMi
         && name.equals(id.name);
   }
 
-  /** Written out, since the record's own is slow to link and to compile, and every write needs it. */
+  /**
+   * Written out, since the record's own is slow to link and to compile, and every write needs it.
+   */
   @Override
   public int hashCode() {
-    return name.hashCode() + Long.hashCode(member * 0x9E3779B97F4A7C15L + sequence + (member == 0 ? issuedAtMillis : 0));
+    return name.hashCode()
+        + Long.hashCode(
+            member * 0x9E3779B97F4A7C15L + sequence + (member == 0 ? issuedAtMillis : 0));
   }
 
   @Override

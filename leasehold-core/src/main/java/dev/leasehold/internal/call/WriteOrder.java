@@ -171,9 +171,7 @@ final class WriteOrder {
       return;
     }
     lane.out -= place.counted ? 1 : 0;
-    if (lane.waitingForRoom != null && lane.waitingForRoom != place) {
-      unblock(lane.waitingForRoom);
-    }
+    unblock(lane.waitingForRoom);
     lane.waitingForRoom = null;
   }
 

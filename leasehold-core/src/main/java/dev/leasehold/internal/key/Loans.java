@@ -1,6 +1,5 @@
 package dev.leasehold.internal.key;
 
-import java.util.HashMap;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
@@ -8,6 +7,7 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.store.Key;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -203,7 +203,9 @@ public final class Ledger {
       bytes += rowBytes(receipt, value);
       oldestMillis = Math.min(oldestMillis, receipt.id().issuedAtMillis());
     }
-    if (bytes <= mostBytes && nowMillis - oldestMillis <= CROWDED_ROW_MILLIS && value.bytes() != null) {
+    if (bytes <= mostBytes
+        && nowMillis - oldestMillis <= CROWDED_ROW_MILLIS
+        && value.bytes() != null) {
       return;
     }
     for (Iterator<Receipt> receipts = inRow.values().iterator(); receipts.hasNext(); ) {

@@ -61,6 +61,10 @@ record Mix(
         List.of(
             Request.Kind.GET,
             world.pick(List.of(Request.Kind.LAMBDA, Request.Kind.COMMAND, Request.Kind.TRANSFER))));
+    if (world.chance(0.1)) {
+      // Loans are shared only while transactions crowd in.
+      calls.addAll(Collections.nCopies(4 * calls.size(), Request.Kind.TRANSFER));
+    }
     List<Faults.Kind> faults =
         some(
             world,
@@ -134,6 +138,11 @@ record Mix(
         && timeoutNanos >= TIMEOUT_NANOS
         && retention.equals(DAY)
         && policy != MovePolicy.ALWAYS_MOVE;
+  }
+
+  /** Whether nearly all calls are transfers. */
+  boolean trading() {
+    return Collections.frequency(calls, Request.Kind.TRANSFER) > calls.size() * 3 / 4;
   }
 
   Machine newMachine(World world, String name) {

@@ -49,12 +49,17 @@ final class Players {
     for (int i = world.random().nextInt(2, 6); i > 0 && sessions < MAX_SESSIONS; i--) {
       Service owner = cluster.ownerOf(hotKey);
       Service member = owner != null && world.chance(0.3) ? owner : world.pick(cluster.services);
-      int length = world.random().nextInt(1, world.chance(0.1) ? 30 : 8);
+      int length = world.random().nextInt(1, world.chance(mix.trading() ? 0.8 : 0.1) ? 30 : 8);
       long thinkNanos = world.between(MILLISECOND / 10, 100 * MILLISECOND);
       sessions++;
       play(
           new Session(
-              member, drawThread(), hotKey, thinkNanos, world.chance(0.25), world.chance(0.2)),
+              member,
+              drawThread(),
+              hotKey,
+              thinkNanos,
+              world.chance(0.25),
+              world.chance(mix.trading() ? 0.8 : 0.2)),
           length);
     }
   }
@@ -77,7 +82,10 @@ final class Players {
       return;
     }
     world.after(
-        world.random().nextLong(session.hasty ? session.thinkNanos / 50 : session.thinkNanos),
+        world
+            .random()
+            .nextLong(
+                session.hasty ? session.thinkNanos / (mix.trading() ? 5 : 50) : session.thinkNanos),
         () -> {
           Request request =
               draw(session.onlyReads ? Kind.GET : world.pick(mix.calls()), session.hotKey);
@@ -184,7 +192,10 @@ final class Players {
     List<Integer> keys =
         new ArrayList<>(List.of(world.chance(0.7) ? hotKey : world.random().nextInt(mix.keys())));
     while (keys.size() < width) {
-      int key = world.random().nextInt(mix.keys());
+      int key =
+          mix.trading() && world.chance(0.7)
+              ? (hotKey + 1) % mix.keys()
+              : world.random().nextInt(mix.keys());
       if (!keys.contains(key)) {
         keys.add(world.random().nextInt(keys.size() + 1), key);
       }
