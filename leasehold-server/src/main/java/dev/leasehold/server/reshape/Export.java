@@ -1,5 +1,7 @@
 package dev.leasehold.server.reshape;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * after a failure the next try starts from the beginning.
  */
 final class Export {
-  private static final long PAGE_BYTES = 1 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(Export.class);
+private static final long PAGE_BYTES = 1 << 20;
 
   /** Changes that wait for the scan to reach them are read by the scan instead, beyond this. */
   private static final long REFRESH_BYTES = 32 << 20;
@@ -189,7 +192,7 @@ final class Export {
     waiting = false;
     call = null;
     if (answer.map().version() > move.base()) {
-      log(new Learn(answer.map()), this::end);
+      log(new Learn(answer.map()), this::moved);
     } else if (state == State.OPENING) {
       opened(answer);
     } else if (state == State.DECIDING && answer.open() != session) {
@@ -201,7 +204,14 @@ final class Export {
     }
   }
 
-  private void opened(Session answer) {
+  private void moved() {
+if (scan != null) {
+LOG.info("Group {} has moved {} records to group {}, and held their keys for {} ms", move.from(), copied, move.to(), (env.clock().nanos() - sealedNanos) / Timing.MILLISECOND_NANOS);
+}
+end();
+}
+
+private void opened(Session answer) {
     if (answer.open() == 0 || answer.nonce() != nonce) {
       resumeNanos = env.clock().nanos() + RETRY_NANOS;
       return;

@@ -69,7 +69,7 @@ public final class PlanMessages {
   }
 
   /** Tells a group the map, and its move if it is to make one. It answers with a {@link Report}. */
-  record Survey(int group, RangeMap map, @Nullable Move move) implements Reshaping {
+  public record Survey(int group, RangeMap map, @Nullable Move move) implements Reshaping {
     @Override
     public int tag() {
       return SURVEY;
@@ -88,7 +88,7 @@ public final class PlanMessages {
    *
    * @param needed whether it has keys, or outcomes that others must learn
    */
-  record Report(RangeMap map, boolean moving, boolean needed, long copied) implements Reshaping {
+  public record Report(RangeMap map, boolean moving, boolean needed, long copied) implements Reshaping {
     @Override
     public int tag() {
       return REPORT;

@@ -1,0 +1,107 @@
+package dev.leasehold.server.store;
+
+import org.junit.jupiter.api.AfterEach;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.server.reshape.Move;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.store.Store;
+import dev.leasehold.server.reshape.PlanMessages.Survey;
+import org.junit.jupiter.api.Test;
+import dev.leasehold.internal.protocol.Timing;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.leasehold.server.reshape.PlanMessages.Report;
+import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.server.store.TestShards.Pending;
+
+/** What must move with a shard's keys, and what a move must wait for. Shard 0 gives all to 1. */
+class MoveTest {
+  private final TestShards cluster = new TestShards(3);
+  private final RangeMap before = cluster.map();
+  private final Move move = new Move(0, 1, before.moving(0, 1, before.share(0)));
+  private final Key moving = cluster.claimed(0, "moving");
+  private final Key other = cluster.claimed(2, "other");
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @Test
+  void aDirectReadAtTheTargetStillWaitsOutTheLastCommit() {
+    cluster.pass(1000);
+    cluster.commit(1, moving).join();
+    startMove();
+
+    Store.Reading reading = cluster.read(moving).join();
+    assertThat(report(1).map()).isEqualTo(move.next());
+    assertThat(reading.row().version()).isOne();
+    assertThat(reading.waitNanos()).isGreaterThan(30 * Timing.MILLISECOND_NANOS);
+  }
+
+  @Test
+  void theEpochAndAResendOfTheLastCommitAreKnownAtTheTarget() {
+    Commit commit = cluster.commitOf(1, moving);
+    cluster.commit(commit).join();
+    cluster.claim(moving, 5).join();
+    startMove();
+
+    assertThat(cluster.commit(commit).join()).isTrue();
+    assertThat(cluster.claim(moving, 4).join().row()).isNull();
+    assertThat(cluster.commit(2, moving).join()).isFalse();
+  }
+
+  @Test
+  void aCommitThatIsDecidedElsewhereLandsBeforeItsKeyMoves() {
+    cluster.stop(body -> body instanceof Finish);
+    assertThat(cluster.commit(1, other, moving).join()).isTrue();
+    startMove();
+    assertThat(report(1).map()).isEqualTo(before);
+
+    cluster.pass(100);
+    assertThat(report(1).map()).isEqualTo(move.next());
+    assertThat(cluster.versions(other, moving)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void aLockWhoseHomeIsSilentHoldsUpTheMoveAndNoOtherKey() {
+    Key free = cluster.claimed(0, "free");
+    cluster.shards.get(2).pause();
+    cluster.stop(body -> body instanceof SpanMessages.Resolve);
+    cluster.commit(1, other, moving);
+    startMove();
+
+    Pending<Boolean> held = cluster.commit(1, free);
+    cluster.pass(150);
+    assertThat(held.reply).isTrue();
+    assertThat(report(1).map()).isEqualTo(before);
+  }
+
+  @Test
+  void aShardWithNoKeysIsNeededUntilTheOthersKnowItsDecisions() {
+    cluster.stop(body -> body instanceof Finish);
+    assertThat(cluster.commit(1, moving, other).join()).isTrue();
+    startMove();
+    assertThat(report(0).map().share(0)).isZero();
+    assertThat(report(0).needed()).isTrue();
+
+    cluster.resume();
+    assertThat(report(0).needed()).isFalse();
+  }
+
+  @Test
+  void theSourceKeepsNoRecordOfWhatHasMoved() {
+    cluster.commit(1, moving).join();
+    startMove();
+    cluster.pass(100);
+    assertThat(cluster.shards.get(0).count(Records.KEYS, Records.END)).isZero();
+  }
+
+  private void startMove() {
+    cluster.call(0, new Survey(0, before, move)).join();
+  }
+
+  private Report report(int shard) {
+    return (Report) cluster.call(shard, new Survey(shard, before, null)).join();
+  }
+}
