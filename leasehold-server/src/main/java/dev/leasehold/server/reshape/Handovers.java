@@ -29,7 +29,10 @@ public final class Handovers {
   /** A seal lasts longer only while the target has no leader. Callers then keep their requests. */
   private static final long LONGEST_HOLD_NANOS = 500 * Timing.MILLISECOND_NANOS;
 
-  private final Env env;
+  /** Just after a move all are at their busiest, and another may follow that leaves more to sweep. */
+private static final long SWEEP_DELAY_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+
+private final Env env;
   private final Tier tier;
   private final Holdings holdings;
   private final Cargo cargo;
@@ -41,6 +44,7 @@ public final class Handovers {
   private @Nullable Export export;
   private @Nullable Sweep sweep;
   private long seenVersion;
+private long sweepNanos;
   private boolean heardMap;
 
   private record Asker(Address address, long call) {}
@@ -162,8 +166,9 @@ public final class Handovers {
     if (seenVersion != holdings.map().version()) {
       seenVersion = holdings.map().version();
       peers.retire(holdings.map(), removedGroupsAnswer);
-    }
-    if (!held.isEmpty() && !holdings.isSealed()) {
+sweepNanos = now + SWEEP_DELAY_NANOS;
+}
+if (!held.isEmpty() && !holdings.isSealed()) {
       Collection<Runnable> retries = held.values();
       held = new LinkedHashMap<>();
       retries.forEach(Runnable::run);
@@ -172,7 +177,7 @@ public final class Handovers {
       sweep.end();
       sweep = null;
     }
-    if (sweep == null && holdings.sweepDue() != 0) {
+    if (sweep == null && holdings.sweepDue() != 0 && now >= sweepNanos) {
       sweep = new Sweep(holdings, cargo, leader);
     }
     long next = export == null ? Long.MAX_VALUE : export.run(now);
@@ -184,7 +189,7 @@ public final class Handovers {
       export = export(seal.move());
       export.resolve(seal);
     }
-    return next;
+    return sweep == null && holdings.sweepDue() != 0 ? Math.min(next, sweepNanos) : next;
   }
 
   /** Ends the term. */

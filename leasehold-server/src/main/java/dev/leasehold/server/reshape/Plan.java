@@ -26,7 +26,10 @@ public record Plan(RangeMap map, SortedMap<Integer, List<Address>> changes, @Nul
   /** Shares that differ by less are even. Dividing the positions leaves a remainder. */
   private static final long SLACK = 1 << 12;
 
-  /** Starts with the groups that have keys in the cluster file's map. */
+  /** A new group gets this part of its share first, since its code has not been compiled yet. */
+private static final int FIRST_SLICE = 12;
+
+/** Starts with the groups that have keys in the cluster file's map. */
   public static Plan founding(RangeMap listed) {
     return new Plan(
         listed.with(0, listed.groups().subList(0, listed.owners().size())), new TreeMap<>(), null);
@@ -151,7 +154,10 @@ public record Plan(RangeMap map, SortedMap<Integer, List<Address>> changes, @Nul
       return null;
     }
     long positions = spare <= lacking + SLACK || lacking <= SLACK ? spare : lacking;
-    return new Move(from, to, map.moving(from, to, positions));
+    if (map.share(to) == 0) {
+positions = Math.min(positions, lacking / FIRST_SLICE);
+}
+return new Move(from, to, map.moving(from, to, positions));
   }
 
   public static void put(ByteBuf out, Plan plan) {

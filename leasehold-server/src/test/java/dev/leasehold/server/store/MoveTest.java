@@ -93,8 +93,8 @@ class MoveTest {
   void theSourceKeepsNoRecordOfWhatHasMoved() {
     cluster.commit(1, moving).join();
     startMove();
-    cluster.pass(100);
-    assertThat(cluster.shards.get(0).count(Records.KEYS, Records.END)).isZero();
+    cluster.pass(2000);
+assertThat(cluster.shards.get(0).count(Records.KEYS, Records.END)).isZero();
   }
 
   private void startMove() {
