@@ -30,7 +30,7 @@ record DirectoryEntry(long wallMillis, long lowestEpoch, List<Message> changes) 
   private static final int ROSTER = 4;
 
   byte[] toBytes() {
-    ByteBuf out = Unpooled.buffer(32 * changes.size() + 32);
+    ByteBuf out = Wire.buffer(40 * changes.size() + 64);
     Wire.putNumber(out.writeByte(Blocks.VERSION), wallMillis);
     Wire.putNumber(out, lowestEpoch);
     long lastMember = 0;

@@ -73,7 +73,15 @@ final class DirectoryLeader {
   private long lookups;
   private long recalls;
 
-  private record Ask(Caller caller, Message body) {}
+  /** An entry as its leader made it, so that it need not be decoded there. */
+record OwnEntry(DirectoryEntry entry, Runnable then) implements Runnable {
+@Override
+public void run() {
+then.run();
+}
+}
+
+private record Ask(Caller caller, Message body) {}
 
   /** A request that is in the log, and those for the same key that came after it. */
   private static final class Change {
@@ -264,8 +272,9 @@ final class DirectoryLeader {
   private void append(List<Message> changes, Runnable then) {
     long wallMillis = env.clock().wallMillis();
     long lowestEpoch = table.rosterVersion() == 0 ? generation.firstEpoch(wallMillis) : 1;
-    log.append(new DirectoryEntry(wallMillis, lowestEpoch, changes).toBytes(), then);
-  }
+    DirectoryEntry entry = new DirectoryEntry(wallMillis, lowestEpoch, changes);
+log.append(entry.toBytes(), new OwnEntry(entry, then));
+}
 
   /** One of this leader's entries has been applied, and its changes were granted these epochs. */
   void applied(long[] epochs, Runnable attachment) {
@@ -314,7 +323,7 @@ final class DirectoryLeader {
     while (waiters.hasOrphans() && backlog() < 0.25) {
       wake(waiters.nextOrphan(), null);
     }
-    if (!batch.isEmpty()) {
+    if (!batch.isEmpty() && !log.wouldHold()) {
       appendBatch();
     }
     boolean waiting = !waiters.isEmpty();
