@@ -1,13 +1,11 @@
 package dev.leasehold.server;
 
-import dev.leasehold.internal.actor.Clock;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Optional;
-import dev.leasehold.server.config.PreferredLeaders;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.config.PreferredLeaders;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.reshape.Plan;
 import java.io.IOException;
@@ -15,10 +13,12 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,8 +32,8 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 final class AddShardCommand implements Callable<Integer> {
   private static final Duration LIMIT = Duration.ofHours(1);
-private static final Duration SETTLING = Duration.ofSeconds(15);
-private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration SETTLING = Duration.ofSeconds(15);
+  private static final Duration POLL = Duration.ofMillis(200);
 
   @Mixin ConfigOption config;
   @Spec CommandSpec command;
@@ -101,19 +101,27 @@ private static final Duration POLL = Duration.ofMillis(200);
           out.printf("Waiting for shard %d at %s.%n", shard.getKey(), shard.getValue());
           out.flush();
           client.awaitLeader(shard.getValue(), LIMIT);
-}
-}
-awaitPreferredLeaders(cluster, client, shards.keySet());
-}
-}
+        }
+      }
+      awaitPreferredLeaders(cluster, client, shards.keySet());
+    }
+  }
 
-/** A new shard soon hands over to its preferred leader, which under load would stall its calls. */
-private static void awaitPreferredLeaders(ClusterFile cluster, ReplicaClient client, Set<Integer> shards) {
-long endNanos = Clock.SYSTEM.nanos() + SETTLING.toNanos();
-PreferredLeaders.of(cluster).forEach((group, preferred) -> {
-while (group.kind() == Group.Kind.SHARD && shards.contains(group.index()) && Clock.SYSTEM.nanos() < endNanos && !client.leader(group.replicas()).equals(Optional.of(preferred))) {
-LockSupport.parkNanos(POLL.toNanos());
-}
-});
-}
+  /**
+   * A new shard soon hands over to its preferred leader, which under load would stall its calls.
+   */
+  private static void awaitPreferredLeaders(
+      ClusterFile cluster, ReplicaClient client, Set<Integer> shards) {
+    long endNanos = Clock.SYSTEM.nanos() + SETTLING.toNanos();
+    PreferredLeaders.of(cluster)
+        .forEach(
+            (group, preferred) -> {
+              while (group.kind() == Group.Kind.SHARD
+                  && shards.contains(group.index())
+                  && Clock.SYSTEM.nanos() < endNanos
+                  && !client.leader(group.replicas()).equals(Optional.of(preferred))) {
+                LockSupport.parkNanos(POLL.toNanos());
+              }
+            });
+  }
 }

@@ -74,14 +74,14 @@ final class DirectoryLeader {
   private long recalls;
 
   /** An entry as its leader made it, so that it need not be decoded there. */
-record OwnEntry(DirectoryEntry entry, Runnable then) implements Runnable {
-@Override
-public void run() {
-then.run();
-}
-}
+  record OwnEntry(DirectoryEntry entry, Runnable then) implements Runnable {
+    @Override
+    public void run() {
+      then.run();
+    }
+  }
 
-private record Ask(Caller caller, Message body) {}
+  private record Ask(Caller caller, Message body) {}
 
   /** A request that is in the log, and those for the same key that came after it. */
   private static final class Change {
@@ -165,21 +165,28 @@ private record Ask(Caller caller, Message body) {}
   }
 
   private void acquire(Caller caller, Acquire acquire) {
+    if (mayProceed(caller, acquire)) {
+      decide(caller, acquire, table.find(acquire.key()));
+    }
+  }
+
+  /** Returns whether the request can be decided now. If not, it has been dealt with. */
+  private boolean mayProceed(Caller caller, Acquire acquire) {
     long member = acquire.member().id();
     // Only the first roster tells this coordinator's members from an earlier one's.
     if (generation.mayHavePredecessor() && proposedRosterVersion == 0) {
       caller.busy(env);
-      return;
+      return false;
     }
-    if (redirected(acquire.key(), caller, acquire)
+    return !(redirected(acquire.key(), caller, acquire)
         || member < generation.lowestMember()
         || table.expired(member)
         || acquire.terms().above() >= Generation.EPOCH_LIMIT
-        || queuedBehindChange(acquire.key(), caller, acquire)) {
-      return;
-    }
-    Placement placement = table.find(acquire.key());
-    if (placement == null && !shedder.hasRoomFor(member)) {
+        || queuedBehindChange(acquire.key(), caller, acquire));
+  }
+
+  private void decide(Caller caller, Acquire acquire, @Nullable Placement placement) {
+    if (placement == null && !shedder.hasRoomFor(acquire.member().id())) {
       caller.busy(env);
     } else if (placement == null || DirectoryTable.grantable(placement, acquire)) {
       propose(acquire.key(), caller, acquire);
@@ -235,7 +242,7 @@ private record Ask(Caller caller, Message body) {}
 
   /** An owner's answer to a recall is let in even so, or overload would get it expired. */
   private boolean admit(Key key, Caller caller) {
-    if (backlog() >= (waiters.has(key) ? 2 : 1)) {
+    if (backlog() >= 1 && (backlog() >= 2 || !waiters.has(key))) {
       caller.busy(env);
       return false;
     }
@@ -273,8 +280,8 @@ private record Ask(Caller caller, Message body) {}
     long wallMillis = env.clock().wallMillis();
     long lowestEpoch = table.rosterVersion() == 0 ? generation.firstEpoch(wallMillis) : 1;
     DirectoryEntry entry = new DirectoryEntry(wallMillis, lowestEpoch, changes);
-log.append(entry.toBytes(), new OwnEntry(entry, then));
-}
+    log.append(entry.toBytes(), new OwnEntry(entry, then));
+  }
 
   /** One of this leader's entries has been applied, and its changes were granted these epochs. */
   void applied(long[] epochs, Runnable attachment) {
@@ -321,7 +328,12 @@ log.append(entry.toBytes(), new OwnEntry(entry, then));
     }
     // A share at a time, to leave room for all other keys. Each applied entry brings another turn.
     while (waiters.hasOrphans() && backlog() < 0.25) {
-      wake(waiters.nextOrphan(), null);
+      for (Waiter waiter : waiters.wakeOrphan()) {
+        // Any change to the key would have ended its wait, so it is free without a look.
+        if (mayProceed(waiter.caller(), waiter.acquire())) {
+          decide(waiter.caller(), waiter.acquire(), null);
+        }
+      }
     }
     if (!batch.isEmpty() && !log.wouldHold()) {
       appendBatch();
@@ -329,7 +341,7 @@ log.append(entry.toBytes(), new OwnEntry(entry, then));
     boolean waiting = !waiters.isEmpty();
     if (waiting && now >= nextRecallsNanos) {
       nextRecallsNanos = now + Recalls.ROUND_NANOS;
-      // A round looks at every wait, and would hold up the keys that can be granted now.
+      // A round would hold up the keys that can be granted now.
       if (!waiters.hasOrphans()) {
         recall(now);
       }

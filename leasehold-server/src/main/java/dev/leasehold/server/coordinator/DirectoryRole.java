@@ -120,11 +120,11 @@ public final class DirectoryRole implements Role<Runnable> {
   @Override
   public void apply(long index, byte[] entry, @Nullable Runnable attachment) {
     long[] epochs = {};
-if (attachment instanceof DirectoryLeader.OwnEntry own) {
-epochs = table.apply(own.entry(), audit);
-} else if (!PartitionMoves.apply(entry, table, env)) {
-epochs = table.apply(DirectoryEntry.of(entry), audit);
-}
+    if (attachment instanceof DirectoryLeader.OwnEntry own) {
+      epochs = table.apply(own.entry(), audit);
+    } else if (!PartitionMoves.apply(entry, table, env)) {
+      epochs = table.apply(DirectoryEntry.of(entry), audit);
+    }
     if (attachment != null && leader != null) {
       leader.applied(epochs, attachment);
     }

@@ -31,13 +31,16 @@ final class Waiters {
   /** After this long a waiter is told the owner's name, in case its withdrawal was lost. */
   private static final long LONGEST_WAIT_NANOS = 15_000 * Timing.MILLISECOND_NANOS;
 
+  /** A round that looked at every wait of a mass failure would hold up the expiry itself. */
+  private static final int MOST_PRUNED_AT_ONCE = 4096;
+
   private final DirectoryTable table;
   private final Map<Key, Wait> waits = new LinkedHashMap<>();
 
   /** So that an expiry costs only its own member's waits, when many die together. */
   private final Map<Long, Awaited> byOwner = new LinkedHashMap<>();
 
-  private final Map<Long, Queue<Key>> orphans = new LinkedHashMap<>();
+  private final Map<Long, Queue<Wait>> orphans = new LinkedHashMap<>();
   private final Map<Long, Integer> wins = new HashMap<>();
   private final long mostBytes;
   private int size;
@@ -63,6 +66,11 @@ final class Waiters {
     final Placement placement;
     final long sinceNanos;
     final List<Waiter> waiters = new ArrayList<>(2);
+
+    /** The member that began it. Reading that from its waiter would cost four cache misses. */
+    long firstMember;
+
+    boolean ended;
     long wantedNanos;
     long nextRecallNanos;
 
@@ -91,12 +99,14 @@ final class Waiters {
     Wait wait = waits.get(acquire.key());
     if (wait == null) {
       wait = new Wait(acquire.key(), placement, now);
+      wait.firstMember = acquire.member().id();
       waits.put(wait.key, wait);
       bytes += bytesOf(wait);
       byOwner.computeIfAbsent(placement.owner().id(), owner -> new Awaited()).waits.add(wait);
     }
     wait.wantedNanos = now;
-    if (wait.waiters.stream().noneMatch(waiter -> waiter.caller.equals(caller))) {
+    if (wait.waiters.isEmpty()
+        || wait.waiters.stream().noneMatch(waiter -> waiter.caller.equals(caller))) {
       wait.waiters.add(new Waiter(caller, acquire, now));
       count(wait, 1);
     }
@@ -136,8 +146,7 @@ final class Waiters {
     wins.clear();
     for (Long owner : byOwner.keySet().stream().filter(table::expired).toList()) {
       for (Wait wait : Objects.requireNonNull(byOwner.remove(owner)).waits) {
-        long first = wait.waiters.isEmpty() ? 0 : wait.waiters.get(0).member();
-        orphans.computeIfAbsent(first, member -> new ArrayDeque<>()).add(wait.key);
+        orphans.computeIfAbsent(wait.firstMember, member -> new ArrayDeque<>()).add(wait);
       }
     }
   }
@@ -147,20 +156,22 @@ final class Waiters {
   }
 
   /**
-   * Takes the next orphaned key. One waiter's keys come together, so that its grants share a
-   * packet, and then its claims and its commits do too.
+   * Ends the next wait for an orphaned key, and returns its waiters as {@link #wake} does. One
+   * waiter's keys come together, so that its grants share a packet, and then its claims and its
+   * commits do too.
    */
-  Key nextOrphan() {
-    Iterator<Queue<Key>> waiters = orphans.values().iterator();
-    Queue<Key> keys = waiters.next();
-    Key key = keys.remove();
+  List<Waiter> wakeOrphan() {
+    Iterator<Queue<Wait>> waiters = orphans.values().iterator();
+    Queue<Wait> keys = waiters.next();
+    Wait wait = keys.remove();
     if (keys.isEmpty()) {
       waiters.remove();
     }
-    return key;
+    return wait.ended ? List.of() : wake(wait.key);
   }
 
   private void forget(Wait wait) {
+    wait.ended = true;
     bytes -= bytesOf(wait);
     long owner = wait.placement.owner().id();
     Awaited ofOwner = byOwner.get(owner);
@@ -195,9 +206,14 @@ final class Waiters {
     return woken;
   }
 
-  /** Drops the waiters that have expired or waited too long, and the keys that nobody wants. */
+  /**
+   * Drops the waiters that have expired or waited too long, and the keys that nobody wants. Each
+   * call goes on where the last one stopped.
+   */
   void prune(long now, BiConsumer<Caller, Placement> giveUp) {
-    for (Iterator<Wait> all = waits.values().iterator(); all.hasNext(); ) {
+    List<Wait> kept = new ArrayList<>();
+    Iterator<Wait> all = waits.values().iterator();
+    for (int left = MOST_PRUNED_AT_ONCE; left > 0 && all.hasNext(); left--) {
       Wait wait = all.next();
       for (Iterator<Waiter> each = wait.waiters.iterator(); each.hasNext(); ) {
         Waiter waiter = each.next();
@@ -208,11 +224,14 @@ final class Waiters {
           giveUp.accept(waiter.caller, wait.placement);
         }
       }
+      all.remove();
       if (wait.waiters.isEmpty() && now - wait.wantedNanos >= LINGER_NANOS) {
-        all.remove();
         forget(wait);
+      } else {
+        kept.add(wait);
       }
     }
+    kept.forEach(wait -> waits.put(wait.key, wait));
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.leasehold.server.reshape;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
@@ -21,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One try by a source's leader at a move. Until the seal it exists only in this leader's memory, so
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Export {
   private static final Logger LOG = LoggerFactory.getLogger(Export.class);
-private static final long PAGE_BYTES = 1 << 20;
+  private static final long PAGE_BYTES = 1 << 20;
 
   /** Changes that wait for the scan to reach them are read by the scan instead, beyond this. */
   private static final long REFRESH_BYTES = 32 << 20;
@@ -205,13 +205,18 @@ private static final long PAGE_BYTES = 1 << 20;
   }
 
   private void moved() {
-if (scan != null) {
-LOG.info("Group {} has moved {} records to group {}, and held their keys for {} ms", move.from(), copied, move.to(), (env.clock().nanos() - sealedNanos) / Timing.MILLISECOND_NANOS);
-}
-end();
-}
+    if (scan != null) {
+      LOG.info(
+          "Group {} has moved {} records to group {}, and held their keys for {} ms",
+          move.from(),
+          copied,
+          move.to(),
+          (env.clock().nanos() - sealedNanos) / Timing.MILLISECOND_NANOS);
+    }
+    end();
+  }
 
-private void opened(Session answer) {
+  private void opened(Session answer) {
     if (answer.open() == 0 || answer.nonce() != nonce) {
       resumeNanos = env.clock().nanos() + RETRY_NANOS;
       return;

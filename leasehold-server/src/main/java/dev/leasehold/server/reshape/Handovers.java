@@ -29,10 +29,12 @@ public final class Handovers {
   /** A seal lasts longer only while the target has no leader. Callers then keep their requests. */
   private static final long LONGEST_HOLD_NANOS = 500 * Timing.MILLISECOND_NANOS;
 
-  /** Just after a move all are at their busiest, and another may follow that leaves more to sweep. */
-private static final long SWEEP_DELAY_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+  /**
+   * Just after a move all are at their busiest, and another may follow that leaves more to sweep.
+   */
+  private static final long SWEEP_DELAY_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
-private final Env env;
+  private final Env env;
   private final Tier tier;
   private final Holdings holdings;
   private final Cargo cargo;
@@ -44,7 +46,7 @@ private final Env env;
   private @Nullable Export export;
   private @Nullable Sweep sweep;
   private long seenVersion;
-private long sweepNanos;
+  private long sweepNanos;
   private boolean heardMap;
 
   private record Asker(Address address, long call) {}
@@ -166,9 +168,9 @@ private long sweepNanos;
     if (seenVersion != holdings.map().version()) {
       seenVersion = holdings.map().version();
       peers.retire(holdings.map(), removedGroupsAnswer);
-sweepNanos = now + SWEEP_DELAY_NANOS;
-}
-if (!held.isEmpty() && !holdings.isSealed()) {
+      sweepNanos = now + SWEEP_DELAY_NANOS;
+    }
+    if (!held.isEmpty() && !holdings.isSealed()) {
       Collection<Runnable> retries = held.values();
       held = new LinkedHashMap<>();
       retries.forEach(Runnable::run);

@@ -27,9 +27,9 @@ public record Plan(RangeMap map, SortedMap<Integer, List<Address>> changes, @Nul
   private static final long SLACK = 1 << 12;
 
   /** A new group gets this part of its share first, since its code has not been compiled yet. */
-private static final int FIRST_SLICE = 12;
+  private static final int FIRST_SLICE = 12;
 
-/** Starts with the groups that have keys in the cluster file's map. */
+  /** Starts with the groups that have keys in the cluster file's map. */
   public static Plan founding(RangeMap listed) {
     return new Plan(
         listed.with(0, listed.groups().subList(0, listed.owners().size())), new TreeMap<>(), null);
@@ -155,9 +155,9 @@ private static final int FIRST_SLICE = 12;
     }
     long positions = spare <= lacking + SLACK || lacking <= SLACK ? spare : lacking;
     if (map.share(to) == 0) {
-positions = Math.min(positions, lacking / FIRST_SLICE);
-}
-return new Move(from, to, map.moving(from, to, positions));
+      positions = Math.min(positions, lacking / FIRST_SLICE);
+    }
+    return new Move(from, to, map.moving(from, to, positions));
   }
 
   public static void put(ByteBuf out, Plan plan) {

@@ -88,7 +88,8 @@ public final class PlanMessages {
    *
    * @param needed whether it has keys, or outcomes that others must learn
    */
-  public record Report(RangeMap map, boolean moving, boolean needed, long copied) implements Reshaping {
+  public record Report(RangeMap map, boolean moving, boolean needed, long copied)
+      implements Reshaping {
     @Override
     public int tag() {
       return REPORT;

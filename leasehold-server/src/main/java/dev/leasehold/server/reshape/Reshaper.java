@@ -34,11 +34,11 @@ import org.slf4j.LoggerFactory;
 public final class Reshaper {
   private static final Logger LOG = LoggerFactory.getLogger(Reshaper.class);
   private static final long SURVEY_GAP_NANOS = 50 * Timing.MILLISECOND_NANOS;
-  
-/** How long a new group serves its first keys before it is given more. */
-private static final long WARM_UP_NANOS = 1500 * Timing.MILLISECOND_NANOS;
 
-private static final long TELL_GAP_NANOS = 2 * Timing.SECOND_NANOS;
+  /** How long a new group serves its first keys before it is given more. */
+  private static final long WARM_UP_NANOS = 1500 * Timing.MILLISECOND_NANOS;
+
+  private static final long TELL_GAP_NANOS = 2 * Timing.SECOND_NANOS;
 
   private final Env env;
   private final Tier tier;
@@ -203,7 +203,7 @@ private static final long TELL_GAP_NANOS = 2 * Timing.SECOND_NANOS;
   private void decide(Plan plan, Runnable then) {
     endSurvey();
     logging = true;
-boolean warming = !plans.get().map().owners().containsAll(plan.map().owners());
+    boolean warming = !plans.get().map().owners().containsAll(plan.map().owners());
     log.accept(
         plan,
         () -> {

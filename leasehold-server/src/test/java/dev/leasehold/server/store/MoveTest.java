@@ -1,18 +1,19 @@
 package dev.leasehold.server.store;
 
-import org.junit.jupiter.api.AfterEach;
-import dev.leasehold.store.Commit;
-import dev.leasehold.store.Key;
-import dev.leasehold.server.reshape.Move;
-import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.store.Store;
-import dev.leasehold.server.reshape.PlanMessages.Survey;
-import org.junit.jupiter.api.Test;
-import dev.leasehold.internal.protocol.Timing;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.reshape.Move;
 import dev.leasehold.server.reshape.PlanMessages.Report;
+import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.TestShards.Pending;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 /** What must move with a shard's keys, and what a move must wait for. Shard 0 gives all to 1. */
 class MoveTest {
@@ -94,7 +95,7 @@ class MoveTest {
     cluster.commit(1, moving).join();
     startMove();
     cluster.pass(2000);
-assertThat(cluster.shards.get(0).count(Records.KEYS, Records.END)).isZero();
+    assertThat(cluster.shards.get(0).count(Records.KEYS, Records.END)).isZero();
   }
 
   private void startMove() {

@@ -26,9 +26,13 @@ class ReshapeTest extends Stage {
             () -> operator.removeShards(List.of(0, 1)),
             () -> operator.setPartitions(1));
     // A put starts a value again, which would otherwise outgrow a simulated member's memory.
-List<Request.Kind> kinds =
+    List<Request.Kind> kinds =
         List.of(
-            Request.Kind.GET, Request.Kind.COMMAND, Request.Kind.PUT, Request.Kind.RELEASE, Request.Kind.TRANSFER);
+            Request.Kind.GET,
+            Request.Kind.COMMAND,
+            Request.Kind.PUT,
+            Request.Kind.RELEASE,
+            Request.Kind.TRANSFER);
     for (Runnable change : changes) {
       change.run();
       while (!operator.idle()) {
