@@ -89,19 +89,20 @@ final class Commits implements Lane.Work<Commits.Pending> {
     return numbers;
   }
 
-  /**
-   * Ends the batch before the first commit that repeats a key, since all rows are checked first.
-   */
+  /** Leaves a commit that repeats a key for the next batch, since all rows are checked first. */
   private static List<Pending> withDistinctKeys(List<Pending> offered) {
     Set<Key> keys = new HashSet<>();
-    for (int i = 0; i < offered.size(); i++) {
-      for (Commit.Write write : offered.get(i).commit.writes()) {
-        if (!keys.add(write.key())) {
-          return offered.subList(0, i);
-        }
+    List<Pending> batch = new ArrayList<>();
+    for (Pending pending : offered) {
+      boolean distinct = true;
+      for (Commit.Write write : pending.commit.writes()) {
+        distinct &= keys.add(write.key());
+      }
+      if (distinct) {
+        batch.add(pending);
       }
     }
-    return offered;
+    return batch;
   }
 
   /** A write, with its commit and that commit's number in the batch. */
