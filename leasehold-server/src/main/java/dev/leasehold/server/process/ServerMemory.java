@@ -84,7 +84,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     boolean coordinator = cluster.coordinators().contains(self);
     this.remembered =
         Pattern.compile(coordinator ? "(shard|directory)-\\d{1,9}" : "shard-\\d{1,9}");
-    this.own = cluster.groupsOf(self).stream().map(Group::name).filter(this::witnesses).toList();
+    this.own = cluster.groupsOf(self).stream().map(Group::name).filter(this::remembers).toList();
     load();
     this.marks = new CommitMarks(data);
     this.node =
@@ -96,14 +96,14 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   }
 
   /** A group may have been added since this server's cluster file was written. */
-  private boolean witnesses(String group) {
+  private boolean remembers(String group) {
     return remembered.matcher(group).matches();
   }
 
   private void load() throws IOException {
     if (Files.exists(file)) {
       List<String> lines = Files.readAllLines(file);
-      if (lines.indexOf(FORMAT) != 0 || !lines.stream().skip(1).allMatch(this::witnesses)) {
+      if (lines.indexOf(FORMAT) != 0 || !lines.stream().skip(1).allMatch(this::remembers)) {
         throw new DamagedDiskException(file + " is damaged, or is not of " + FORMAT);
       }
       started.addAll(lines.subList(1, lines.size()));
@@ -118,14 +118,14 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   }
 
   void sawStart(String group) {
-    if (witnesses(group) && started.add(group)) {
+    if (remembers(group) && started.add(group)) {
       node.env().execute(() -> sendNanos = 0);
     }
   }
 
   @Override
   public Past pastOf(String group) {
-    if (!witnesses(group)) {
+    if (!remembers(group)) {
       return Past.NEW;
     }
     // Read first, since an answer's names are taken in before it counts as an answer.

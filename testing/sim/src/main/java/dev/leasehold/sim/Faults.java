@@ -103,7 +103,13 @@ final class Faults {
       case CRASH_SERVER -> restart(server, nanos);
       case CRASH_GROUP ->
           group.replicas().forEach(each -> restart(each, world.between(MILLISECOND, nanos)));
-      case PAUSE_SERVER -> server.machine().pause(nanos);
+      case PAUSE_SERVER -> {
+        if (world.chance(0.5)) {
+          server.machine().suspend(nanos);
+        } else {
+          server.machine().pause(nanos);
+        }
+      }
       case ISOLATE_SERVER ->
           network.separate(
               List.of(server.machine()),

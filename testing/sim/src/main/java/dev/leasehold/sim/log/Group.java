@@ -140,6 +140,11 @@ public final class Group<T> {
     return true;
   }
 
+  /** Whether a leader is sure of another turn soon, in which it may propose. */
+  boolean isRoundUnderWay(long leadersTerm) {
+    return leadersTerm == term && roundComing && !proposed.isEmpty();
+  }
+
   long term() {
     return term;
   }

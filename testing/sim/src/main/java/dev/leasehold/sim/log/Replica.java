@@ -183,6 +183,11 @@ public final class Replica<T> {
     }
 
     @Override
+    public boolean wouldHold() {
+      return group.isRoundUnderWay(leadingTerm) && world.chance(0.5);
+    }
+
+    @Override
     public boolean holdsLease() {
       return leadingTerm != 0 && group.level.has(Level.V0_4) && lease.holds(leadingTerm);
     }
