@@ -223,8 +223,9 @@ public final class Figures {
   /** Returns the main figures in one line. */
   public String line() {
     return fill(
-        "{offered_rate}/s: achieved {achieved_rate}/s, {errors} errors, read p99 {read_p99_ms} ms,"
-            + " write p50 {write_p50_ms} and p99 {write_p99_ms} ms, {cores} cores");
+        """
+        {offered_rate}/s: achieved {achieved_rate}/s, {errors} errors; p50 and p99 of reads \
+        {read_p50_ms}, {read_p99_ms}, of writes {write_p50_ms}, {write_p99_ms} ms; {cores} cores""");
   }
 
   /** Returns the figures in a few lines. */

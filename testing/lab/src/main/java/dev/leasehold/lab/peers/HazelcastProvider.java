@@ -16,7 +16,7 @@ import java.util.StringJoiner;
 final class HazelcastProvider implements Backend.Provider {
   private static final String HOST = "127.0.0.1";
 
-  private final PostgresProvider database = new PostgresProvider();
+  private final PostgresProvider database = new PostgresProvider(1);
 
   @Override
   public String startServers(Processes processes, int members)

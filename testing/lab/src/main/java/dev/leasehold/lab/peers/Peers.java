@@ -11,10 +11,14 @@ import java.util.Objects;
 public final class Peers {
   private Peers() {}
 
-  /** Returns the peer of that name: postgres, valkey, valkey-replicas, hazelcast or floor. */
+  /**
+   * Returns the peer of that name: postgres, postgres-standby, valkey, valkey-replicas, hazelcast
+   * or floor.
+   */
   public static Backend.Provider provider(String name) {
     return switch (name) {
-      case "postgres" -> new PostgresProvider();
+      case "postgres" -> new PostgresProvider(1);
+      case "postgres-standby" -> new PostgresProvider(2);
       case "valkey" -> new ValkeyProvider(ValkeyProvider.Synced.PRIMARY_AND_A_REPLICA);
       case "valkey-replicas" -> new ValkeyProvider(ValkeyProvider.Synced.BOTH_REPLICAS);
       case "hazelcast" -> new HazelcastProvider();
@@ -23,7 +27,7 @@ public final class Peers {
           throw new IllegalArgumentException(
               "There is no backend '"
                   + name
-                  + "'; there are leasehold, postgres, valkey, valkey-replicas, hazelcast and floor");
+                  + "'; there are leasehold, postgres, postgres-standby, valkey, valkey-replicas, hazelcast and floor");
     };
   }
 

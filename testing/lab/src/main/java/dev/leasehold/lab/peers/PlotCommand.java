@@ -41,10 +41,19 @@ public final class PlotCommand implements Callable<Integer> {
   private static final List<String> FIGURES =
       List.of("offered_rate", "read_p99_ms", "write_p99_ms");
   private static final List<String> BACKENDS =
-      List.of("leasehold", "postgres", "valkey", "hazelcast", "valkey-replicas", "floor");
+      List.of(
+          "leasehold",
+          "postgres",
+          "valkey",
+          "hazelcast",
+          "valkey-replicas",
+          "floor",
+          "postgres-standby");
 
   /** One for each backend, told apart by colour-blind readers too. */
-  private static final int[] COLOURS = {0x0072B2, 0xD55E00, 0x009E73, 0xCC79A7, 0xE69F00, 0x000000};
+  private static final int[] COLOURS = {
+    0x0072B2, 0xD55E00, 0x009E73, 0xCC79A7, 0xE69F00, 0x000000, 0x56B4E9
+  };
 
   private static final double MIN_MILLIS = 0.1;
   private static final double MAX_MILLIS = 300;

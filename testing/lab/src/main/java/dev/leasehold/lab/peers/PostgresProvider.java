@@ -11,9 +11,15 @@ import java.sql.SQLException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One PostgreSQL with no replica, which syncs every commit. */
+/** PostgreSQL, which syncs every commit. */
 final class PostgresProvider implements Backend.Provider {
+  private final int servers;
   private @Nullable LocalPostgres postgres;
+
+  /** With 2 servers, the second is a synchronous standby. */
+  PostgresProvider(int servers) {
+    this.servers = servers;
+  }
 
   @Override
   public String startServers(Processes processes, int members)
@@ -38,7 +44,7 @@ final class PostgresProvider implements Backend.Provider {
     postgres =
         TunedPostgres.start(
             processes,
-            1,
+            servers,
             connections,
             "plan_cache_mode = force_generic_plan",
             "enable_seqscan = off",

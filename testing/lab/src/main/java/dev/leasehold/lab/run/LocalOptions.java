@@ -1,6 +1,7 @@
 package dev.leasehold.lab.run;
 
 import dev.leasehold.lab.cluster.ClusterOptions;
+import dev.leasehold.lab.fault.FaultOptions;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -17,7 +18,7 @@ final class LocalOptions {
       names = "--backend",
       paramLabel = "NAME",
       description =
-          "leasehold, postgres, valkey, valkey-replicas, hazelcast or floor. Default: leasehold.")
+          "leasehold, postgres, postgres-standby, valkey, valkey-replicas, hazelcast or floor. Default: leasehold.")
   String backend = LEASEHOLD;
 
   @Option(
@@ -38,4 +39,10 @@ final class LocalOptions {
 
   @Option(names = "--keep", description = "Keeps the logs and the records, even if all went well.")
   boolean keep;
+
+  void checkBackend(FaultOptions faults) {
+    if (faults.any() && !backend.equals(LEASEHOLD)) {
+      throw new IllegalArgumentException("--faults works only with --backend leasehold");
+    }
+  }
 }

@@ -41,9 +41,7 @@ public final class RunCommand implements Callable<Integer> {
       faults.addUpgrade();
     }
     faults.check(world.members(), Host.ONLY, true);
-    if (faults.any() && !options.backend.equals(LocalOptions.LEASEHOLD)) {
-      throw new IllegalArgumentException("--faults works only with --backend leasehold");
-    }
+    options.checkBackend(faults);
 
     Figures figures;
     Findings findings;

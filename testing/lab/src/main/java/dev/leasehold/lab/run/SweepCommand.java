@@ -1,6 +1,7 @@
 package dev.leasehold.lab.run;
 
 import dev.leasehold.lab.fault.FaultOptions;
+import dev.leasehold.lab.fleet.Host;
 import dev.leasehold.lab.measure.Figures;
 import java.io.IOException;
 import java.util.Collections;
@@ -29,6 +30,7 @@ public final class SweepCommand implements Callable<Integer> {
   private static final int MAX_CONFIRMATIONS = 5;
   private static final double STEP_DOWN = 0.88;
   private static final int SETTLE_SECONDS = 2;
+  private static final int REPORT_SECONDS = 5;
 
   /** Latency limits at p99, in milliseconds. */
   enum Limits {
@@ -59,6 +61,7 @@ public final class SweepCommand implements Callable<Integer> {
   }
 
   @Mixin LocalOptions options = new LocalOptions();
+  @Mixin FaultOptions faults = new FaultOptions();
 
   @Option(
       names = "--limits",
@@ -96,6 +99,8 @@ public final class SweepCommand implements Callable<Integer> {
     if (rates.stream().anyMatch(rate -> rate < 1)) {
       throw new IllegalArgumentException("Each of --rates must be at least 1");
     }
+    faults.check(load.members, Host.ONLY, true);
+    options.checkBackend(faults);
     Map<Limits, Optional<Figures>> sustained = new TreeMap<>();
     Map<String, Object> fields = new LinkedHashMap<>();
     Findings findings;
@@ -124,6 +129,12 @@ public final class SweepCommand implements Callable<Integer> {
         }
         sustained.put(
             each, confirmations.descendingMap().values().stream().filter(each::heldBy).findFirst());
+      }
+      if (faults.any()) {
+        driver.reportEvery(REPORT_SECONDS);
+        Figures harmed = new Figures(driver.offer(load.rate, SETTLE_SECONDS, load.seconds, faults));
+        say.accept("with faults:\n" + harmed.summary());
+        fields.put("faults", harmed.fields());
       }
       findings = run.check();
     }

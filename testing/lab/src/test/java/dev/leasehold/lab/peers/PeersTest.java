@@ -35,7 +35,7 @@ class PeersTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"postgres", "valkey", "valkey-replicas", "hazelcast"})
+  @ValueSource(strings = {"postgres", "postgres-standby", "valkey", "valkey-replicas", "hazelcast"})
   void writesApplyOnceAndRefusalsStick(String name) throws Exception {
     assumeTrue(
         !name.startsWith("valkey") || ValkeyProvider.program().isPresent(),

@@ -1,0 +1,2 @@
+/** Benchmarks of one part alone. */
+package dev.leasehold.lab.micro;
