@@ -1,5 +1,6 @@
 package dev.leasehold.internal.txn;
 
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.key.Borrowed;
 import dev.leasehold.internal.key.Job;
@@ -32,7 +33,8 @@ public final class Borrower {
   /** Finds a key's owner and asks it for a loan. The calling half of the member does that. */
   @FunctionalInterface
   public interface Requests {
-    void borrow(Key key, Ask.Plain ask, long deadlineNanos, Reply reply);
+    /** {@code caller} made the transaction, and so has the key or has just looked it up. */
+    void borrow(Key key, Member caller, Ask.Plain ask, long deadlineNanos, Reply reply);
   }
 
   /** Hears how a request ended. */
@@ -98,7 +100,7 @@ public final class Borrower {
     job.triesOut = missing.size();
     for (Key key : missing) {
       requests.borrow(
-          key,
+          key, job.caller(),
           Ask.Plain.TRY_BORROW,
           deadline(job),
           (lender, loan) -> {
@@ -125,7 +127,7 @@ public final class Borrower {
       waiting.put(wanted, sharers);
     }
     requests.borrow(
-        key,
+        key, job.caller(),
         Ask.Plain.BORROW,
         deadline(job),
         (lender, loan) -> {

@@ -67,7 +67,8 @@ public record Answer(Outcome outcome, String text, @Nullable RequestId retryId) 
   }
 
   private static String orUntold(String reason) {
-    return reason.contains("was erased") || reason.contains(Mishaps.MESSAGE) ? UNTOLD : reason;
+    boolean cutShort = reason.contains("<") && !reason.contains(">");
+    return cutShort || reason.contains("was erased") || reason.contains(Mishaps.MESSAGE) ? UNTOLD : reason;
   }
 
   /** Whether it says only how the request ended. */
