@@ -86,7 +86,8 @@ public final class Router {
     }
   }
 
-  private void borrow(Key key, Member caller, Ask.Plain ask, long deadlineNanos, Borrower.Reply reply) {
+  private void borrow(
+      Key key, Member caller, Ask.Plain ask, long deadlineNanos, Borrower.Reply reply) {
     // Asking the directory would take longer, and could win a player's key from its own process.
     if (!context.isSelf(caller.address()) && host.keys.get(key) == null && hints.uses(key) < 0) {
       hints.put(key, caller);

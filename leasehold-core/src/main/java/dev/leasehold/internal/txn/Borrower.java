@@ -1,6 +1,5 @@
 package dev.leasehold.internal.txn;
 
-import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.key.Borrowed;
 import dev.leasehold.internal.key.Job;
@@ -9,6 +8,7 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -100,7 +100,8 @@ public final class Borrower {
     job.triesOut = missing.size();
     for (Key key : missing) {
       requests.borrow(
-          key, job.caller(),
+          key,
+          job.caller(),
           Ask.Plain.TRY_BORROW,
           deadline(job),
           (lender, loan) -> {
@@ -127,7 +128,8 @@ public final class Borrower {
       waiting.put(wanted, sharers);
     }
     requests.borrow(
-        key, job.caller(),
+        key,
+        job.caller(),
         Ask.Plain.BORROW,
         deadline(job),
         (lender, loan) -> {

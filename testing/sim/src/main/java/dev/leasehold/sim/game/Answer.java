@@ -68,7 +68,9 @@ public record Answer(Outcome outcome, String text, @Nullable RequestId retryId) 
 
   private static String orUntold(String reason) {
     boolean cutShort = reason.contains("<") && !reason.contains(">");
-    return cutShort || reason.contains("was erased") || reason.contains(Mishaps.MESSAGE) ? UNTOLD : reason;
+    return cutShort || reason.contains("was erased") || reason.contains(Mishaps.MESSAGE)
+        ? UNTOLD
+        : reason;
   }
 
   /** Whether it says only how the request ended. */

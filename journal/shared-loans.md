@@ -1,0 +1,80 @@
+# Shared loans: two hot keys, and many keys at once
+
+## The problem
+
+A transaction runs at the owner of one key, its *lead*, and borrows the rest ([transactions](transactions.md)). Transactions on the
+lead shared commits, but each loan served one transaction. Three things followed from that.
+
+- Transfers between two hot keys took one commit each: `twobanks` achieved 440 a second, whatever was offered.
+- One thread's writes to a key now keep their order (P9). A deposit whose player was still lent for the deposit before waited a commit
+  and a round trip, and so did every later deposit of that thread. `hotbank` collapsed between 20,000 and 50,000 a second.
+- Keys were borrowed one after another, so 16 keys could not finish over a 45 ms round trip.
+
+## Sharing
+
+| Option | Why not |
+|---|---|
+| Move both keys to one owner, and give them one batch | Batches of two keys must merge and split. It does nothing under `NEVER_MOVE`, or for a player who should stay home |
+| Share a loan within one batch | Enough for two banks. But a thread's deposits that come during the commit must each wait for a new loan, in their order, so the waits add up |
+| **Share a loan along the lead's chain of commits** | Chosen |
+
+The first two were rejected on paper. A shared loan is a second draft beside the lead's, sealed into the same commits. The lender sees one loan that ends
+with a row some versions on, so an owner of 0.3.0 lends as before. A loan takes on transactions for two commits or 50 ms, since the lender's reads
+wait for it. Transactions that wait for one key share one request.
+
+Moving the keys together then only saves the loan's round trip. The borrower tells the lender how many more of a loan's transactions came from others than from the lender,
+and those count as its calls in the usual vote. A player's own deposits count for nothing, so the player stays home.
+Members pick the same lead for keys that they use equally often by the keys' order.
+
+## What each change gained
+
+Sweeps of 8 s a rate, 4 members and one shard of three replicas on 8 cores, as shipped, one run each, on a machine whose other cores and disk were busy.
+
+    ./leasehold lab sweep twobanks --members 4 --keys 20000 --shards 1 --warm-up 25 --rates 30000,60000,100000
+
+| Change | `twobanks` | `hotbank` |
+|---|---|---|
+| Before (c6015be) | 440/s achieved | 20,000/s at p99 9 ms; collapses at 50,000 |
+| Shared loans (c62a602) | 20,000/s at p99 14 ms; 25,000 achieved of 100,000 | 50,000/s at p99 26 ms |
+| Look-ups side by side (faccc49) | 60,000/s at p99 64 ms; once behind, stays at 24,000 | |
+| Loans remember the archive, and ended writes are remembered | 60,000/s at p99 13 ms; 100,000 achieved at p50 0.9 s | 90,000 achieved, with 2 GiB heaps |
+
+**The state that never recovered** had 7 loans a second and an engine that was mostly idle. We first blamed the callers' own ids, one write in 20, and
+made their look-ups overlap. The cause was wider. Each new loan decoded the guest's ledger afresh, which says only "receipts up to this time may be archived".
+Any transfer that had queued for longer than one loan was older than that mark, under the library's id too. So each went to the store, and P9 made
+one thread's look-ups serial: 4 threads at 150 µs are 24,000 a second. A busy loan now hands what it knew to the next loan of the same version.
+
+**Two to three writes in a hundred were turned away** at low rates, because the write before them had been answered while they were on their way. Each
+took all later writes of its thread with it. The owner now keeps the numbers of 1,024 writes that have just ended. A thread also has at most 1,024 out on one key.
+
+**The bank moved while it was swamped.** Its backlog was counted in its queue, and these jobs waited elsewhere, for loans and for each other.
+
+Starting Flight Recorder in a running member made it compile everything again, and the first profile showed only that. Record from the start.
+
+## Many keys at once
+
+| Option | Why not |
+|---|---|
+| Ask for all, and break cycles by a timeout | Each conflict costs the timeout, and requests that nobody wants any more each hold a key for a round trip |
+| Wait-die | Needs ages at the lenders, and a transaction that dies starts from nothing |
+| **Try all without waiting; after a refusal, wait for the first in order and try the rest again** | Chosen. The sorted prefix only grows, and with no conflict it is one round trip |
+
+In the simulation, with every link at 100 ms and nothing looked up before, 2, 16 and 64 keys all take 0.7 to 0.9 s (four seeds each). Most of that is finding owners and the commit across shards.
+At first they took up to 1.9 s. A lender took its key back after 100 ms of quiet, before its own ping could be answered, so the borrower now speaks up unasked. And a
+transaction gave its keys back after 200 ms although it waited for no one.
+
+**Order within a thread can close a cycle** that the order of keys does not see: a transaction holds a key while it waits for its thread's earlier one. With 24 overlapping
+transactions of 16 keys that cost two timeouts, 614 ms in all against 151 ms now. Wide transactions now wait for their turn with no loans. Transfers keep their one loan, or `hotbank` would
+borrow in series, and give it back if the lead is in demand. What remains needs two transfers of one thread and a third between the same two players, and costs 200 ms.
+
+## Rules taken out
+
+Each was removed alone, and the simulation run until it failed.
+
+| Rule | First seed that failed |
+|---|---|
+| A loan is shared only on one lead | 23: a request landed twice |
+| An abandoned batch ends its loans, whoever still has them | 735: a request landed twice |
+| A loan ends with the value that landed, not the newest | 9: a value that nobody wrote |
+| Only a write with an outcome counts as ended | 69: P9 |
+| `outcomeOf` waits as a direct read does | 228: a stale read |
