@@ -42,6 +42,8 @@ public final class LimitInlining {
 
   private static byte[] pad(byte[] classFile) {
     ClassReader reader = new ClassReader(classFile);
+    // These two are called for each field of each message.
+    int smallBytes = reader.getClassName().matches(".*/wire/(Wire|OutlinedBuffer)") ? 0 : SMALL_BYTES;
     ClassWriter writer = new ClassWriter(0);
     reader.accept(
         new ClassVisitor(Opcodes.ASM9, writer) {
@@ -50,7 +52,7 @@ public final class LimitInlining {
               int access, String name, String descriptor, String signature, String[] exceptions) {
             MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
             // An object can be kept off the heap only if its constructor is inlined.
-            return name.startsWith("<") ? next : new Padding(next);
+            return name.startsWith("<") ? next : new Padding(next, smallBytes);
           }
         },
         0);
@@ -58,13 +60,16 @@ public final class LimitInlining {
   }
 
   private static final class Padding extends CodeSizeEvaluator {
-    Padding(MethodVisitor next) {
+    private final int smallBytes;
+
+    Padding(MethodVisitor next, int smallBytes) {
       super(Opcodes.ASM9, next);
+      this.smallBytes = smallBytes;
     }
 
     @Override
     public void visitMaxs(int maxStack, int maxLocals) {
-      if (getMinSize() > SMALL_BYTES && getMinSize() <= MOST_INLINED_BYTES) {
+      if (getMinSize() > smallBytes && getMinSize() <= MOST_INLINED_BYTES) {
         // The verifier wants a frame and an end even for code that nothing leads to.
         visitFrame(Opcodes.F_FULL, 0, null, 1, new Object[] {"java/lang/Throwable"});
         while (getMinSize() < MOST_INLINED_BYTES) {

@@ -5,10 +5,10 @@ import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Wire;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 
 /**
  * A table's {@code put} and {@code compareAndSet}, as procedures that every member has. Their names
@@ -72,7 +72,7 @@ public final class Puts {
 
   public Logic comparing(Value pair) {
     return cells -> {
-      ByteBuf in = Unpooled.wrappedBuffer(Objects.requireNonNull(pair.bytes()));
+      ByteBuf in = Wire.reader(Objects.requireNonNull(pair.bytes()));
       if (!cells.value(0).matches(codec, Value.get(in))) {
         return NO;
       }

@@ -14,7 +14,6 @@ import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 
 /**
  * A key's memory of the requests that it has run. It is stored in the key's row, so it commits with
@@ -292,7 +292,7 @@ public final class Ledger {
   }
 
   public static Ledger decode(byte[] bytes, Value value) {
-    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    ByteBuf in = Wire.reader(bytes);
     int format = in.readUnsignedByte();
     if (format != FORMAT) {
       throw new MalformedException("a ledger of format " + format);

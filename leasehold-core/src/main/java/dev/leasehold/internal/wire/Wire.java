@@ -1,17 +1,16 @@
 package dev.leasehold.internal.wire;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.UnpooledHeapByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 
 /**
  * The encodings that messages and disk records are built from. A reader checks each length against
@@ -24,7 +23,12 @@ public final class Wire {
 
   /** Returns a buffer that grows. It is a plain array, so it need not be released. */
   public static ByteBuf buffer(int firstBytes) {
-    return new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, firstBytes, Integer.MAX_VALUE);
+    return new OutlinedBuffer(firstBytes);
+  }
+
+  /** Returns a buffer that reads these bytes. */
+  public static ByteBuf reader(byte[] bytes) {
+    return new OutlinedBuffer(bytes);
   }
 
   /** Writes a number in 7-bit groups, lowest first. A negative one takes ten bytes. */
@@ -90,7 +94,12 @@ public final class Wire {
   }
 
   public static String getString(ByteBuf in) {
-    return in.readString(getCount(in), StandardCharsets.UTF_8);
+    int length = getCount(in);
+    if (!in.hasArray()) {
+      return in.readString(length, StandardCharsets.UTF_8);
+    }
+    int start = in.arrayOffset() + in.readerIndex();
+    return new String(in.skipBytes(length).array(), start, length, StandardCharsets.UTF_8);
   }
 
   public static <T> void putList(ByteBuf out, Collection<T> items, BiConsumer<ByteBuf, T> put) {
@@ -122,6 +131,6 @@ public final class Wire {
   public static byte[] toBytes(Consumer<ByteBuf> writer) {
     ByteBuf out = buffer(64);
     writer.accept(out);
-    return ByteBufUtil.getBytes(out);
+    return Arrays.copyOf(out.array(), out.writerIndex());
   }
 }
