@@ -56,14 +56,13 @@ final class DirectCallbacks {
     this.pool = pool;
   }
 
-  /** Takes a completion if it can be run at the end of the present turn. */
+  /** Takes a completion if it can wait for the end of the present turn. */
   boolean offer(Runnable completion) {
-    long now = Clock.SYSTEM.nanos();
-    if (paidNanos - now > FORGIVEN_DEBT_NANOS || !engine.inOwnTurn()) {
+    if (!engine.inOwnTurn()) {
       return false;
     }
     if (waiting.isEmpty()) {
-      offeredNanos = now;
+      offeredNanos = Clock.SYSTEM.nanos();
     }
     if (!standingBy.get() && !standingBy.getAndSet(true)) {
       startStandby();
@@ -98,6 +97,11 @@ final class DirectCallbacks {
       return true;
     }
     long began = Clock.SYSTEM.nanos();
+    if (paidNanos - began > FORGIVEN_DEBT_NANOS) {
+      // All at once, or the pool's threads would sleep between one completion and the next.
+      passOn();
+      return true;
+    }
     runningNanos.set(began);
     long now = began;
     for (Runnable next = waiting.poll();

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-
 /**
  * A table's {@code put} and {@code compareAndSet}, as procedures that every member has. Their names
  * hold the codec's model, so only an owner that keeps the same fields as the caller runs them. Any

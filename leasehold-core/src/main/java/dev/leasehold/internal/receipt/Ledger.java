@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-
 /**
  * A key's memory of the requests that it has run. It is stored in the key's row, so it commits with
  * the value and follows the key through moves and crashes.

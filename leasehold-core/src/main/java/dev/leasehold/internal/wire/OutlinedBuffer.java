@@ -1,8 +1,8 @@
 package dev.leasehold.internal.wire;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
-import io.netty.buffer.ByteBuf;
 
 /**
  * Netty's buffer on a plain array. Each of its operations is hundreds of bytes of checks, which the

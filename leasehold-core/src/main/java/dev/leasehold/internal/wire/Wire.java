@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-
 /**
  * The encodings that messages and disk records are built from. A reader checks each length against
  * the bytes that are left before it allocates; bad input ends in a {@link RuntimeException}.
