@@ -61,7 +61,7 @@ pieces of 1 MiB, and a large commit is logged once (cc486c6). 32 MiB then took 0
 ## Thirty minutes showed no leak, and did not show the disk's plateau
 
 On 0.2.0, 4 members ran 10,000 operations a second on 100,000 keys. From minute 6 to 29, the archived receipts stayed between 4,419 and 4,881, the store's
-records at 65 to 66 MB, a coordinator's live heap at 18 to 21 MiB and a shard server's at 30 to 98. [docs/store.md](../docs/store.md#thirty-minutes-of-load) has today's run. An earlier one, on 0.1.0, gave the same picture, but its
+records at 65 to 66 MB, a coordinator's live heap at 18 to 21 MiB and a shard server's at 30 to 98. A later run is [below](#thirty-minutes-of-load-on-030). An earlier one, on 0.1.0, gave the same picture, but its
 members' heaps seemed to jump by 4 MiB. That was dead space that the serial collector leaves in place as arrays, so the
 second run forbids it. Two classes grew from sample to sample. One is `Traffic`, of which a key has one at most: 18,500 for
 25,000 keys by the end, and slowing. The other is `long[]`, about 1,600 in all, which we took for the lab's figures for each
@@ -96,3 +96,24 @@ Two shards of three replicas, as processes with 2 GiB Shenandoah heaps, open loo
 
 A claim of a key whose head is not in memory took 9 to 15 µs, against 4 to 10. So a restored replica fills its heads from
 a background scan; the gain from that was not measured.
+
+## Thirty minutes of load on 0.3.0
+
+```sh
+./leasehold lab run tidewater --members 4 --keys 200000 --rate 60000 --seconds 1800 --warm-up 15 --receipt-seconds 60 \
+    --shards 1 --directories 1
+```
+
+This ran on an 8-core virtual machine, on commit f6b77a6: 109 million operations, no error and no violation. Every two minutes each member
+was sampled with `jcmd GC.class_histogram` and `/proc`, and each folder with `du`.
+
+| MiB | Minutes 7 to 15 | Minutes 17 to 29 |
+|---|---|---|
+| A member's live heap; its private resident memory | 88 to 89; 1,307 to 1,314 | 88 to 89; 1,308 to 1,314 |
+| A shard server's folder; the log within it | 645 to 834; 497 to 657 | 754 to 949; 585 to 657 |
+
+The log fills up to its [two stretches](../docs/replication.md#the-data-folder) and then stays. The rest of the folder ended at 145 to 157 MiB, for about 110 MiB of
+values, and doubled for a few minutes at a compaction. So a small shard's disk is bounded by those settings, and not by its data.
+
+The shard's servers were sampled only near the end, with live heaps of 77 to 82 MiB. A [run of 0.2.0](#thirty-minutes-showed-no-leak-and-did-not-show-the-disks-plateau)
+followed them and the receipts throughout.

@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.store.Receipt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -84,7 +85,17 @@ class StoredFormatTest {
   }
 
   @Test
-  void theSealThatLaterReleasesAddToASnapshot(@TempDir Path snapshot) throws IOException {
+  void erasuresThatAreWrittenPreparedOrInTheLog(@TempDir Path folder) throws IOException {
+    open(
+        Path.of("src/test/resources/store-v3"),
+        folder,
+        rows ->
+            assertThat(List.of(ADA, BO, CY, new Key("inventory", "kept")))
+                .map(key -> rows.findReceipt(key, ORDER, 0).receipt().fingerprint())
+                .containsExactly(Receipt.ERASED, Receipt.ERASED, Receipt.ERASED, 9L));
+  }
+
+  @Test void theSealThatLaterReleasesAddToASnapshot(@TempDir Path snapshot) throws IOException {
     Folders.share(SAMPLES.resolve("snapshot"), snapshot, file -> false);
     Files.copy(SAMPLES.resolve("seal"), snapshot.resolve("seal"));
     CheckpointSeal.check(snapshot);
