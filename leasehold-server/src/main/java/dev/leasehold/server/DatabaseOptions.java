@@ -30,6 +30,11 @@ public final class DatabaseOptions {
       description = "fsync or full_page_writes, if the database's service is durable with it off.")
   List<String> durableWithout = new ArrayList<>();
 
+  /** Whether the option or the environment names a database. */
+  public boolean hasUrl() {
+    return url != null || !System.getenv().getOrDefault("LEASEHOLD_POSTGRES_URL", "").isBlank();
+  }
+
   boolean isGiven() {
     return url != null || !durableWithout.isEmpty();
   }
@@ -39,7 +44,7 @@ public final class DatabaseOptions {
     String chosen = url != null ? url : System.getenv("LEASEHOLD_POSTGRES_URL");
     if (chosen == null || chosen.isBlank()) {
       throw new IllegalArgumentException(
-          "This needs the cluster's database: set LEASEHOLD_POSTGRES_URL, or give --postgres URL");
+          "A gateway needs its database: set LEASEHOLD_POSTGRES_URL, or give --postgres URL");
     }
     return PostgresStore.at(chosen, null, System.getenv("LEASEHOLD_POSTGRES_PASSWORD"))
         .durableWithout(durableWithout.toArray(String[]::new))

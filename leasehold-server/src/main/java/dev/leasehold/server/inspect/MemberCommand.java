@@ -76,13 +76,17 @@ abstract class MemberCommand extends InspectCommand {
     if (listen != null || cluster.protection().mode() != Protection.Mode.LOOPBACK) {
       builder.listen(listen != null ? listen : ownAddress(cluster).toString());
     }
-    if (cluster.shards().isEmpty() && cluster.gateways().isEmpty()) {
+    if (cluster.shards().isEmpty() && cluster.gateways().isEmpty() && database.hasUrl()) {
       builder.store(database.store(1));
     }
     try {
       return builder.start();
     } catch (IllegalStateException e) {
-      throw new IOException(e.getMessage(), e);
+      boolean noStore = cluster.shards().isEmpty() && !database.hasUrl();
+      throw new IOException(
+          e.getMessage()
+              + (noStore ? ". Without a gateway, this command needs --postgres URL" : ""),
+          e);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.store.Receipt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.RequestId;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,7 +95,8 @@ class StoredFormatTest {
                 .containsExactly(Receipt.ERASED, Receipt.ERASED, Receipt.ERASED, 9L));
   }
 
-  @Test void theSealThatLaterReleasesAddToASnapshot(@TempDir Path snapshot) throws IOException {
+  @Test
+  void theSealThatLaterReleasesAddToASnapshot(@TempDir Path snapshot) throws IOException {
     Folders.share(SAMPLES.resolve("snapshot"), snapshot, file -> false);
     Files.copy(SAMPLES.resolve("seal"), snapshot.resolve("seal"));
     CheckpointSeal.check(snapshot);

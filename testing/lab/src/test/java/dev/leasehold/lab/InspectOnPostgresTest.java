@@ -53,18 +53,22 @@ class InspectOnPostgresTest {
         server.ready().join();
         assertThat(run("get", "t/a")).contains("through a member, and none is running");
         askAboutAPurchase(coordinator, postgres);
- copyAndRepair("--postgres=" + postgres.url()); } } }
+        copyAndRepair("--postgres=" + postgres.url());
+      }
+    }
+  }
 
-private void copyAndRepair(String database) {
- String file = folder.resolve("t.jsonl").toString();
- assertThat(run("keys", "t")).contains("--postgres URL");
- assertThat(run("export", "t", file, database)).contains("Wrote 1 keys");
- assertThat(run("import", "u", file, database)).contains("Imported 1 keys");
- assertThat(run("put", "u/a", "axe", "--if-version=999", database)).contains("Nothing was changed");
- assertThat(run("put", "u/b", "axe", "--if-absent", database)).contains("was written");
- assertThat(run("erase", "u/a", database)).contains("was erased");
- assertThat(run("keys", "u", database).lines()).containsExactly("u/b");
-}
+  private void copyAndRepair(String database) {
+    String file = folder.resolve("t.jsonl").toString();
+    assertThat(run("keys", "t")).contains("--postgres URL");
+    assertThat(run("export", "t", file, database)).contains("Wrote 1 keys");
+    assertThat(run("import", "u", file, database)).contains("Imported 1 keys");
+    assertThat(run("put", "u/a", "axe", "--if-version=999", database))
+        .contains("Nothing was changed");
+    assertThat(run("put", "u/b", "axe", "--if-absent", database)).contains("was written");
+    assertThat(run("erase", "u/a", database)).contains("was erased");
+    assertThat(run("keys", "u", database).lines()).containsExactly("u/b");
+  }
 
   private void askAboutAPurchase(Address coordinator, LocalPostgres postgres) {
     try (Leasehold member =

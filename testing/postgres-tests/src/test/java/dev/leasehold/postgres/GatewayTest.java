@@ -59,6 +59,18 @@ class GatewayTest {
   }
 
   @Test
+  void keysAreCopiedAndRepairedThroughAGateway() throws Exception {
+    servers.gateway(store);
+    String file = folder.resolve("t.jsonl").toString();
+    assertThat(servers.operate("put", "t/a", "sword")).contains("was written");
+    assertThat(servers.operate("export", "t", file)).contains("Wrote 1 keys");
+    assertThat(servers.operate("import", "u", file)).contains("Imported 1 keys");
+    assertThat(servers.operate("erase", "t/a")).contains("was erased");
+    assertThat(servers.operate("keys", "t")).isEmpty();
+    assertThat(servers.operate("get", "u/a")).contains("sword");
+  }
+
+  @Test
   void writesApplyOnceWhileEveryGatewayIsReplacedAndTheDatabaseFailsOver() throws Exception {
     Gateway serving = servers.gateway(store);
     Table<Long> gold = gold(servers.start(servers.builder()));
