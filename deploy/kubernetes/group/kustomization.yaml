@@ -1,0 +1,5 @@
+# One Raft group of five servers. The coordinator and each shard give it a name.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+resources:
+  - group.yaml

@@ -1,0 +1,15 @@
+# docs/deploying.md says how to make the cluster file and the certificates that these need.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+namespace: leasehold
+resources:
+  - namespace.yaml
+  - coordinator
+  - shard-0
+  - game-service.yaml
+# Add `newName` to each, for your registry.
+images:
+  - name: leasehold-server
+    newTag: 0.4.0
+  - name: game-service
+    newTag: "1"
