@@ -14,6 +14,7 @@
   <properties>
     <javadoc.skip>false</javadoc.skip>
     <spring-boot.version>4.2.0</spring-boot.version>
+    <spring-boot-3.version>3.5.7</spring-boot-3.version>
   </properties>
 
   <dependencies>
@@ -86,6 +87,51 @@
             </path>
           </annotationProcessorPaths>
         </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- All tests again, on Spring Boot 3.5 and the libraries that it brings. -->
+          <execution>
+            <id>spring-boot-3</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <reportNameSuffix>spring-boot-3</reportNameSuffix>
+              <classpathDependencyExcludes>
+                <exclude>org.springframework*:*</exclude>
+                <exclude>io.micrometer:*</exclude>
+                <exclude>org.apache.tomcat*:*</exclude>
+                <exclude>tools.jackson*:*</exclude>
+                <exclude>com.fasterxml.jackson*:*</exclude>
+                <exclude>jakarta*:*</exclude>
+                <exclude>ch.qos.logback:*</exclude>
+                <exclude>org.apache.logging.log4j:*</exclude>
+                <exclude>org.yaml:*</exclude>
+                <exclude>commons-logging:*</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>org.springframework.boot</groupId>
+                  <artifactId>spring-boot-starter-web</artifactId>
+                  <version>${spring-boot-3.version}</version>
+                </dependency>
+                <dependency>
+                  <groupId>org.springframework.boot</groupId>
+                  <artifactId>spring-boot-starter-actuator</artifactId>
+                  <version>${spring-boot-3.version}</version>
+                </dependency>
+                <dependency>
+                  <groupId>org.springframework.boot</groupId>
+                  <artifactId>spring-boot-test</artifactId>
+                  <version>${spring-boot-3.version}</version>
+                </dependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

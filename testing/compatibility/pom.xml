@@ -10,16 +10,41 @@
   </parent>
 
   <artifactId>leasehold-compatibility</artifactId>
-  <description>Tests against what users bring: Kotlin, other libraries, and generated models. Not shipped.</description>
+  <description>Tests against what users bring: Kotlin, other libraries, generated models, and the last release's API. Not shipped.</description>
 
   <properties>
     <maven.install.skip>true</maven.install.skip>
+    <oldest-jackson.version>2.16.2</oldest-jackson.version>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>dev.leasehold</groupId>
       <artifactId>leasehold-core</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.leasehold</groupId>
+      <artifactId>leasehold-postgres</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.leasehold</groupId>
+      <artifactId>leasehold-protobuf</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.leasehold</groupId>
+      <artifactId>leasehold-spring</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.leasehold</groupId>
+      <artifactId>leasehold-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
@@ -47,4 +72,53 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- The codec's tests again, on the oldest Jackson that the docs name. -->
+          <execution>
+            <id>oldest-jackson</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <testClassesDirectory>../../leasehold-core/target/test-classes</testClassesDirectory>
+              <failIfNoTests>true</failIfNoTests>
+              <includes>
+                <include>**/CodecsTest.java</include>
+                <include>**/internal/codec/**/*Test.java</include>
+                <include>**/internal/value/*Test.java</include>
+              </includes>
+              <reportNameSuffix>oldest-jackson</reportNameSuffix>
+              <classpathDependencyExcludes>
+                <exclude>com.fasterxml.jackson*:*</exclude>
+              </classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>com.fasterxml.jackson.datatype</groupId>
+                  <artifactId>jackson-datatype-jdk8</artifactId>
+                  <version>${oldest-jackson.version}</version>
+                </dependency>
+                <dependency>
+                  <groupId>com.fasterxml.jackson.datatype</groupId>
+                  <artifactId>jackson-datatype-jsr310</artifactId>
+                  <version>${oldest-jackson.version}</version>
+                </dependency>
+              </additionalClasspathDependencies>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -52,11 +52,11 @@ class PropertiesTest {
         .run(
             context -> {
               context.getBean(Leasehold.class).table("gold", Codecs.int64()).put("ada", 1L);
-              Table<Long> elsewhere = cluster.member().table("gold", Codecs.int64());
-              elsewhere.get("ada"); // it learns who owns the key
+              Command<Long, Void, String> where = whereIs("the caller");
+              Table<Long> elsewhere =
+                  cluster.member(builder -> builder.register(where)).table("gold", Codecs.int64());
 
-              assertThat(elsewhere.apply("ada", whereIs("the caller"), null))
-                  .isEqualTo("the service");
+              assertThat(elsewhere.apply("ada", where, null)).isEqualTo("the service");
             });
   }
 

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.core.Version;
+import com.fasterxml.jackson.core.json.PackageVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class JsonCodec<V> implements Codec<V> {
   private static final PerClass<JsonCodec<?>> BY_CLASS =
       new PerClass<>(type -> new JsonCodec<>(null, type));
+
+  private static final int OLDEST_JACKSON_MINOR = 16;
 
   /** What the heap holds for each object that has unknown fields, at a guess. */
   private static final int ATTACHMENT_BYTES = 400;
@@ -44,6 +48,14 @@ public final class JsonCodec<V> implements Codec<V> {
   private record Freshness(boolean object, boolean text) {}
 
   private JsonCodec(@Nullable ObjectMapper given, Type type) {
+    Version jackson = PackageVersion.VERSION;
+    if (jackson.getMinorVersion() < OLDEST_JACKSON_MINOR) {
+      throw new IllegalStateException(
+          "JSON values need Jackson 2."
+              + OLDEST_JACKSON_MINOR
+              + " or later, but this service has "
+              + jackson);
+    }
     this.given = given;
     this.type = type;
     Binding direct = given == null ? RecordBinding.of(type) : null;
