@@ -24,7 +24,9 @@ public record Generation(int number) {
   /** 69 years. The other half of the range is left for a coordinator whose clock is far ahead. */
   private static final long MAX_MILLIS = 1L << (MEMBER_BITS - 1);
 
-  public Generation {
+  private static final long UNHEARD_MEMBERS = 1 << 20;
+
+public Generation {
     if (number < ONLY || number > MAX_NUMBER) {
       throw new IllegalArgumentException(
           "generation must be from 1 to " + MAX_NUMBER + ", not " + number);
@@ -44,7 +46,17 @@ public record Generation(int number) {
     return start(wallMillis) + 1;
   }
 
-  long firstEpoch(long wallMillis) {
+  /**
+ * Returns a first id that is also well above one which an earlier coordinator issued, in case the
+ * wall clock has gone back since. Members that are dead or silent may have had a few more.
+ */
+long firstMember(long wallMillis, long earlierMember) {
+boolean ofThisGeneration = mayHavePredecessor() && earlierMember < firstMember(Long.MAX_VALUE);
+long byClock = firstMember(wallMillis);
+return ofThisGeneration && earlierMember >= byClock ? earlierMember + UNHEARD_MEMBERS : byClock;
+}
+
+long firstEpoch(long wallMillis) {
     return (start(wallMillis) << (EPOCH_BITS - MEMBER_BITS)) + 1;
   }
 

@@ -68,6 +68,9 @@ final class LeaseLeader {
   private long nextRoundNanos;
   private long nextScanNanos;
 
+/** The highest id that an earlier coordinator's members have shown this leader. */
+private long highestEarlierMember;
+
   /** This leader's count of one lease, with what it has proposed and not yet applied. */
   private static final class Count {
     long heardNanos;
@@ -116,7 +119,7 @@ final class LeaseLeader {
       caller.busy(env);
       return;
     }
-    long lowestId = table.isNew() ? generation.firstMember(env.clock().wallMillis()) : 1;
+    long lowestId = table.isNew() ? generation.firstMember(env.clock().wallMillis(), highestEarlierMember) : 1;
     propose(
         new Admit(lowestId, join.nonce(), join.address()),
         () -> {
@@ -141,7 +144,8 @@ final class LeaseLeader {
   void renew(Caller caller, Identity identity) {
     Holder holder = table.find(identity);
     if (holder == null) {
-      // A deposed leader might only have missed the join.
+      highestEarlierMember = Math.max(highestEarlierMember, identity.member());
+// A deposed leader might only have missed the join.
       afterConfirm.add(() -> caller.reply(env, new Standing(false)));
       return;
     }

@@ -1,5 +1,6 @@
 package dev.leasehold.server.config;
 
+import dev.leasehold.Leasehold;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,4 +120,22 @@ class ClusterFileTest {
     assertThatThrownBy(() -> bundled.withGateways(Address.parseList("g:7500")))
         .hasMessageContaining("shards");
   }
+
+@Test
+void aFileWithAShardAddedAndOneRemovedKeepsItsFoundingMap() throws IOException {
+ClusterFile cluster = read("""
+format=2
+cluster-id=one
+generation=1
+coordinators=a:7400
+directories=1
+shard.0=removed
+shard.1=b:7400
+security=loopback
+shard.2=c:7400
+founding-shards=2
+""");
+assertThat(cluster.groups()).extracting(Group::name).containsExactly("leases", "directory-0", "shard-1", "shard-2");
+assertThat(cluster.layout().shardMap().owners()).containsExactly(0, 1);
+}
 }
