@@ -82,16 +82,22 @@ final class ShapeChange implements AutoCloseable {
     long total = Math.max(1, progress.plan().positionsLeft());
     long nextLineNanos = 0;
     long version = -1;
+    String lastLine = "";
     for (; !progress.plan().isDone(); progress = ask(new TreeMap<>())) {
       Plan plan = progress.plan();
       if (Clock.SYSTEM.nanos() >= nextLineNanos
           || (plan.move() != null && plan.map().version() != version)) {
         nextLineNanos = Clock.SYSTEM.nanos() + LINE_GAP.toNanos();
         version = plan.move() == null ? version : plan.map().version();
-        out.printf(
-            "%3d%% %s%n",
-            Math.max(0, 100 - 100 * plan.positionsLeft() / total), describe(progress));
-        out.flush();
+        String line =
+            "%3d%% %s"
+                .formatted(
+                    Math.max(0, 100 - 100 * plan.positionsLeft() / total), describe(progress));
+        if (!line.equals(lastLine)) {
+          out.println(line);
+          out.flush();
+        }
+        lastLine = line;
       }
       LockSupport.parkNanos(POLL.toNanos());
     }

@@ -159,6 +159,21 @@ class ServerCommandsTest {
   }
 
   @Test
+  void partitionsAreAddedBeforeAndAfterAReplacementThatTheOthersFilesLack() throws IOException {
+    startCoordinators(3);
+    assertThat(run("set-partitions", 3)).isZero();
+    Address dead = addresses.get(0);
+    Address successor = TestPorts.servers(1).get(0);
+    servers.remove(dead).abort();
+    ClusterFile replaced = ClusterFile.read(config()).replacing(dead, successor);
+    servers.put(successor, Server.start(replaced, successor, data(successor)));
+
+    assertThat(run("replace", "--old", dead, "--new", successor)).isZero();
+    assertThat(run("set-partitions", 4)).isZero();
+    assertThat(servers.get(successor).vitals()).containsKeys("directory-2", "directory-3");
+  }
+
+  @Test
   void replaceMovesEveryGroupOfADeadCoordinator() throws IOException {
     startCoordinators(3);
     Address dead = addresses.get(0);

@@ -18,15 +18,14 @@ import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.coordinator.PendingChanges.Ask;
+import dev.leasehold.server.coordinator.PendingChanges.Change;
 import dev.leasehold.server.coordinator.Waiters.Waiter;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.store.Key;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,11 +36,6 @@ import org.jspecify.annotations.Nullable;
  * applied; so a crowd that asks for a free key costs one grant, and a resend costs none.
  */
 final class DirectoryLeader {
-  private static final int MAX_CHANGES_PER_ENTRY = 2048;
-
-  /** The most requests that are in the log or behind one that is. */
-  private static final int MAX_UNANSWERED = 65_536;
-
   /** The lease group pushes each roster. Asking only makes up for a push that was lost. */
   private static final long ROSTER_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
@@ -57,13 +51,10 @@ final class DirectoryLeader {
   private final DirectoryTable table;
   private final Waiters waiters;
   private final Shedder shedder;
-  private final long mostUnansweredBytes;
-  private final Recalls recaller = new Recalls();
-  private final Map<Key, Change> changing = new HashMap<>();
 
-  private List<Change> batch = new ArrayList<>();
-  private int unanswered;
-  private long unansweredBytes;
+  private final Recalls recaller = new Recalls();
+  private final PendingChanges pending;
+
   private long[] appliedEpochs = {};
   private long proposedRosterVersion;
   private long seenMapVersion;
@@ -81,20 +72,6 @@ final class DirectoryLeader {
     }
   }
 
-  private record Ask(Caller caller, Message body) {}
-
-  /** A request that is in the log, and those for the same key that came after it. */
-  private static final class Change {
-    final Key key;
-    final Ask ask;
-    List<Ask> behind = List.of();
-
-    Change(Key key, Ask ask) {
-      this.key = key;
-      this.ask = ask;
-    }
-  }
-
   DirectoryLeader(
       Env env,
       ReplicatedLog<Runnable> log,
@@ -109,8 +86,9 @@ final class DirectoryLeader {
     this.table = table;
     this.moves = new PartitionMoves(env, log, layout, table);
     int partitions = table.holdings().map().owners().size();
-    this.mostUnansweredBytes = memory.requestBytes() / partitions;
-    this.waiters = new Waiters(table, 2 * mostUnansweredBytes);
+    long requestBytes = memory.requestBytes() / partitions;
+    this.waiters = new Waiters(table, 2 * requestBytes);
+    this.pending = new PendingChanges(env, requestBytes, waiters::has, this::appendBatch);
     this.shedder = new Shedder(env, coordinators, table, memory.keyBytes());
     this.proposedRosterVersion = table.rosterVersion();
   }
@@ -182,14 +160,14 @@ final class DirectoryLeader {
         || member < generation.lowestMember()
         || table.expired(member)
         || acquire.terms().above() >= Generation.EPOCH_LIMIT
-        || queuedBehindChange(acquire.key(), caller, acquire));
+        || pending.queuedBehindChange(acquire.key(), caller, acquire));
   }
 
   private void decide(Caller caller, Acquire acquire, @Nullable Placement placement) {
     if (placement == null && !shedder.hasRoomFor(acquire.member().id())) {
       caller.busy(env);
     } else if (placement == null || DirectoryTable.grantable(placement, acquire)) {
-      propose(acquire.key(), caller, acquire);
+      pending.propose(acquire.key(), caller, acquire);
     } else if (placement.owner().id() != acquire.terms().silentMember()) {
       lookups++;
       caller.reply(env, new Placed(placement));
@@ -200,7 +178,7 @@ final class DirectoryLeader {
 
   private void release(Caller caller, Release release) {
     if (redirected(release.key(), caller, release)
-        || queuedBehindChange(release.key(), caller, release)) {
+        || pending.queuedBehindChange(release.key(), caller, release)) {
       return;
     }
     Placement placement = table.find(release.key());
@@ -208,53 +186,10 @@ final class DirectoryLeader {
       recaller.released(
           waiters.released(placement.owner().id(), release.key()), env.clock().nanos());
       shedder.released(placement.owner().id());
-      propose(release.key(), caller, release);
+      pending.propose(release.key(), caller, release);
     } else {
       caller.reply(env, DONE);
     }
-  }
-
-  private boolean queuedBehindChange(Key key, Caller caller, Message body) {
-    Change change = changing.get(key);
-    if (change == null) {
-      return false;
-    }
-    Ask ask = new Ask(caller, body);
-    if (!change.ask.equals(ask) && !change.behind.contains(ask) && admit(key, caller)) {
-      if (change.behind.isEmpty()) {
-        change.behind = new ArrayList<>();
-      }
-      change.behind.add(ask);
-    }
-    return true;
-  }
-
-  private void propose(Key key, Caller caller, Message body) {
-    if (admit(key, caller)) {
-      Change change = new Change(key, new Ask(caller, body));
-      changing.put(key, change);
-      batch.add(change);
-      if (batch.size() == MAX_CHANGES_PER_ENTRY) {
-        appendBatch();
-      }
-    }
-  }
-
-  /** An owner's answer to a recall is let in even so, or overload would get it expired. */
-  private boolean admit(Key key, Caller caller) {
-    if (backlog() >= 1 && (backlog() >= 2 || !waiters.has(key))) {
-      caller.busy(env);
-      return false;
-    }
-    unanswered++;
-    unansweredBytes += DirectoryMemory.bytesOfRequest(key);
-    return true;
-  }
-
-  /** Returns the requests that wait for the log, as a fraction of their limit. */
-  private double backlog() {
-    return Math.max(
-        (double) unanswered / MAX_UNANSWERED, (double) unansweredBytes / mostUnansweredBytes);
   }
 
   void learn(Roster roster) {
@@ -264,11 +199,9 @@ final class DirectoryLeader {
     }
   }
 
-  private void appendBatch() {
-    List<Change> changes = batch;
-    batch = new ArrayList<>();
+  private void appendBatch(List<Change> changes) {
     append(
-        changes.stream().map(change -> change.ask.body).toList(),
+        changes.stream().map(change -> change.ask.body()).toList(),
         () -> {
           for (int i = 0; i < changes.size(); i++) {
             answer(changes.get(i), appliedEpochs[i]);
@@ -290,20 +223,18 @@ final class DirectoryLeader {
   }
 
   private void answer(Change change, long epoch) {
-    changing.remove(change.key);
-    unanswered -= 1 + change.behind.size();
-    unansweredBytes -= (1L + change.behind.size()) * DirectoryMemory.bytesOfRequest(change.key);
-    Caller caller = change.ask.caller;
-    if (epoch != 0 && change.ask.body instanceof Acquire acquire) {
+    pending.applied(change);
+    Caller caller = change.ask.caller();
+    if (epoch != 0 && change.ask.body() instanceof Acquire acquire) {
       grants++;
       caller.reply(env, new Placed(new Placement(acquire.member(), epoch, true)));
     } else {
-      serve(caller, change.ask.body);
+      serve(caller, change.ask.body());
     }
     // Waiters go first, or an owner could take a recalled key straight back.
     wake(change.key, caller);
     for (Ask ask : change.behind) {
-      serve(ask.caller, ask.body);
+      serve(ask.caller(), ask.body());
     }
   }
 
@@ -327,7 +258,7 @@ final class DirectoryLeader {
       waiters.findOrphans();
     }
     // A share at a time, to leave room for all other keys. Each applied entry brings another turn.
-    while (waiters.hasOrphans() && backlog() < 0.25) {
+    while (waiters.hasOrphans() && pending.backlog() < 0.25) {
       for (Waiter waiter : waiters.wakeOrphan()) {
         // Any change to the key would have ended its wait, so it is free without a look.
         if (mayProceed(waiter.caller(), waiter.acquire())) {
@@ -335,8 +266,8 @@ final class DirectoryLeader {
         }
       }
     }
-    if (!batch.isEmpty() && !log.wouldHold()) {
-      appendBatch();
+    if (!log.wouldHold()) {
+      pending.flush();
     }
     boolean waiting = !waiters.isEmpty();
     if (waiting && now >= nextRecallsNanos) {
@@ -360,7 +291,6 @@ final class DirectoryLeader {
 
   private void recall(long now) {
     waiters.prune(now, (caller, placement) -> caller.reply(env, new Placed(placement)));
-    recalls +=
-        recaller.send(env, coordinators, waiters.byOwner(), changing::containsKey, table.owners());
+    recalls += recaller.send(env, coordinators, waiters.byOwner(), pending::has, table.owners());
   }
 }

@@ -26,7 +26,7 @@ public record Generation(int number) {
 
   private static final long UNHEARD_MEMBERS = 1 << 20;
 
-public Generation {
+  public Generation {
     if (number < ONLY || number > MAX_NUMBER) {
       throw new IllegalArgumentException(
           "generation must be from 1 to " + MAX_NUMBER + ", not " + number);
@@ -47,16 +47,16 @@ public Generation {
   }
 
   /**
- * Returns a first id that is also well above one which an earlier coordinator issued, in case the
- * wall clock has gone back since. Members that are dead or silent may have had a few more.
- */
-long firstMember(long wallMillis, long earlierMember) {
-boolean ofThisGeneration = mayHavePredecessor() && earlierMember < firstMember(Long.MAX_VALUE);
-long byClock = firstMember(wallMillis);
-return ofThisGeneration && earlierMember >= byClock ? earlierMember + UNHEARD_MEMBERS : byClock;
-}
+   * Returns a first id that is also well above one which an earlier coordinator issued, in case the
+   * wall clock has gone back since. Members that are dead or silent may have had a few more.
+   */
+  long firstMember(long wallMillis, long earlierMember) {
+    boolean ofThisGeneration = mayHavePredecessor() && earlierMember < firstMember(Long.MAX_VALUE);
+    long byClock = firstMember(wallMillis);
+    return ofThisGeneration && earlierMember >= byClock ? earlierMember + UNHEARD_MEMBERS : byClock;
+  }
 
-long firstEpoch(long wallMillis) {
+  long firstEpoch(long wallMillis) {
     return (start(wallMillis) << (EPOCH_BITS - MEMBER_BITS)) + 1;
   }
 

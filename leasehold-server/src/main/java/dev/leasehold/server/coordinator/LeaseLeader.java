@@ -68,8 +68,8 @@ final class LeaseLeader {
   private long nextRoundNanos;
   private long nextScanNanos;
 
-/** The highest id that an earlier coordinator's members have shown this leader. */
-private long highestEarlierMember;
+  /** The highest id that an earlier coordinator's members have shown this leader. */
+  private long highestEarlierMember;
 
   /** This leader's count of one lease, with what it has proposed and not yet applied. */
   private static final class Count {
@@ -119,7 +119,8 @@ private long highestEarlierMember;
       caller.busy(env);
       return;
     }
-    long lowestId = table.isNew() ? generation.firstMember(env.clock().wallMillis(), highestEarlierMember) : 1;
+    long lowestId =
+        table.isNew() ? generation.firstMember(env.clock().wallMillis(), highestEarlierMember) : 1;
     propose(
         new Admit(lowestId, join.nonce(), join.address()),
         () -> {
@@ -145,7 +146,7 @@ private long highestEarlierMember;
     Holder holder = table.find(identity);
     if (holder == null) {
       highestEarlierMember = Math.max(highestEarlierMember, identity.member());
-// A deposed leader might only have missed the join.
+      // A deposed leader might only have missed the join.
       afterConfirm.add(() -> caller.reply(env, new Standing(false)));
       return;
     }

@@ -14,6 +14,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Revoke;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.rpc.MapMessages.AskMap;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.rpc.NotLeader;
@@ -63,16 +64,14 @@ public final class LeaseRole implements Role<Runnable> {
     this(env, log, layout, generation, audit, changed -> {});
   }
 
-  /**
-   * Tells {@code reshaped} of the layout whenever a change of shape is applied, replays included.
-   */
+  /** Tells {@code reshaped} of each map of the partitions as it was logged, replays included. */
   public LeaseRole(
       Env env,
       ReplicatedLog<Runnable> log,
       Layout layout,
       int generation,
       Audit audit,
-      Consumer<Layout> reshaped) {
+      Consumer<RangeMap> reshaped) {
     this.env = env;
     this.log = log;
     this.shape = new Shape(layout, reshaped);

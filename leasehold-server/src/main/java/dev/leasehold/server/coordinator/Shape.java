@@ -1,6 +1,7 @@
 package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
@@ -32,13 +33,13 @@ final class Shape {
   /** What the cluster file says. */
   final Layout listed;
 
-  private final Consumer<Layout> changed;
+  private final Consumer<RangeMap> partitionsChanged;
   private final Map<Tier, Plan> plans = new EnumMap<>(Tier.class);
   private Layout layout;
 
-  Shape(Layout listed, Consumer<Layout> changed) {
+  Shape(Layout listed, Consumer<RangeMap> partitionsChanged) {
     this.listed = listed;
-    this.changed = changed;
+    this.partitionsChanged = partitionsChanged;
     this.layout = listed;
   }
 
@@ -83,7 +84,9 @@ final class Shape {
     layout =
         layout.with(
             tier, PeerGroups.withListedAddresses(plan.map(), Reshaper.addressesIn(listed, tier)));
-    changed.accept(layout);
+    if (tier == Tier.PARTITIONS) {
+      partitionsChanged.accept(plan.map());
+    }
     return true;
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.server.process;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.disk.DiskFiles;
 import dev.leasehold.server.disk.Folders;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -40,9 +42,12 @@ final class Partitions {
   private long version;
   private boolean stopped;
 
-  /** Starts this process's replica of a partition. */
+  /**
+   * Starts this process's replica of a partition, given its replicas if the map has just named
+   * them.
+   */
   interface Starter {
-    Replica<?> start(int partition) throws IOException;
+    Replica<?> start(int partition, List<Address> logged) throws IOException;
   }
 
   /** {@code settled} completes when the replica has caught up, or has been removed. */
@@ -73,7 +78,7 @@ final class Partitions {
 
   /** Starts the partitions, and returns what completes when they have caught up. */
   synchronized CompletableFuture<Void> start() throws IOException {
-    match();
+    match(partition -> List.of());
     return CompletableFuture.allOf(
         running.values().stream().map(Running::settled).toArray(CompletableFuture<?>[]::new));
   }
@@ -104,13 +109,13 @@ final class Partitions {
               + "\nnumbers="
               + numbers.stream().map(String::valueOf).collect(Collectors.joining(","))
               + "\n");
-      match();
+      match(map::replicas);
     } catch (IOException | RuntimeException e) {
       onFailure.accept(e);
     }
   }
 
-  private void match() throws IOException {
+  private void match(IntFunction<List<Address>> logged) throws IOException {
     for (int partition : List.copyOf(running.keySet())) {
       if (!wanted.contains(partition)) {
         Running gone = Objects.requireNonNull(running.remove(partition));
@@ -122,7 +127,7 @@ final class Partitions {
     deleteRemovedFolders();
     for (int partition : wanted) {
       if (!running.containsKey(partition)) {
-        Replica<?> replica = starter.start(partition);
+        Replica<?> replica = starter.start(partition, logged.apply(partition));
         replicas.add(replica);
         running.put(partition, new Running(replica, replica.ready()));
       }

@@ -68,13 +68,9 @@ final class Roles {
         new Partitions(
             data,
             cluster.directories(),
-            partition ->
+            (partition, logged) ->
                 startInCoordinator(
-                    settings(
-                        new Group(
-                            Group.Kind.DIRECTORY, partition, layout.listedPartition(partition)),
-                        server,
-                        data),
+                    settings(partition(partition, logged, server), server, data),
                     (env, log) ->
                         new DirectoryRole(
                             env, log, layout, partition, cluster.generation(), audit, memory)),
@@ -85,16 +81,22 @@ final class Roles {
         startInCoordinator(
             settings(first, server, data),
             (env, log) ->
-                new LeaseRole(
-                        env,
-                        log,
-                        layout,
-                        cluster.generation(),
-                        audit,
-                        changed -> hosted.follow(changed.partitionMap()))
+                new LeaseRole(env, log, layout, cluster.generation(), audit, hosted::follow)
                     .expectingGateways(!cluster.gateways().isEmpty()));
     replicas.add(0, leases);
     return CompletableFuture.allOf(leases.ready(), hosted.start());
+  }
+
+  /**
+   * A new partition's replicas must agree on who they are, and this server's cluster file may be
+   * from before a replacement. So the logged list counts, unless this server came after it.
+   */
+  private Group partition(int number, List<Address> logged, Address server) {
+    Group listed =
+        new Group(Group.Kind.DIRECTORY, number, cluster.layout().listedPartition(number));
+    return logged.contains(listed.replicaIn(server))
+        ? new Group(Group.Kind.DIRECTORY, number, logged)
+        : listed;
   }
 
   /** Starts and deletes no more replicas. */

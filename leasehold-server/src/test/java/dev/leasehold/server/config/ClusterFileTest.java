@@ -1,6 +1,5 @@
 package dev.leasehold.server.config;
 
-import dev.leasehold.Leasehold;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -121,9 +120,11 @@ class ClusterFileTest {
         .hasMessageContaining("shards");
   }
 
-@Test
-void aFileWithAShardAddedAndOneRemovedKeepsItsFoundingMap() throws IOException {
-ClusterFile cluster = read("""
+  @Test
+  void aFileWithAShardAddedAndOneRemovedKeepsItsFoundingMap() throws IOException {
+    ClusterFile cluster =
+        read(
+"""
 format=2
 cluster-id=one
 generation=1
@@ -135,7 +136,9 @@ security=loopback
 shard.2=c:7400
 founding-shards=2
 """);
-assertThat(cluster.groups()).extracting(Group::name).containsExactly("leases", "directory-0", "shard-1", "shard-2");
-assertThat(cluster.layout().shardMap().owners()).containsExactly(0, 1);
-}
+    assertThat(cluster.groups())
+        .extracting(Group::name)
+        .containsExactly("leases", "directory-0", "shard-1", "shard-2");
+    assertThat(cluster.layout().shardMap().owners()).containsExactly(0, 1);
+  }
 }

@@ -37,16 +37,17 @@ class LeaseRoleTest {
   }
 
   @Test
-void anEmptyCoordinatorWhoseClockHasGoneBackStillIssuesNewIds() {
-Script empty = new Script(s -> new LeaseRole(s, s, Script.LAYOUT, 1, Audit.NONE));
-empty.call(new Renew(new Identity("one", 5_000_000, 7)));
-empty.run(3200, true);
-List<Message> answers = empty.call(new Join("", 8, Script.CLIENT));
-empty.quorum();
-assertThat(((Joined) answers.get(0)).member()).isGreaterThan(5_000_000);
-}
+  void anEmptyCoordinatorWhoseClockHasGoneBackStillIssuesNewIds() {
+    Script empty = new Script(s -> new LeaseRole(s, s, Script.LAYOUT, 1, Audit.NONE));
+    empty.call(new Renew(new Identity("one", 5_000_000, 7)));
+    empty.run(3200, true);
+    List<Message> answers = empty.call(new Join("", 8, Script.CLIENT));
+    empty.quorum();
+    assertThat(((Joined) answers.get(0)).member()).isGreaterThan(5_000_000);
+  }
 
-@Test void aPunctualRenewalWritesNothingToTheLog() {
+  @Test
+  void aPunctualRenewalWritesNothingToTheLog() {
     for (int i = 0; i < 10; i++) {
       script.run(500, false);
       script.call(renew);

@@ -100,7 +100,7 @@ final class Servers implements AutoCloseable {
                 changed ->
                     world.after(
                         world.between(World.MILLISECOND, 100 * World.MILLISECOND),
-                        () -> host(changed.partitionMap()))));
+                        () -> host(changed))));
     host(layout.partitionMap());
     for (int i = 0; i < shards.size(); i++) {
 
