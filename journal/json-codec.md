@@ -1,30 +1,96 @@
-# JSON values across builds, and which values can be shared
+# Values that read back, in every build
+
+## The check on writing
+
+Release 0.3.0 acknowledged values that could not be decoded (a computed getter, no usable constructor, a record as a map's
+key) and values that decoded to something else (a subclass, a private field, a `Long` in an `Object`).
+
+| Option | Verdict |
+|---|---|
+| Prove each type safe once | It cannot be done for subclasses, `Object`, constructors or users' codecs. It also refuses types whose usual values are fine. |
+| Decode, and ask `equals` | Beans often have none, entities compare only an id, and a record with an array is never equal. |
+| Encode twice, and compare the bytes | It misses exactly the fields that the encoder misses. |
+| **Decode, and compare field by field** | It finds all of the cases, and can name the field. |
+
+At the owner the decoding is not extra: it is the one that readers share, and the next write needed it anyway. With a binary
+codec of 512 bytes, a command with its argument and result went from 0.40 to 0.5 or 0.6 µs, and the CPU of a new process over its
+first 50,000 commands did not grow.
+
+A type that can never be read is still refused at the write, and not when its codec is made. Programs make codecs in static
+initialisers, where a refusal stops the whole service for one bad result type.
+
+Kotlin is bound through its primary constructor, whose properties the compiler declares as the first fields.
+`jackson-module-kotlin` was the alternative. It needs `kotlin-reflect`, and it names a property `isBanned` where 0.3.0 stored
+`banned`, so adopting it would have turned stored fields into unknown ones.
 
 ## Fields that an old build does not know
 
-During a rolling deploy an old build decodes a value, changes it and writes it back. A plain Jackson round trip drops
-every field that the new build added. Refusing all such writes would be safe, but would fail the old half of the fleet
-for the length of the deploy. So the codec carries the fields over, and the question was what that costs the usual
-write, which has none.
+0.3.0 merged JSON trees by position. So a swap of two slots left each enchantment in its slot, and a trade erased it.
 
-A 496-byte record with a list of 16 items, best of six loops of 50,000 on a busy machine:
-
-| | µs a write |
+| Option | Verdict |
 |---|---|
-| encode alone | 1.0 |
-| decode and encode the stored bytes, to see whether anything went missing; then encode | 4.3 |
-| **scan the stored bytes' names against the class; then encode** | 2.2 |
-| with an unknown field: merge three trees | 12.9 |
+| Refuse every write of a value that has unknown fields | Safe, but the old half of the fleet fails for the length of the deploy. |
+| Match objects by their contents, across the write's keys | It cannot tell two swords apart that differ only in the new field, nor follow an object through `get` and `put`. |
+| **Tie the fields to the decoded object, by weak identity** | It follows moves, trades, arguments and results with no guess. |
 
-The scan only has to be cautious. A name that it does not know sends the write to the merge, which compares what is
-stored with what survives a round trip, so custom serializers need no special case.
+Jackson's serializers tell their generator which object they write. So a wrapped generator gives each JSON object's Java
+object, with no module and for any mapper. The unknown fields are what is stored and missing from the value's own encoding.
 
-`FAIL_ON_UNKNOWN_PROPERTIES` as the detector was ruled out without measuring: `@JsonIgnoreProperties(ignoreUnknown = true)`,
-which many records carry, silences it.
+Identity is lost when a record is rebuilt. `new Item(7, wear + 1)` may be the same sword or another, and no rule on the
+JSON can tell. `Inheritance` accepts only evidence: the key, a declared `@Identity`, or the very `String` instance of the old
+object, which shows that the code built one from the other. Everything else fails, and an old owner then leaves the call to
+its caller. The string rule is the one judgement in it: code that makes a different item from the old one's strings, changing
+only numbers that are not named like an id, inherits the fields.
 
-List elements have no names. Matching by index would move one item's enchantment to the next when the first is sold.
-So only an unchanged element is recognised, wherever it has moved, and a write that may have changed an element with
-unknown fields is refused. The merge keeps numbers as text, because a double rounds and `BigDecimal` has no minus zero.
+An equal object in the same place inherits in a `put`, but not in a function that read the key. The function could have kept the
+object, so a new one may be "sell this sword and buy a plain one".
+
+`GeneratedModelsTest` applies one random edit to both builds' objects and compares the outcomes. Its models have no
+`@Identity`, many classes have no text, and each class gains up to two fields, so its failures are near the worst case. Over 150 models:
+
+| The old build's edit | Stored as the new build would | Failed | Wrong |
+|---|---|---|---|
+| a field of the whole value | 444 | 0 | 0 |
+| swap, add or remove objects | 1,709 | 209 | 0 |
+| change a nested object | 457 | 489 | 0 |
+| replace a nested object | 163 | 482 | 0 |
+| several of these | 885 | 1,162 | 0 |
+
+It found one wrong guess: that a key always names its value. Two values that swapped keys and were then rebuilt left their
+fields behind. A value that shares more parts with another key's than with its own now fails. Values of numbers alone that are
+swapped by rebuilding still leave their fields with the keys, since that is also what a payment looks like.
+
+A renamed field shows as one unknown and one missing. Reading fails if their kinds could match. Failing only the write was
+rejected, since a read of 0 gold is a wrong answer too. The price is that a removed field and an added one of the same kind
+need `@Retired`. Overloading `@JsonIgnoreProperties` for that was rejected: classes list names there without wanting data dropped.
+
+Objects with unknown fields are dear. With one in each of 16 items, a write took 67 to 150 µs (0.3.0: 56) and a read away
+from the owner 41 to 72 µs (0.3.0: 5). The profile is flat but for the trees and the weak map, about a fifth and a third. It
+lasts for a deploy, so it was left.
+
+## Plain records without the mapper
+
+Starting Jackson's mapper was most of a JSON table's cost in a new process, and compiling it most of the rest. Both designs were
+built. The mapper alone is 9c82755. A record of 493 bytes with 16 items, on 8 cores of a shared machine, the best of five loops of 0.3 s:
+
+| | 0.3.0, unchecked | Mapper, checked | **Direct binding, checked** |
+|---|---|---|---|
+| making the codec and the first write: CPU, classes | 541 ms, 1,350 | 566 ms, 1,464 | 191 ms, 460 |
+| process CPU for the first 1,000 rounds of argument, write and remote read; three runs | 2.1 to 2.2 s | 2.1 to 2.2 s | 0.9 to 1.0 s |
+| the same for 50,000 | 4.6 to 4.7 s | 4.8 to 5.0 s | 2.3 to 2.5 s |
+| a write at the owner | 9.8 µs, 4,920 B | 5.3 µs, 4,296 B | 1.3 µs, 1,376 B |
+| the same on 1 MB | 12.9 ms | 11.8 ms | 2.7 ms |
+| a decoding | 4.6 µs | 4.6 µs | 1.9 µs |
+
+Warm times on that machine varied by up to half between runs; bytes and classes did not. The floor for a write is the encoding,
+1.1 µs in the last column. The check is a copy through the records' constructors, since only they can change a value whose leaves
+are exact. A decoded list is of a class that is known never to change, so an untouched one is neither copied nor walked.
+
+The checked mapper is no slower than 0.3.0 because it no longer scans the old bytes for unknown names on each write: decoding
+reports them, and the value remembers.
+
+The price is a second binding of about 700 lines. It still uses Jackson's parser and generator, leaves every conversion to the
+mapper, and is tested against it for equal bytes and for 600 odd inputs.
 
 ## Sharing a decoded value
 
@@ -32,6 +98,15 @@ An owner's read allocates nothing only if the value can be handed to every reade
 decoded as unmodifiable, so its type almost settles that. The exception is a constructor that says
 `items = new ArrayList<>(items)`, or gives a missing list a modifiable default, which no type shows. The first answer was to
 build two samples of each such record and look at what they kept (3a8909c). A constructor that swaps the list only for
-certain contents escaped that, and one reader's edit would then have reached all others. So the codec now walks each
-decoded value once, and shares it only if every collection in it is one of the JDK's unmodifiable ones. That is less
-code than the samples were. It adds a walk to each decoding, which was not measured, and nothing to a shared read.
+certain contents escaped that, and one reader's edit would then have reached all others. So the codec walks each
+decoded value once, and shares it only if every field is final and every collection unmodifiable.
+
+## What a value takes of the heap
+
+A decoded record took six times its bytes, and a string takes the same as its bytes, so no constant will do. Measuring each
+value would decode every loaded key on the engine's thread. `HeapGauge` measures one in 32 and keeps a ratio for each power of
+two of size. It decodes a sample twice and counts only the objects that differ, so a catalogue that all values point to counts
+for none. Its state belongs to one member's table, since a static one would keep simulation seeds from replaying. Its test holds it
+within 0.85 to 1.4 times what JOL measures, for seven shapes.
+
+Each codec has its own mapper and type cache. Jackson's shared ones kept applications' class loaders alive.
