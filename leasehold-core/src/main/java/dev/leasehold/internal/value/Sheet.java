@@ -8,6 +8,7 @@ import dev.leasehold.Procedure;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.Inheritance;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.Output;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,7 @@ public final class Sheet implements Cells {
     if (argument.bytes() != null && procedure.argument() instanceof JsonCodec<A> json) {
       write.argument(json, argument.bytes(), !argument.encodedHere);
     }
-    Inheritance.Output shown =
+    Output shown =
         result != null && procedure.result() instanceof JsonCodec<R> json
             ? write.result(json, result)
             : null;
@@ -90,7 +91,7 @@ public final class Sheet implements Cells {
 
   /** Encodes all the new values together, since an object may have moved from one to another. */
   private void encodeKeeping(Inheritance write) {
-    Inheritance.Output[] outputs = new Inheritance.Output[cells.length];
+    Output[] outputs = new Output[cells.length];
     for (int i = 0; i < cells.length; i++) {
       Scratch<?> cell = cells[i];
       if (cell.codec instanceof JsonCodec<?> json) {

@@ -45,10 +45,15 @@ class PublicApiTest {
 
   @Test
   void aRemovalOrANewDutyOfImplementersIsABreakAndAnAdditionIsNot() {
-    Set<String> released = Set.of("A: public void gone()", "A: public abstract void eased()");
+    Set<String> released =
+        Set.of(
+            "A: public void gone()",
+            "A: public abstract void eased()",
+            "A: public final void opened()");
     Set<String> current =
         Set.of(
             "A: public default void eased()",
+            "A: public void opened()",
             "A: public void added()",
             "A: public abstract void duty()",
             "B: public abstract void fresh()");
@@ -60,10 +65,9 @@ class PublicApiTest {
     Set<String> types = released.stream().map(PublicApiTest::typeOf).collect(Collectors.toSet());
     Stream<String> removed =
         released.stream()
-            .filter(
-                line ->
-                    !current.contains(line)
-                        && !current.contains(line.replace(" abstract ", " default ")))
+            .filter(line -> !current.contains(line))
+            .filter(line -> !current.contains(line.replace(" abstract ", " default ")))
+            .filter(line -> !current.contains(line.replace(" final ", " ")))
             .map(line -> "- " + line);
     Stream<String> duties =
         current.stream()

@@ -2,12 +2,10 @@ package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Digest;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * object of its class is unexplained, either answer might be wrong, and so there is none.
  */
 public final class Inheritance {
-  private static final int ARGUMENT = -1;
+  static final int ARGUMENT = -1;
   private static final int RESULT = -2;
 
   /** Where the value that replaces a key's came from. */
@@ -41,40 +39,7 @@ public final class Inheritance {
     MIXED
   }
 
-  /** A value to be encoded. */
-  public static final class Output {
-    private final JsonCodec<?> codec;
-    private final Node tree;
-    private final List<Spot> spots;
-
-    private Output(JsonCodec<?> codec, Object value, int cell) {
-      this.codec = codec;
-      try {
-        tree = codec.trace(value).tree();
-      } catch (IOException | IllegalArgumentException | ClassCastException e) {
-        throw codec.failure("cannot be written as JSON", e);
-      }
-      spots = Spot.allOf(codec, tree, cell);
-    }
-
-    /** Returns its JSON. Call it once, after {@link #resolve}. */
-    public byte[] bytes() {
-      IdentityHashMap<Node, Attachments.@Nullable Attachment> unknown = new IdentityHashMap<>();
-      spots.forEach(spot -> unknown.put(spot.node, spot.unknown));
-      try {
-        return tree.withUnknownFields(unknown::get).toBytes();
-      } catch (IOException e) {
-        throw codec.failure("cannot be written as JSON", e);
-      }
-    }
-  }
-
-  /** Names an input object. Arrays are equal only to themselves, which is what is wanted. */
-  private record Source(byte[] stored, int index) {}
-
-  private final Map<Source, Spot> holders = new LinkedHashMap<>();
-  private final Map<Spot.Contents, Integer> plainInputs = new HashMap<>();
-  private final Map<Integer, Spot> roots = new HashMap<>();
+  private final Inputs inputs = new Inputs();
   private final Map<Integer, Origin> origins = new HashMap<>();
   private final List<Spot> outputs = new ArrayList<>();
   private final List<Spot> ofResult = new ArrayList<>();
@@ -82,28 +47,7 @@ public final class Inheritance {
 
   /** Adds the value that a key held. One that is not replaced keeps all of its objects. */
   public void stored(int cell, JsonCodec<?> codec, byte[] bytes, boolean replaced) {
-    UnknownFields unknown = codec.inspect(bytes);
-    if (unknown.dropped != null && replaced) {
-      throw new CodecException(
-          "A newer build stored something in '" + unknown.dropped + "' that this one would drop",
-          null);
-    }
-    IdentityHashMap<Node, Attachments.Attachment> byNode = new IdentityHashMap<>();
-    for (int i = 0; i < unknown.holders.size(); i++) {
-      byNode.put(unknown.holders.get(i), unknown.attachments.get(i));
-    }
-    for (Spot spot : Spot.allOf(codec, unknown.seen, cell)) {
-      spot.unknown = byNode.get(spot.node);
-      spot.survives = !replaced;
-      if (spot.unknown != null) {
-        holders.put(new Source(bytes, spot.unknown.index()), spot);
-      } else {
-        plainInputs.merge(spot.contents(), 1, Integer::sum);
-      }
-      if (spot.root) {
-        roots.put(cell, spot);
-      }
-    }
+    inputs.add(cell, codec, bytes, replaced);
   }
 
   /**
@@ -150,23 +94,19 @@ public final class Inheritance {
 
   private void follow(Spot output) {
     output.unknown = Attachments.of(output.node.source);
-    Spot input = inputOf(output.unknown);
+    Spot input = inputs.inputOf(output.unknown);
     if (input != null) {
       output.predecessor = input;
       input.survives |= output.cell != RESULT;
     }
   }
 
-  private @Nullable Spot inputOf(Attachments.@Nullable Attachment unknown) {
-    return unknown == null ? null : holders.get(new Source(unknown.stored(), unknown.index()));
-  }
-
   /** An object from an earlier read, such as the one before a put, stands for its stored twin. */
   private void followCopies() {
-    Map<Spot.Contents, List<Spot>> gone = goneBy(Inheritance::withUnknown);
+    Map<Spot.Contents, List<Spot>> gone = inputs.goneBy(Inputs::withUnknown);
     for (Spot output : outputs) {
       if (output.unknown != null && output.predecessor == null) {
-        List<Spot> twins = gone.getOrDefault(withUnknown(output), List.of());
+        List<Spot> twins = gone.getOrDefault(Inputs.withUnknown(output), List.of());
         if (!twins.isEmpty()) {
           output.predecessor = twins.remove(twins.size() - 1);
           output.predecessor.survives = true;
@@ -175,45 +115,40 @@ public final class Inheritance {
     }
   }
 
-  private static Spot.Contents withUnknown(Spot spot) {
-    long unknown = Node.digestOf(Objects.requireNonNull(spot.unknown).fields());
-    return new Spot.Contents(spot.type(), Digest.mix(spot.node.digest(), unknown));
-  }
-
   /** A key names its value, so a new value succeeds the old unless something says otherwise. */
   private void keepWithKey(Spot output) {
     if (output.unknown != null || origins.get(output.cell) == Origin.MOVED) {
       return;
     }
-    Spot own = roots.get(output.cell);
+    Spot own = inputs.roots.get(output.cell);
     Spot model = builtFrom(output);
     if (model != null && (own == null || !own.isNamedLike(output))) {
       if (model.survives || (own != null && own.unknown != null)) {
-        throw doubt(model);
+        throw Inputs.doubt(model);
       }
       succeed(model, output);
     } else if (origins.get(output.cell) == Origin.MIXED && output.identity() == null) {
-      for (Spot root : roots.values()) {
+      for (Spot root : inputs.roots.values()) {
         if (root.unknown != null && root.type() == output.type()) {
-          throw doubt(root);
+          throw Inputs.doubt(root);
         }
       }
     } else if (own != null
         && own.type() == output.type()
         && Objects.equals(own.identity(), output.identity())) {
       if (own.survives && model != own) {
-        throw doubt(own);
+        throw Inputs.doubt(own);
       }
       succeed(own, output);
     }
   }
 
   private void matchIdentities() {
-    Map<Spot.Contents, List<Spot>> gone = goneBy(Spot::identity);
+    Map<Spot.Contents, List<Spot>> gone = inputs.goneBy(Spot::identity);
     for (Spot output : outputs) {
       List<Spot> same = output.unknown == null ? gone.get(output.identity()) : null;
       if (same != null) {
-        requireAlike(same);
+        Inputs.requireAlike(same);
         succeed(same.get(0), output);
       }
     }
@@ -224,7 +159,7 @@ public final class Inheritance {
     Spot model = output.unknown == null ? builtFrom(output) : null;
     if (model != null) {
       if (model.survives) {
-        throw doubt(model);
+        throw Inputs.doubt(model);
       }
       succeed(model, output);
     }
@@ -236,7 +171,7 @@ public final class Inheritance {
     if (source == null || output.identity() != null) {
       return null;
     }
-    Spot input = inputOf(Attachments.of(output.members().firstText(source)));
+    Spot input = inputs.inputOf(Attachments.of(output.members().firstText(source)));
     return input != null && input.isNamedLike(output) ? input : null;
   }
 
@@ -251,7 +186,8 @@ public final class Inheritance {
         outputs.stream()
             .filter(spot -> spot.unknown == null)
             .collect(Collectors.groupingBy(placed));
-    goneBy(placed)
+    inputs
+        .goneBy(placed)
         .forEach(
             (key, twins) -> {
               Spot first = twins.get(0);
@@ -260,11 +196,11 @@ public final class Inheritance {
                   || (origins.get(first.cell) != Origin.BLIND && first.codec.follows(first.node))) {
                 return;
               }
-              if (plainInputs.containsKey(first.contents()) && first.holder == null) {
-                throw doubt(first);
+              if (inputs.plainInputs.containsKey(first.contents()) && first.holder == null) {
+                throw Inputs.doubt(first);
               }
               if (heirs.size() != twins.size()) {
-                requireAlike(twins);
+                Inputs.requireAlike(twins);
               }
               for (int i = 0; i < Math.min(heirs.size(), twins.size()); i++) {
                 succeed(twins.get(i), heirs.get(i));
@@ -273,7 +209,7 @@ public final class Inheritance {
   }
 
   private void matchParts() {
-    Map<Spot.Contents, List<Spot>> gone = goneBy(Inheritance::asPart);
+    Map<Spot.Contents, List<Spot>> gone = inputs.goneBy(Inheritance::asPart);
     for (Spot output : outputs) {
       for (Spot input : gone.getOrDefault(asPart(output), List.of())) {
         if (output.unknown == null && !input.survives && continues(input, output)) {
@@ -321,12 +257,12 @@ public final class Inheritance {
     Set<Spot.Contents> goneUnseen = new HashSet<>();
     Set<@Nullable Spot> shown = new HashSet<>();
     ofResult.forEach(spot -> shown.add(spot.predecessor));
-    for (Spot input : holders.values()) {
+    for (Spot input : inputs.holders.values()) {
       if (input.survives) {
         continue;
       }
       if (input.cell == ARGUMENT && argumentMustSurvive && !shown.contains(input)) {
-        throw doubt(input);
+        throw Inputs.doubt(input);
       }
       if (input.identity() == null) {
         gone.put(input.type(), input);
@@ -338,7 +274,7 @@ public final class Inheritance {
     for (Spot output : Stream.concat(outputs.stream(), ofResult.stream()).toList()) {
       Spot input = gone.get(output.type());
       if (input != null && output.predecessor == null && isUnexplained(output, goneUnseen)) {
-        throw doubt(input);
+        throw Inputs.doubt(input);
       }
     }
   }
@@ -346,44 +282,12 @@ public final class Inheritance {
   private boolean isUnexplained(Spot output, Set<Spot.Contents> goneUnseen) {
     return output.unknown == null
         && (goneUnseen.contains(output.contents())
-            || plainInputs.merge(output.contents(), -1, Integer::sum) < 0);
-  }
-
-  private Map<Spot.@Nullable Contents, List<Spot>> goneBy(
-      Function<Spot, Spot.@Nullable Contents> key) {
-    Map<Spot.@Nullable Contents, List<Spot>> gone = new LinkedHashMap<>();
-    for (Spot input : holders.values()) {
-      Spot.Contents of = input.survives ? null : key.apply(input);
-      if (of != null) {
-        gone.computeIfAbsent(of, unused -> new ArrayList<>()).add(input);
-      }
-    }
-    return gone;
-  }
-
-  private static void requireAlike(List<Spot> inputs) {
-    if (inputs.stream().map(Inheritance::withUnknown).distinct().count() > 1) {
-      throw doubt(inputs.get(0));
-    }
+            || inputs.plainInputs.merge(output.contents(), -1, Integer::sum) < 0);
   }
 
   private static void succeed(Spot input, Spot output) {
     input.survives = true;
     output.predecessor = input;
     output.unknown = input.unknown;
-  }
-
-  private static CodecException doubt(Spot input) {
-    List<Node> fields = input.unknown == null ? List.of() : input.unknown.fields();
-    return new CodecException(
-        "A newer build gave "
-            + (input.cell == ARGUMENT ? "the argument's " : "a stored ")
-            + input.type().getName()
-            + " the fields "
-            + fields.stream().map(field -> field.name).toList()
-            + ", which this build does not know, and this write leaves no sure place for them."
-            + " A newer build can make it, or one whose class says with @Identity which objects"
-            + " are the same thing",
-        null);
   }
 }

@@ -205,7 +205,7 @@ public final class JsonCodec<V> implements Codec<V> {
   public byte[] encodeOver(V value, byte[] previous) {
     Inheritance write = new Inheritance();
     write.stored(0, this, previous, true);
-    Inheritance.Output output = write.replacement(0, this, value, Inheritance.Origin.BLIND);
+    Output output = write.replacement(0, this, value, Inheritance.Origin.BLIND);
     write.resolve();
     return output.bytes();
   }
