@@ -19,6 +19,8 @@ with three replicas on one disk. They are single runs. `LogBench`, in the server
 
 ## A round costs the same, whatever it carries
 
+This is how 0.3.0 ran. For the threads and the pacing since, see [raft-rounds.md](raft-rounds.md).
+
 | Entries a second | Size | Cores: leader, each follower | p50 / p99 ms |
 |---|---|---|---|
 | 2,000 | 4 KB | 0.79, 0.55 | 0.75 / 1.6 |
