@@ -20,7 +20,8 @@ lead shared commits, but each loan served one transaction. Three things followed
 
 The first two were rejected on paper. A shared loan is a second draft beside the lead's, sealed into the same commits. The lender sees one loan that ends
 with a row some versions on, so an owner of 0.3.0 lends as before. A loan takes on transactions for two commits or 50 ms, since the lender's reads
-wait for it. Transactions that wait for one key share one request.
+wait for it. Transactions that wait for one key share one request. Those that have joined a loan may be slow: five that took 250 ms each outlasted
+the lender's second, and ran twice. So no transaction starts on a used loan that is 200 ms old.
 
 Moving the keys together then only saves the loan's round trip. The borrower tells the lender how many more of a loan's transactions came from others than from the lender,
 and those count as its calls in the usual vote. A player's own deposits count for nothing, so the player stays home.
@@ -76,5 +77,10 @@ Each was removed alone, and the simulation run until it failed.
 | A loan is shared only on one lead | 23: a request landed twice |
 | An abandoned batch ends its loans, whoever still has them | 735: a request landed twice |
 | A loan ends with the value that landed, not the newest | 9: a value that nobody wrote |
+| A loan that ends after a commit carries that commit's row | 438, with every seed crowded by transfers: a stale read |
 | Only a write with an outcome counts as ended | 69: P9 |
 | `outcomeOf` waits as a direct read does | 228: a stale read |
+
+One rule is not shown to be needed: that a waiting transaction lets go of a loan which has ended. 4,000 seeds pass without it, since its commit then
+carries a stale epoch or version in all but a narrow race. Reaching the rarer rules took seeds with almost nothing but transfers between two keys, and a tenth now are.
+Those also found two keys that did not fit in a member's memory and evicted each other for ever, while their transfer waited for the one that sorts first.

@@ -22,6 +22,9 @@ public final class Borrowed {
   /** The waiting jobs and the batches that have it. The last to let go ends the loan. */
   int users;
 
+  /** Whether no transaction may run on it any more, and whether it has been given back. */
+  boolean closed;
+
   boolean ended;
 
   /** The {@link Job#arrival} of the latest job that has had it. */
@@ -33,7 +36,7 @@ public final class Borrowed {
   /** How many more of its transactions came from other members than from its lender. */
   int foreignUses;
 
-  /** The newest batch that has it, and how much of that batch's size is its. */
+  /** The newest batch that has it and has not landed, and how much of that batch's size is its. */
   @Nullable Batch batch;
 
   long batchBytes;

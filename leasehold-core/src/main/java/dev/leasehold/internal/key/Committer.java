@@ -113,8 +113,7 @@ public final class Committer {
     }
     int firstLoan = sent.size() - batch.loans.size();
     for (int i = 0; i < batch.loans.size(); i++) {
-      batch.loans.get(i).landed(sent.get(firstLoan + i).row());
-      jobs.loans.release(batch.loans.get(i));
+      jobs.loans.landed(batch.loans.get(i), batch, sent.get(firstLoan + i).row());
     }
     for (int i = 0; i < batch.jobs.size(); i++) {
       jobs.answer(batch.jobs.get(i), batch.results.get(i));

@@ -77,8 +77,8 @@ public final class Job extends Timer {
   /** Whether the write before it had ended when it came. */
   boolean followsEnded;
 
-  /** The queue that counts it while it waits for that write. */
-  @Nullable JobQueue followsAt;
+  /** The key that counts it while it waits, with no hold, for that write or for a loan. */
+  @Nullable KeyState outside;
 
   private final Jobs jobs;
   private List<Value> sideInputs = List.of();
@@ -111,6 +111,10 @@ public final class Job extends Timer {
 
   boolean hasKeys() {
     return held != null || !loans.isEmpty();
+  }
+
+  boolean hasRunAside() {
+    return sideEffect != null;
   }
 
   /** Keeps what its code did on the side thread. */
@@ -159,7 +163,7 @@ public final class Job extends Timer {
       return List.of();
     }
     if (!loans.isEmpty()) {
-      loans.removeIf(borrowed -> borrowed.ended);
+      loans.removeIf(borrowed -> borrowed.closed);
     }
     List<Key> keys = ((Ask.Run) ask()).keys();
     int count = keys.size() - (borrowsAll() ? 0 : 1) - loans.size();
@@ -177,7 +181,7 @@ public final class Job extends Timer {
 
   public @Nullable Borrowed loan(Key key) {
     for (Borrowed borrowed : loans) {
-      if (!borrowed.ended && borrowed.loan.key().equals(key)) {
+      if (!borrowed.closed && borrowed.loan.key().equals(key)) {
         return borrowed;
       }
     }

@@ -23,8 +23,8 @@ public final class JobQueue {
   /** Jobs that are away, for a loan or a look-up, and keep the key from being lent meanwhile. */
   int away;
 
-  /** Writes that have left the queue to wait for an earlier one of their threads. */
-  int following;
+  /** Jobs that wait elsewhere, for a loan or an earlier write, and let the key be lent. */
+  int outside;
 
   /** How long loans and reservations have lasted since other jobs last passed them. */
   private long heldNanos;
@@ -112,7 +112,7 @@ public final class JobQueue {
 
   /** Returns how many jobs have yet to run, wherever they wait. */
   public int backlog() {
-    return jobs.size() + away + following;
+    return jobs.size() + away + outside;
   }
 
   /** Returns how many jobs have left the queue. */
@@ -134,7 +134,7 @@ public final class JobQueue {
   }
 
   boolean isIdle() {
-    return isEmpty() && away == 0;
+    return isEmpty() && away == 0 && outside == 0;
   }
 
   public Stream<Job> stream() {

@@ -104,13 +104,9 @@ public final class Jobs {
         earlier.later = new ArrayList<>(1);
       }
       earlier.later.add(job);
-      Entry entry = job.entry();
-      job.followsAt = entry == null || entry.state == null ? null : entry.state.queue;
-      if (job.followsAt != null) {
-        job.followsAt.following++;
-      }
       // The earlier one may have to queue behind a borrower, which would wait for this hold.
       unhold(job);
+      waitOutside(job);
       return false;
     }
     return true;
@@ -118,15 +114,28 @@ public final class Jobs {
 
   /** Has a job that was away looked at again in this turn. */
   public void resume(Job job) {
-    stopFollowing(job);
+    stopWaitingOutside(job);
     job.resumed = true;
     resumed.add(job);
   }
 
-  private static void stopFollowing(Job job) {
-    if (job.followsAt != null) {
-      job.followsAt.following--;
-      job.followsAt = null;
+  /**
+   * Notes that a job waits outside its key's queue. Unless it holds the key, that may be lent
+   * meanwhile, but not evicted: two keys that do not fit in memory would push each other out for ever.
+   */
+  public void waitOutside(Job job) {
+    Entry entry = job.entry();
+    if (job.held == null && job.outside == null && entry != null && entry.loaded()) {
+      job.outside = entry.state != null ? entry.state : agenda.open(job.key(), job.table, entry);
+      job.outside.queue.outside++;
+    }
+  }
+
+  private void stopWaitingOutside(Job job) {
+    if (job.outside != null) {
+      job.outside.queue.outside--;
+      agenda.wake(job.outside);
+      job.outside = null;
     }
   }
 
@@ -166,7 +175,7 @@ public final class Jobs {
   private void leaveWaiting(Job job, Stage next) {
     job.stage = next;
     job.earlier = null;
-    stopFollowing(job);
+    stopWaitingOutside(job);
     context.timers.cancel(job);
     giveBackKeys(job);
     if (!job.later.isEmpty()) {

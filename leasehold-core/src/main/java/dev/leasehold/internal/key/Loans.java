@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.store.Row;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
@@ -80,7 +81,7 @@ public final class Loans {
   /** Returns a loan of the key that a job may share, if there is one. */
   public @Nullable Borrowed shareable(Key key, Job job) {
     Borrowed borrowed = newest.get(key);
-    if (borrowed == null || job.borrowsAll() || !job.key().equals(borrowed.lead)) {
+    if (borrowed == null || borrowed.closed || job.borrowsAll() || !job.key().equals(borrowed.lead)) {
       return null;
     }
     // A later job that has it may be waiting for this one, and would never let it go.
@@ -91,14 +92,48 @@ public final class Loans {
         : null;
   }
 
+  /**
+   * Closes the loans of a job that is about to run, if slow transactions have long had them. The
+   * lender would take its key back in the end, and void all that had run on it.
+   */
+  public void closeOld(Job job) {
+    for (int i = 0; i < job.loans.size() && !job.hasRunAside(); i++) {
+      Borrowed borrowed = job.loans.get(i);
+      if (borrowed.uses > 0 && context.now() - borrowed.sinceNanos > Tuning.NEXT_KEY_NANOS) {
+        borrowed.closed = true;
+        if (borrowed.batch == null) {
+          giveBack(borrowed);
+        }
+      }
+    }
+  }
+
+  /** Hears that a batch with a loan has landed, with this row for it. */
+  void landed(Borrowed borrowed, Batch batch, Row row) {
+    borrowed.landed(row);
+    if (borrowed.batch == batch) {
+      borrowed.batch = null;
+      if (borrowed.closed) {
+        giveBack(borrowed);
+      }
+    }
+    release(borrowed);
+  }
+
   /** Lets go of a loan, which goes back if nothing else uses it. */
   public void release(Borrowed borrowed) {
-    if (--borrowed.users > 0 || borrowed.ended) {
+    if (--borrowed.users == 0) {
+      giveBack(borrowed);
+    }
+  }
+
+  /** Ends a loan of which every change has landed. */
+  private void giveBack(Borrowed borrowed) {
+    if (borrowed.ended) {
       return;
     }
     end(borrowed, false);
     if (borrowed.uses >= BUSY_USES && returned.size() < MOST_RETURNED) {
-      borrowed.batch = null;
       returned.put(borrowed.loan.key(), borrowed);
       context.timers.setBy(forgetting, context.now() + Tuning.LONGEST_LOAN_NANOS);
     }
@@ -114,6 +149,7 @@ public final class Loans {
       return;
     }
     borrowed.ended = true;
+    borrowed.closed = true;
     Loan loan = borrowed.loan;
     newest.remove(loan.key(), borrowed);
     if (newest.isEmpty()) {

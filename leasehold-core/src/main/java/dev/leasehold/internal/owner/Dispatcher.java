@@ -302,6 +302,7 @@ final class Dispatcher {
         // It keeps its place while it is away for a loan.
         jobs.hold(job, state);
         job.hadTurn = true;
+        jobs.loans.closeOld(job);
       }
       if (borrower.gather(job) && !writer.looksUpEarly(job, state) && jobs.isInOrder(job)) {
         writer.run(job, state);

@@ -98,6 +98,7 @@ public final class Borrower {
 
   private void tryAll(Job job, List<Key> missing) {
     job.triesOut = missing.size();
+    jobs.waitOutside(job);
     for (Key key : missing) {
       requests.borrow(
           key,
@@ -116,6 +117,7 @@ public final class Borrower {
   /** The key that the job runs on goes on working meanwhile. */
   private void await(Job job, Key key) {
     jobs.giveBackAfter(job, key);
+    jobs.waitOutside(job);
     job.metConflict = false;
     Wanted wanted = new Wanted(job.key(), key);
     List<Job> others = job.borrowsAll() ? null : waiting.get(wanted);
