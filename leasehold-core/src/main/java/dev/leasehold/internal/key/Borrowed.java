@@ -22,6 +22,9 @@ public final class Borrowed {
   /** The waiting jobs and the batches that have it. The last to let go ends the loan. */
   int users;
 
+  /** Whether calls are waiting for it at its lender. */
+  boolean wantedBack;
+
   /** Whether no transaction may run on it any more, and whether it has been given back. */
   boolean closed;
 

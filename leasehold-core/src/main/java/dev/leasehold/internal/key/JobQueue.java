@@ -20,6 +20,9 @@ public final class JobQueue {
   private long passed;
   private int borrowers;
 
+  /** The last loan whose borrower has been told that jobs wait here. */
+  public long loanWantedBack;
+
   /** Jobs that are away, for a loan or a look-up, and keep the key from being lent meanwhile. */
   int away;
 

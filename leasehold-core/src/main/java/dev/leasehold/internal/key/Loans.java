@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Row;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Context;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * carries both. To the lender it is one loan, which ends with the newest row.
  */
 public final class Loans {
-  /** The lender's reads wait for the loan, so it takes on no more transactions after so many. */
+  /** A loan that others wait for takes on no more transactions after so many commits. */
   private static final int SHARED_COMMITS = 2;
 
   private static final int BUSY_USES = 8;
@@ -85,11 +86,25 @@ public final class Loans {
       return null;
     }
     // A later job that has it may be waiting for this one, and would never let it go.
-    return job.arrival < borrowed.lastArrival
-            || (borrowed.commits < SHARED_COMMITS
-                && context.now() - borrowed.sinceNanos < Tuning.SHARED_LOAN_NANOS)
-        ? borrowed
-        : null;
+    return job.arrival < borrowed.lastArrival || takesMore(borrowed) ? borrowed : null;
+  }
+
+  /**
+   * Ending a loan that is in use stops a thread's transactions for a commit, so it lasts while it
+   * keeps nobody waiting. A lender of 0.3.0 does not say when it does.
+   */
+  private boolean takesMore(Borrowed borrowed) {
+    long ageNanos = context.now() - borrowed.sinceNanos;
+    return !borrowed.wantedBack && context.env.level(borrowed.lender).has(Level.V0_4)
+        ? ageNanos < Tuning.UNWANTED_LOAN_NANOS
+        : borrowed.commits < SHARED_COMMITS && ageNanos < Tuning.SHARED_LOAN_NANOS;
+  }
+
+  public void wantedBack(PeerMessage.WantedBack wanted) {
+    Borrowed borrowed = newest.get(wanted.key());
+    if (borrowed != null && borrowed.loan.id() == wanted.loan()) {
+      borrowed.wantedBack = true;
+    }
   }
 
   /**
@@ -99,7 +114,7 @@ public final class Loans {
   public void closeOld(Job job) {
     for (int i = 0; i < job.loans.size() && !job.hasRunAside(); i++) {
       Borrowed borrowed = job.loans.get(i);
-      if (borrowed.uses > 0 && context.now() - borrowed.sinceNanos > Tuning.NEXT_KEY_NANOS) {
+      if (borrowed.uses > 0 && context.now() - borrowed.sinceNanos > Tuning.OLD_LOAN_NANOS) {
         borrowed.closed = true;
         if (borrowed.batch == null) {
           giveBack(borrowed);

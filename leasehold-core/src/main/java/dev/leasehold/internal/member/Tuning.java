@@ -64,8 +64,14 @@ public final class Tuning {
   /** A key with many borrowers refuses more once the first has waited this long. */
   public static final long BACKED_UP_NANOS = 50 * MS;
 
-  /** How long a loan takes on further transactions, if its commits do not end that sooner. */
+  /** How long a loan that others wait for takes on further transactions, at most. */
   public static final long SHARED_LOAN_NANOS = 50 * MS;
+
+  /** How long one does that nobody waits for. */
+  public static final long UNWANTED_LOAN_NANOS = 300 * MS;
+
+  /** No further transaction starts on a loan of this age, though it has joined it. */
+  public static final long OLD_LOAN_NANOS = 500 * MS;
 
   /** A lender takes its key back from a borrower that is quiet for this long. */
   public static final long QUIET_BORROWER_NANOS = 100 * MS;
@@ -152,6 +158,7 @@ public final class Tuning {
     ascending(PING_NANOS, QUIET_BORROWER_NANOS, SILENT_NANOS, RESEND_NANOS, Timing.LEASE_NANOS);
     ascending(Timing.SHOW_OLD_VALUE_MILLIS * MS, DIRECT_READ_NANOS, SILENT_NANOS);
     ascending(HOLDERS_TURN_NANOS, SHORTEST_RESERVATION_NANOS, LONGEST_RESERVATION_NANOS);
+    ascending(SHARED_LOAN_NANOS, UNWANTED_LOAN_NANOS, OLD_LOAN_NANOS, LONGEST_LOAN_NANOS);
     ascending(NEXT_KEY_NANOS, ALL_KEYS_NANOS, LONGEST_LOAN_NANOS, STUCK_STORE_NANOS);
     ascending(SLOW_SERVER_NANOS, STUCK_STORE_NANOS, UNHEALTHY_NANOS, ABANDON_NANOS);
     ascending(2 * LeaseKeeper.RENEWAL_NANOS, STALE_LEASE_NANOS, Timing.LEASE_NANOS, HUNG_NANOS);

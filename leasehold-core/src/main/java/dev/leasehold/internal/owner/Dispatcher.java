@@ -195,6 +195,7 @@ final class Dispatcher {
       copyGrants.revoke(state);
     }
     runQueue(state);
+    lender.askBackIfWanted(state);
     if (state.hold() == Hold.RESERVED && state.queue.size() > 1) {
       context.env.hurry();
     }

@@ -233,6 +233,10 @@ public final class Host implements Directory.Listener {
     }
   }
 
+  public void receive(PeerMessage.WantedBack wanted) {
+    jobs.loans.wantedBack(wanted);
+  }
+
   public void receive(PeerMessage.Settled settled) {
     OwnedTable table = keys.table(settled.key().table());
     Entry entry = table.entries.get(settled.key().name());

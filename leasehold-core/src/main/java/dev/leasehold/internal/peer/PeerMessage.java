@@ -33,6 +33,7 @@ public sealed interface PeerMessage extends Message {
             case UsedTogether.TAG ->
                 new UsedTogether(
                     Encodings.getKey(in), Wire.getNumber(in), (int) Wire.getNumber(in));
+            case WantedBack.TAG -> new WantedBack(Encodings.getKey(in), in.readLong());
             case Ping.TAG -> new Ping();
             case Pong.TAG -> new Pong(Wire.getNumber(in));
             default -> null;
@@ -241,6 +242,27 @@ public sealed interface PeerMessage extends Message {
       Encodings.putKey(out, key);
       Wire.putNumber(out, member);
       Wire.putNumber(out, calls);
+    }
+  }
+
+  /** Tells a borrower that other calls are waiting for the key, so that it ends the loan soon. */
+  record WantedBack(Key key, long loan) implements PeerMessage {
+    static final int TAG = 152;
+
+    @Override
+    public int tag() {
+      return TAG;
+    }
+
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_4) ? this : null;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Encodings.putKey(out, key);
+      out.writeLong(loan);
     }
   }
 

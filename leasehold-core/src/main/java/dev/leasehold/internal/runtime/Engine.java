@@ -133,6 +133,8 @@ public final class Engine implements Actor {
       router.receive(response, nowNanos);
     } else if (message instanceof PeerMessage.Settled settled) {
       host.receive(settled);
+    } else if (message instanceof PeerMessage.WantedBack wanted) {
+      host.receive(wanted);
     } else if (message instanceof PeerMessage.LoanEnd end) {
       host.lender.ended(end);
     } else if (message instanceof PeerMessage.Offer offer) {

@@ -93,6 +93,15 @@ public final class Lender {
         : lend(agenda.open(key, keys.table(key.table()), entry), borrower);
   }
 
+  /** Tells a lent key's borrower, once, if calls are waiting for the key. */
+  public void askBackIfWanted(KeyState state) {
+    KeyState.Lent lent = state.lent();
+    if (lent != null && !state.queue.isEmpty() && state.queue.loanWantedBack != lent.loan()) {
+      state.queue.loanWantedBack = lent.loan();
+      context.send(lent.borrower(), new PeerMessage.WantedBack(state.key, lent.loan()));
+    }
+  }
+
   public void ended(PeerMessage.LoanEnd end) {
     Entry entry = keys.get(end.key());
     KeyState state = entry == null ? null : entry.state();
