@@ -21,7 +21,7 @@ lead shared commits, but each loan served one transaction. Three things followed
 The first two were rejected on paper. A shared loan is a second draft beside the lead's, sealed into the same commits. The lender sees one loan that ends
 with a row some versions on, so an owner of 0.3.0 lends as before. A loan takes on transactions for two commits or 50 ms, since the lender's reads
 wait for it. Transactions that wait for one key share one request. Those that have joined a loan may be slow: five that took 250 ms each outlasted
-the lender's second, and ran twice. So no transaction starts on a used loan that is 200 ms old.
+the lender's second, and ran twice. So no transaction starts on a used loan that is 500 ms old.
 
 Moving the keys together then only saves the loan's round trip. The borrower tells the lender how many more of a loan's transactions came from others than from the lender,
 and those count as its calls in the usual vote. A player's own deposits count for nothing, so the player stays home.

@@ -86,7 +86,7 @@ public final class Loans {
       return null;
     }
     // A later job that has it may be waiting for this one, and would never let it go.
-    return job.arrival < borrowed.lastArrival || takesMore(borrowed) ? borrowed : null;
+    return (job.arrival < borrowed.lastArrival && !isOld(borrowed)) || takesMore(borrowed) ? borrowed : null;
   }
 
   /**
@@ -114,13 +114,17 @@ public final class Loans {
   public void closeOld(Job job) {
     for (int i = 0; i < job.loans.size() && !job.hasRunAside(); i++) {
       Borrowed borrowed = job.loans.get(i);
-      if (borrowed.uses > 0 && context.now() - borrowed.sinceNanos > Tuning.OLD_LOAN_NANOS) {
+      if (isOld(borrowed)) {
         borrowed.closed = true;
         if (borrowed.batch == null) {
           giveBack(borrowed);
         }
       }
     }
+  }
+
+  private boolean isOld(Borrowed borrowed) {
+    return borrowed.uses > 0 && context.now() - borrowed.sinceNanos > Tuning.OLD_LOAN_NANOS;
   }
 
   /** Hears that a batch with a loan has landed, with this row for it. */
