@@ -121,7 +121,8 @@ public final class Jobs {
 
   /**
    * Notes that a job waits outside its key's queue. Unless it holds the key, that may be lent
-   * meanwhile, but not evicted: two keys that do not fit in memory would push each other out for ever.
+   * meanwhile, but not evicted: two keys that do not fit in memory would push each other out for
+   * ever.
    */
   public void waitOutside(Job job) {
     Entry entry = job.entry();

@@ -1,14 +1,14 @@
 package dev.leasehold.internal.key;
 
-import dev.leasehold.internal.wire.Level;
-import dev.leasehold.store.Row;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -82,11 +82,16 @@ public final class Loans {
   /** Returns a loan of the key that a job may share, if there is one. */
   public @Nullable Borrowed shareable(Key key, Job job) {
     Borrowed borrowed = newest.get(key);
-    if (borrowed == null || borrowed.closed || job.borrowsAll() || !job.key().equals(borrowed.lead)) {
+    if (borrowed == null
+        || borrowed.closed
+        || job.borrowsAll()
+        || !job.key().equals(borrowed.lead)) {
       return null;
     }
     // A later job that has it may be waiting for this one, and would never let it go.
-    return (job.arrival < borrowed.lastArrival && !isOld(borrowed)) || takesMore(borrowed) ? borrowed : null;
+    return (job.arrival < borrowed.lastArrival && !isOld(borrowed)) || takesMore(borrowed)
+        ? borrowed
+        : null;
   }
 
   /**
@@ -95,7 +100,7 @@ public final class Loans {
    */
   private boolean takesMore(Borrowed borrowed) {
     long ageNanos = context.now() - borrowed.sinceNanos;
-    return !borrowed.wantedBack && context.env.level(borrowed.lender).has(Level.V0_4)
+    return (!borrowed.wantedBack && context.env.level(borrowed.lender).has(Level.V0_4))
         ? ageNanos < Tuning.UNWANTED_LOAN_NANOS
         : borrowed.commits < SHARED_COMMITS && ageNanos < Tuning.SHARED_LOAN_NANOS;
   }

@@ -75,6 +75,28 @@ class SharedLoansTest {
     assertThat(cluster.ownerOf(1 + MEMBERS)).isSameAs(member(1));
   }
 
+  @Test
+  void aLoanInConstantUseLastsUntilItsKeyIsRead() {
+    start(MovePolicy.NEVER_MOVE);
+    deposit(100);
+    long loans = total(Stats::loans);
+    deposit(1000);
+    assertThat(total(Stats::loans) - loans).isLessThan(3);
+
+    List<Answer> read = new ArrayList<>();
+    member(1).call(cluster.request(Kind.GET, Temper.WILLING, 1), null, read::add);
+    deposit(150);
+    assertThat(read).singleElement().matches(Answer::settled);
+    world.runFor(SECOND);
+  }
+
+  private void deposit(int times) {
+    for (int i = 0; i < times; i++) {
+      call(2, Kind.TRANSFER, Temper.REFUSING, 1, 0);
+      world.runFor(MILLISECOND / 5);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 16, KEYS})
   void aWideTransactionFinishesWhenEveryRoundTripTakes100Milliseconds(int width) {
