@@ -18,13 +18,13 @@ or more, so only alternated runs compare. Context switches were steadier than CP
 | JRaft's applying stage on the role's thread | Removes the backlog's semaphore. But a replay of 256 MiB is one event, and the role would take no turn for seconds. |
 | **JRaft's handlers, on queues that any thread works off** | Chosen. `Stage` takes over three private queues after `init`. The consensus code, the messages and the files are unchanged. |
 
-The profile below says that a change of library could not have gained much more: about a fifth of a round is now spent in Java.
+The profile below says that a change of library could not have gained much more: two thirds of a follower's round are now system calls.
 
 ## Where the syncs run
 
 `lab sweep tidewater`, 8 members, 96,000 calls a second, 2 shards, 32 cores. The settings were switched in running servers,
 every 3 s, twice each. Cells are the six store servers' cores without their compilers, and the median write in ms. The two
-columns are the two calmest of six runs; in the others the host withheld a third of the CPU.
+columns are the two calmest of six runs; in the others the host withheld a quarter of the CPU or more. Run 1 was on G1, and run 2 on ZGC.
 
 | Syncs | Least gap between rounds | Run 1 | Run 2 |
 |---|---|---|---|
@@ -45,7 +45,7 @@ I had expected back-to-back rounds to be the quickest. They were not: on one dis
 ## What is left
 
 With the stages joined, async-profiler showed a follower's Raft thread at 51% in the write and sync, 12% in sending its
-answer and 11% in the selector. JRaft's handling of the request was 4%. The hops had been a quarter of the cost, not most of it; the
+answer and 11% in the selector. JRaft's handling of the request was 4%. By cores over the most rounds that each gap allows, the hops had been about a quarter of the cost, not most of it; the
 rest is three syncs and four socket writes, which the floor makes too, though for one group where the product has two.
 
 | Also tried | Result |
@@ -61,6 +61,9 @@ One shard under 48,000 calls a second from 4 members, on 8 cores, in this order:
 | Now | 1.40 | 0.57 | 1.17 |
 | 0.3.0, members too | 2.14 | 0.79 | 1.73 |
 | Now | 1.61 | 0.81 | 1.70 |
+
+Four runs of this build had a longest write of 57 to 112 ms, and I suspected a lost wake-up. Two more, beside a program that
+timed syncs of its own, had 18 and 24 ms, and that program saw the disk stall for up to 140 ms at other times.
 
 So the gain is in latency. CPU for each round fell, and was spent on more rounds.
 
@@ -79,8 +82,8 @@ busy disk, with the leader stepping down. Now:
 ## Timers and the collector
 
 Shenandoah's control thread looks at the heap every millisecond: 0.21 cores in nine servers. At 20 ms it took 0.01. The JVM's
-statistics sampler took 0.05 more, and is off. G1 with a 5 ms goal and ZGC each ran once, and neither could be told from
+periodic tasks took 0.05 more; their statistics sampler is now off, which was not measured alone. G1 with a 5 ms goal and ZGC each ran once, and neither could be told from
 Shenandoah through the host's noise, so the collector stays. A heartbeat still passes through one of JRaft's pools; an idle
-group costs about 0.01 cores.
+group costs about 0.02 cores.
 
 Pauses from snapshots and from filling log files were not measured again, since other writers' stalls on the same disk were larger.
