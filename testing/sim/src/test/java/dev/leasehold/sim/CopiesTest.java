@@ -1,5 +1,8 @@
 package dev.leasehold.sim;
 
+import java.util.ArrayList;
+import dev.leasehold.internal.copy.CopyMessage;
+
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +11,7 @@ import dev.leasehold.MovePolicy;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -102,6 +106,45 @@ class CopiesTest {
     assertThat(await(cluster.ownerOf(0), Kind.PUT, 0).settled()).isTrue();
 
     assertThat(world.now() - startNanos).isBetween(50 * MILLISECOND, 250 * MILLISECOND);
+  }
+
+  @Test
+  void aCopyEndsNoLaterThanItsOwnersLease() {
+    play(1, 1, Integer.MAX_VALUE);
+    Service reader = readerOf(0);
+    Service writer = cluster.services.get(MEMBERS - 1);
+    String old = await(reader, Kind.GET, 0).text();
+    List<Machine> others = new ArrayList<>(cluster.servers.coordinatorMachines);
+    others.add(writer.machine());
+    cluster.network.separate(List.of(cluster.ownerOf(0).machine()), others, 20 * SECOND);
+    for (int i = 0; i < 400; i++) {
+      world.after(10 * i * MILLISECOND, () -> reader.readUnrecorded(0));
+    }
+    world.runFor(SECOND);
+
+    assertThat(await(writer, Kind.COMMAND, 0).settled()).isTrue();
+
+    assertThat(await(reader, Kind.GET, 0).text()).isNotEqualTo(old);
+  }
+
+  @Test
+  void aLateAnswerToAnEarlierRevocationCountsForNothing() {
+    play(1, 1, Integer.MAX_VALUE);
+    Service reader = readerOf(0);
+    long startNanos = world.now();
+    cluster.network.delay(
+        p -> p.from().equals(reader.machine()) && p.body() instanceof CopyMessage.Revoked,
+        600 * MILLISECOND,
+        50 * MILLISECOND);
+    await(cluster.ownerOf(0), Kind.COMMAND, 0);
+    world.runFor(startNanos + 590 * MILLISECOND - world.now());
+    String old = await(reader, Kind.GET, 0).text();
+    cluster.network.delay(
+        p -> p.to().equals(reader.machine()) && p.body() instanceof CopyMessage.Revoke, SECOND, SECOND);
+
+    await(cluster.ownerOf(0), Kind.COMMAND, 0);
+
+    assertThat(await(reader, Kind.GET, 0).text()).isNotEqualTo(old);
   }
 
   private enum Change {
