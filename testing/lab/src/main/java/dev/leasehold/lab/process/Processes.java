@@ -1,5 +1,7 @@
 package dev.leasehold.lab.process;
 
+import java.util.ArrayList;
+
 import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -40,9 +42,23 @@ public final class Processes implements AutoCloseable {
     return Files.createDirectories(folder.resolve("data"));
   }
 
-  /** Starts a process, with its output added to the log of that name. */
+  /** Starts a server, with its output added to the log of that name. */
   public Child start(String kind, String name, List<String> command) throws IOException {
-    return start(kind, name, new ProcessBuilder(command).redirectErrorStream(true));
+    return startServer(kind, name, new ProcessBuilder(command).redirectErrorStream(true));
+  }
+
+  /**
+   * Starts a server in a session of its own, as a service manager does. Linux shares the cores out
+   * between sessions first, and PostgreSQL makes one for each of its processes. Without this, a
+   * server with one busy thread gets as much as one of a thousand compiler threads in the members.
+   */
+  public Child startServer(String kind, String name, ProcessBuilder builder) throws IOException {
+    if (System.getProperty("os.name").equals("Linux")) {
+      List<String> command = new ArrayList<>(List.of("setsid"));
+      command.addAll(builder.command());
+      builder.command(command);
+    }
+    return start(kind, name, builder);
   }
 
   /** Starts a process. Its errors go to its log, and so does its output if it is merged. */
