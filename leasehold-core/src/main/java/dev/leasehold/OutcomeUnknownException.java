@@ -5,18 +5,30 @@ package dev.leasehold;
  * any process: it then takes effect once, and returns the first result.
  */
 public final class OutcomeUnknownException extends LeaseholdException {
-  private static final long serialVersionUID = 1;
+  private static final long serialVersionUID = 2;
 
-  private final String requestId;
+  // The id's parts. Its text is made only if it is asked for, since overload makes many of these.
+  private final String name;
+  private final long member;
+  private final long sequence;
+  private final long issuedAtMillis;
 
   /** Creates one for the request. */
   public OutcomeUnknownException(String reason, RequestId requestId) {
-    super(reason + "; request id " + requestId, null, false);
-    this.requestId = requestId.toString();
+    super(reason, null, false);
+    name = requestId.name();
+    member = requestId.member();
+    sequence = requestId.sequence();
+    issuedAtMillis = requestId.issuedAtMillis();
+  }
+
+  @Override
+  public String getMessage() {
+    return super.getMessage() + "; request id " + requestId();
   }
 
   /** Returns the id under which a retry is safe. */
   public RequestId requestId() {
-    return RequestId.parse(requestId);
+    return new RequestId(name, member, sequence, issuedAtMillis);
   }
 }

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.api;
 
+import java.util.TreeMap;
+
 import dev.leasehold.internal.member.MemberSettings;
 import java.util.Comparator;
 import java.util.Set;
@@ -102,8 +104,12 @@ public final class CallsInFlight {
   }
 
   public boolean hasOverdue(long nanos) {
-    return !unanswered.isEmpty()
-        && unanswered.stream().anyMatch(call -> call.deadlineNanos <= nanos);
+    for (CallFuture<?, ?> call : unanswered) {
+      if (call.deadlineNanos <= nanos) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -111,9 +117,15 @@ public final class CallsInFlight {
    * blocked it or it has stopped, so another thread calls this now and then.
    */
   public void abandon(long nanos, String reason) {
-    unanswered.stream()
-        .filter(call -> call.deadlineNanos <= nanos)
-        .sorted(Comparator.comparingLong(call -> call.number))
-        .forEach(call -> call.abandon(reason));
+    // In the order in which they were made, so that a simulated run repeats exactly.
+    TreeMap<Long, CallFuture<?, ?>> due = new TreeMap<>();
+    for (CallFuture<?, ?> call : unanswered) {
+      if (call.deadlineNanos <= nanos) {
+        due.put(call.number, call);
+      }
+    }
+    for (CallFuture<?, ?> call : due.values()) {
+      call.abandon(reason);
+    }
   }
 }

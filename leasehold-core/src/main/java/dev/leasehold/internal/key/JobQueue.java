@@ -140,7 +140,10 @@ public final class JobQueue {
     return isEmpty() && away == 0 && outside == 0;
   }
 
-  public Stream<Job> stream() {
-    return Stream.concat(reads.stream(), jobs.stream());
+  /** Returns a copy, which answering its jobs does not disturb. */
+  public List<Job> all() {
+    List<Job> all = new ArrayList<>(reads);
+    all.addAll(jobs);
+    return all;
   }
 }

@@ -1,5 +1,7 @@
 package dev.leasehold.internal.key;
 
+import java.util.List;
+
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Transition.Hold;
@@ -310,10 +312,15 @@ public final class KeyState extends Timer {
   }
 
   /** Returns every job that is waiting for this key. */
-  public Stream<Job> jobs() {
-    return Stream.concat(
-        Stream.of(sent, open).filter(Objects::nonNull).flatMap(batch -> batch.jobs.stream()),
-        queue.stream());
+  public List<Job> jobs() {
+    List<Job> jobs = queue.all();
+    if (sent != null) {
+      jobs.addAll(sent.jobs);
+    }
+    if (open != null) {
+      jobs.addAll(open.jobs);
+    }
+    return jobs;
   }
 
   @Override

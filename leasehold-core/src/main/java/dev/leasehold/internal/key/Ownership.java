@@ -236,11 +236,11 @@ public final class Ownership {
     }
     if (acquiring && cutOff) {
       // The others may well reach the directory, and get the key once this member has expired.
-      state
-          .jobs()
-          .filter(job -> !context.isSelf(job.from))
-          .toList()
-          .forEach(job -> jobs.answer(job, new Result.Redirect(null, false, false)));
+      for (Job job : state.queue.all()) {
+        if (!context.isSelf(job.from)) {
+          jobs.answer(job, new Result.Redirect(null, false, false));
+        }
+      }
       state.queue.prune();
     }
     if (nowNanos - taking.acquiredNanos > Tuning.ABANDON_NANOS && state.queue.isEmpty()) {
@@ -329,7 +329,9 @@ public final class Ownership {
       }
     }
     Result redirect = new Result.Redirect(next, confirmed, false);
-    state.queue.stream().forEach(job -> jobs.answer(job, redirect));
+    for (Job job : state.queue.all()) {
+jobs.answer(job, redirect);
+}
   }
 
   private static Taking taking(KeyState state) {

@@ -154,14 +154,12 @@ final class Dispatcher {
    * It would hold the key in its turn for a caller that no longer listens.
    */
   private void dropEarlierReserve(Job job, KeyState state) {
-    if (state.queue.size() > 0) {
-      state.queue.stream()
-          .filter(
-              queued ->
-                  queued.ask() == Ask.Plain.RESERVE
-                      && queued.forward.fromMember() == job.forward.fromMember()
-                      && queued.forward.call() < job.forward.call())
-          .forEach(queued -> jobs.answer(queued, Result.Plain.EXPIRED));
+    for (Job queued : state.queue.all()) {
+      if (queued.ask() == Ask.Plain.RESERVE
+          && queued.forward.fromMember() == job.forward.fromMember()
+          && queued.forward.call() < job.forward.call()) {
+        jobs.answer(queued, Result.Plain.EXPIRED);
+      }
     }
   }
 

@@ -163,7 +163,7 @@ public final class Inspector {
 
   private Holding holding(Entry entry) {
     KeyState state = entry.state();
-    int queued = state == null ? 0 : (int) state.queue.stream().count();
+    int queued = state == null ? 0 : state.queue.all().size();
     Traffic traffic = entry.traffic;
     Traffic.Vote vote = traffic == null ? new Traffic.Vote(0, 0, 0) : traffic.vote();
     return new Holding(
@@ -171,7 +171,7 @@ public final class Inspector {
         entry.epoch(),
         entry.version(),
         queued,
-        state == null ? 0 : (int) state.jobs().count() - queued,
+        state == null ? 0 : state.jobs().size() - queued,
         context.settings.movePolicy(),
         vote.candidate() != 0,
         vote.lead() > 0 ? vote.candidate() : 0,

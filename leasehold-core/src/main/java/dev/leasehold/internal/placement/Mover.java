@@ -1,5 +1,7 @@
 package dev.leasehold.internal.placement;
 
+import dev.leasehold.internal.key.Job;
+
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
@@ -266,11 +268,12 @@ public final class Mover {
     unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
     agenda.lookBy(state, nowNanos + Tuning.SLOW_SERVER_NANOS / 2);
     if (waitedNanos > Tuning.STUCK_STORE_NANOS) {
-      state
-          .jobs()
-          .filter(job -> job.forward.wantsKey() && !context.isSelf(job.from))
-          .findFirst()
-          .ifPresent(job -> ownership.handOver(state, job.caller(), Reason.STUCK_STORE));
+      for (Job job : state.jobs()) {
+        if (job.forward.wantsKey() && !context.isSelf(job.from)) {
+          ownership.handOver(state, job.caller(), Reason.STUCK_STORE);
+          return;
+        }
+      }
     }
   }
 }
