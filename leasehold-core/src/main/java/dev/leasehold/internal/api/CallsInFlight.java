@@ -1,10 +1,8 @@
 package dev.leasehold.internal.api;
 
-import java.util.TreeMap;
-
 import dev.leasehold.internal.member.MemberSettings;
-import java.util.Comparator;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,7 +1,5 @@
 package dev.leasehold.internal.key;
 
-import java.util.List;
-
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Transition.Hold;
@@ -11,8 +9,8 @@ import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
+import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

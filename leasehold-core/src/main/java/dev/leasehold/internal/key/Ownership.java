@@ -330,8 +330,8 @@ public final class Ownership {
     }
     Result redirect = new Result.Redirect(next, confirmed, false);
     for (Job job : state.queue.all()) {
-jobs.answer(job, redirect);
-}
+      jobs.answer(job, redirect);
+    }
   }
 
   private static Taking taking(KeyState state) {

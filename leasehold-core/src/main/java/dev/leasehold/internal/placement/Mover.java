@@ -1,13 +1,12 @@
 package dev.leasehold.internal.placement;
 
-import dev.leasehold.internal.key.Job;
-
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Batch;
 import dev.leasehold.internal.key.Entry;
+import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.Ownership;

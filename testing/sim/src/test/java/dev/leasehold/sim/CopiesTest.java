@@ -1,18 +1,17 @@
 package dev.leasehold.sim;
 
-import java.util.ArrayList;
-import dev.leasehold.internal.copy.CopyMessage;
-
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -118,7 +117,7 @@ class CopiesTest {
     others.add(writer.machine());
     cluster.network.separate(List.of(cluster.ownerOf(0).machine()), others, 20 * SECOND);
     for (int i = 0; i < 400; i++) {
-      world.after(10 * i * MILLISECOND, () -> reader.readUnrecorded(0));
+      world.after(i * (10 * MILLISECOND), () -> reader.readUnrecorded(0));
     }
     world.runFor(SECOND);
 
@@ -140,7 +139,9 @@ class CopiesTest {
     world.runFor(startNanos + 590 * MILLISECOND - world.now());
     String old = await(reader, Kind.GET, 0).text();
     cluster.network.delay(
-        p -> p.to().equals(reader.machine()) && p.body() instanceof CopyMessage.Revoke, SECOND, SECOND);
+        p -> p.to().equals(reader.machine()) && p.body() instanceof CopyMessage.Revoke,
+        SECOND,
+        SECOND);
 
     await(cluster.ownerOf(0), Kind.COMMAND, 0);
 

@@ -1,7 +1,5 @@
 package dev.leasehold.lab.process;
 
-import java.util.ArrayList;
-
 import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -9,6 +7,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
