@@ -59,7 +59,8 @@ final class ReceiptIndex {
             runPatiently("DROP INDEX CONCURRENTLY leasehold.receipts_key");
           } else if (state.equals("missing")) {
             LOG.info("Indexing the receipts by key. Until that is done, erase is refused");
-            runPatiently("CREATE INDEX CONCURRENTLY receipts_key ON leasehold.receipts (key)");
+            runPatiently(
+                "CREATE INDEX CONCURRENTLY receipts_key ON leasehold.receipts ((key || ''))");
           }
         } catch (SQLException e) {
           LOG.warn(

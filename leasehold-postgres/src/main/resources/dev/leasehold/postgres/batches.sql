@@ -1,6 +1,7 @@
--- An erasure finds receipts by key. ReceiptIndex builds this for a large table.
+-- An erasure finds receipts by key. ReceiptIndex builds this for a large table. It is on an
+-- expression so that no look-up of one receipt is planned on it, and reads all of a hot key's.
 IF NOT EXISTS (SELECT FROM leasehold.receipts OFFSET 10000) THEN
-  CREATE INDEX receipts_key ON leasehold.receipts (key);
+  CREATE INDEX receipts_key ON leasehold.receipts ((key || ''));
 END IF;
 
 -- A receipt is its request, a fingerprint in groups of 7 bits, an outcome and a result. This finds
@@ -117,7 +118,8 @@ BEGIN
   IF true = ANY (erases) THEN
     FOR i IN 1 .. cardinality(keys) LOOP
       CONTINUE WHEN NOT erases[i] OR commits[i] = ANY (unfit);
-      UPDATE leasehold.receipts SET receipt = leasehold.erased(request, receipt) WHERE key = keys[i];
+      UPDATE leasehold.receipts SET receipt = leasehold.erased(request, receipt)
+        WHERE key || '' = keys[i];
     END LOOP;
   END IF;
   IF cardinality(requests) > 0 THEN

@@ -46,6 +46,8 @@ final class GatewayRole implements Actor {
   /** A request is handed back by then, since its caller may have given up on it. */
   private static final long KEEP_NANOS = 15 * Timing.SECOND_NANOS;
 
+  private static final long LATE_NANOS = 250 * Timing.MILLISECOND_NANOS;
+  private static final int SHORT_QUEUE = 4096;
   private static final int REQUEST_BYTES = 1024;
 
   private final Env env;
@@ -127,7 +129,7 @@ final class GatewayRole implements Actor {
       return;
     }
     long size = REQUEST_BYTES + (body instanceof CommitWrites commit ? commit.commit().bytes() : 0);
-    if (bytes + size > maxBytes && !waiting.isEmpty()) {
+    if (!waiting.isEmpty() && (bytes + size > maxBytes || isBehind())) {
       refuse(caller);
       return;
     }
@@ -140,6 +142,15 @@ final class GatewayRole implements Actor {
       waiting.put(caller, request);
       bytes += size;
     }
+  }
+
+  /**
+   * A queue here cannot hear that a caller has given up, so a long one would be spent on requests
+   * that nobody wants. Refused ones wait at their members, which can.
+   */
+  private boolean isBehind() {
+    return waiting.size() >= SHORT_QUEUE
+        && env.clock().nanos() - waiting.values().iterator().next().sinceNanos > LATE_NANOS;
   }
 
   /** Returns null if it has answered the request itself. */

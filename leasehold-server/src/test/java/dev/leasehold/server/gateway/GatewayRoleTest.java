@@ -1,0 +1,129 @@
+package dev.leasehold.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Busy;
+import dev.leasehold.internal.rpc.Leading;
+import dev.leasehold.internal.rpc.Probe;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Store;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A gateway whose store answers nothing. */
+class GatewayRoleTest implements Env, Clock {
+  private static final Address MEMBER = new Address("member", 1);
+
+  private final List<Message> sent = new ArrayList<>();
+  private final GatewayRole role = new GatewayRole(this, new Rpc(this), List.of(), 1 << 30);
+  private long nanos;
+  private int atTheStore;
+
+  @BeforeEach
+  void serve() {
+    role.serve(
+        (Store)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Store.class},
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("read")) {
+                    atTheStore++;
+                    return (Call) () -> atTheStore--;
+                  }
+                  return 0L;
+                }));
+  }
+
+  @Test
+  void itDrawsNoMemberInWhileItsRequestsAreStuck() {
+    read(1);
+    role.receive(MEMBER, new Probe(7));
+    pass(150);
+    role.receive(MEMBER, new Probe(8));
+
+    assertThat(sent).containsExactly(new Leading(7));
+  }
+
+  @Test
+  void aRequestGoesToTheStoreTwiceAtMostAndIsHandedBackInTheEnd() {
+    for (int i = 0; i < 5; i++) {
+      read(1);
+    }
+    assertThat(atTheStore).isEqualTo(2);
+
+    pass(16_000);
+
+    assertThat(atTheStore).isZero();
+    assertThat(sent).containsExactly(new Busy(1));
+  }
+
+  @Test
+  void aBurstIsTakenButALongQueueThatIsLateTakesNoMore() {
+    for (int call = 0; call < 5000; call++) {
+      read(call);
+    }
+    pass(300);
+    read(5000);
+
+    assertThat(sent).containsExactly(new Busy(5000));
+  }
+
+  private void read(long call) {
+    role.receive(MEMBER, new Request(call, new ReadKey(new Key("gold", "ada"))));
+  }
+
+  private void pass(long millis) {
+    nanos += millis * Timing.MILLISECOND_NANOS;
+    role.endTurn();
+  }
+
+  @Override
+  public Address self() {
+    return new Address("gateway", 1);
+  }
+
+  @Override
+  public Clock clock() {
+    return this;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return new SplittableRandom(1);
+  }
+
+  @Override
+  public void send(Address to, Message message) {
+    sent.add(message);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    throw new UnsupportedOperationException("The role starts no tasks");
+  }
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return nanos / Timing.MILLISECOND_NANOS;
+  }
+}
