@@ -19,8 +19,8 @@ lead shared commits, but each loan served one transaction. Three things followed
 | **Share a loan along the lead's chain of commits** | Chosen |
 
 The first two were rejected on paper. A shared loan is a second draft beside the lead's, sealed into the same commits. The lender sees one loan that ends
-with a row some versions on, so an owner of 0.3.0 lends as before. A loan takes on transactions for two commits or 50 ms, since the lender's reads
-wait for it. Transactions that wait for one key share one request. Those that have joined a loan may be slow: five that took 250 ms each outlasted
+with a row some versions on, so an owner of 0.3.0 lends as before. Once calls wait for it at the lender, a loan takes on transactions for two commits or 50 ms
+in all; otherwise for 300 ms. Transactions that wait for one key share one request. Those that have joined a loan may be slow: five that took 250 ms each outlasted
 the lender's second, and ran twice. So no transaction starts on a used loan that is 500 ms old.
 
 Moving the keys together then only saves the loan's round trip. The borrower tells the lender how many more of a loan's transactions came from others than from the lender,
@@ -48,7 +48,17 @@ one thread's look-ups serial: 4 threads at 150 µs are 24,000 a second. A busy l
 **Two to three writes in a hundred were turned away** at low rates, because the write before them had been answered while they were on their way. Each
 took all later writes of its thread with it. The owner now keeps the numbers of 1,024 writes that have just ended. A thread also has at most 1,024 out on one key.
 
+**Every loan at first ended after two commits.** With 8 members `hotbank` then achieved only 54,000 a second, on 4.4 of 8 cores. Each end of a busy player's loan
+stops that thread's later deposits for a commit and a round trip, and with dozens of busy players one is always ending. Now the lender says when it wants the key back.
+In the simulation, where CPU is free, one thread that deposits 20,000 times a second from 400 skewed players went from a median of 43 ms to 13 ms.
+
 **The bank moved while it was swamped.** Its backlog was counted in its queue, and these jobs waited elsewhere, for loans and for each other.
+
+What remains is the bank's one engine thread, at about 10 µs a deposit, spread evenly: a quarter to run and check it, a quarter to read it, a sixth to seal it and an eighth to
+give the loan back. The store's time for a commit of many keys adds to each cycle, since a key has one commit out at a time. 300,000 a second needs that work on several threads.
+
+Reads of a lead wait for a commit that holds loans, so in `trades` a busy bank's reads take as long as a write. Showing the old value meanwhile would need every claim to wait as a direct read
+does. That was not built.
 
 Starting Flight Recorder in a running member made it compile everything again, and the first profile showed only that. Record from the start.
 
