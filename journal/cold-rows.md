@@ -1,0 +1,73 @@
+# Cold rows: what a key's first touch costs a shard
+
+## The problem
+
+As shipped, every key starts with no owner, and many workloads keep meeting such keys. A first read is now answered from the store, and a first write is a
+read and one commit. So rows are read tens of thousands of times a second, on the thread that also applies commits.
+
+`ShardBench` runs a leader and a follower on RocksDB with no Raft and no sockets. These are its last rounds with 500,000 rows of 512 B, on 8 cores of a machine whose
+others were busy. Times on a quiet machine were about 0.6 of these; runs side by side repeat to about 20%. Each cell is the role's thread, then all others.
+
+| µs for each | Before | No block cache, a flag for patches, prefetching | And a kept buffer for encoding |
+|---|---|---|---|
+| Read of a stored row | 28.4 + 2.0 | 9.4 + 18.1 | 8.4 + 15.8 |
+| Claim of a stored row | 27.8 + 1.8 | 10.4 + 16.8 | 9.7 + 15.3 |
+| Read of an absent row | 3.6 + 0.5 | 4.5 + 4.3 | 3.7 + 4.0 |
+| Commit of a patch: leader, follower | 3.9, 2.9 | 3.6, 2.7 | 2.7, 2.2 |
+| The same, bytes allocated | 2,239, 1,529 | 2,278, 1,553 | 1,870, 1,145 |
+
+We had expected commits to be the cost. Their roofline is four or five cache misses, about 0.6 µs, and they take two to four times that. At 14,400 a second that is
+a tenth of a core over three replicas, so little was spent on them. A read's roofline is about 1 µs too, and RocksDB takes ten to thirty.
+
+## Making the read cheaper
+
+Six settings, two at a time on that busy machine, with 600,000 rows that compress by half:
+
+| | Fresh rows | After two rounds of patches |
+|---|---|---|
+| 32 MiB block cache, as in 0.3.0 | 21.2 µs | 30.1 |
+| **Reads do not fill the cache** | 13.7 | 19.3 |
+| And mapped files | 13.4 | 18.9 |
+| And blocks of 1 KiB | 13.7 | 22.6 |
+| And no compression | 14.8 | 21.5 |
+| And mapped files with no compression | 12.5 | 16.5 |
+
+Only the cache mattered: a row that is read is taken, and not read again. We had guessed decompression and the system call. A profile showed no other peak,
+only cache misses in each file's filter and index. Mapped files would also turn a disk error into a crash. The losers were settings, and are in no commit.
+
+Two reads were not needed at all. A head now says whether the last commit was a patch. And while no head has been dropped from memory, a key
+without one does not exist, so no replica asks RocksDB about a new key. That change came after the table above, and was not timed alone.
+
+Keeping every row in memory would reach the roofline. It was not built: it takes 600 MB for each million keys on each replica, beside the same bytes in the page cache, to
+save about 10 µs of a call whose sockets cost more than that.
+
+## Keeping reads away from commits
+
+| Option | |
+|---|---|
+| All on the role's thread, as before | A turn of 256 reads holds commits for 3 to 7 ms, and a disk that must seek for far longer |
+| All on other threads | Two wake-ups for each lone read, which cost more than it does |
+| **On the role's thread for up to half of its time, and the rest prefetched** | One rule covers a burst and a slow disk |
+
+The other threads only fetch bytes. The answer is still made on the role's thread, after the same checks of locks and ranges, and the write buffer is asked
+first. So the protocol did not change. A fetch is thrown away if a buffer was frozen meanwhile. A claim that is answered late may find itself fenced.
+
+## A claim that rides on the first commit
+
+A write with the flag means "claim, then commit". The leader logs exactly those two steps in one entry. We first meant to make the claim conditional on the version, as one step.
+That needed a new step that 0.3.0 cannot apply, a rule for purged rows whose floor moves between prepare and finish, and another for a key that is in a commit twice.
+An unconditional claim by the holder of a grant is always allowed, so the two steps need none of those, and the audit file shows both.
+
+The reply to a read carries the horizon, for a blank ledger, under a new tag. Its presence also tells the member that this leader takes the flag.
+
+## The wait of a read
+
+A row that had left memory counted as written when the last table of heads was dropped, so each drop made all such reads wait for 50 ms. What is dropped was last written
+a whole generation earlier, and now counts from then.
+
+## Not built
+
+- **Fencing a dead member once at each shard.** It would spare a takeover its claims. But a read of an orphan now needs no claim, and a write carries its own, so what is left to save is one
+  small step in an entry that is synced anyway. The rule would have to know whose each epoch is, since a live runner commits under a dead lender's.
+- **Patches of several stretches.** A value that changes in two distant places is still written whole. Margins are now in four stored formats: the
+  ledger, the log, the records and PostgreSQL's rows.
