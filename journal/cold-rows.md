@@ -21,7 +21,7 @@ a tenth of a core over three replicas, so little was spent on them. A read's roo
 
 ## Making the read cheaper
 
-Six settings, two at a time on that busy machine, with 600,000 rows that compress by half:
+Six settings, a few at a time on that busy machine, with 600,000 rows that compress by half:
 
 | | Fresh rows | After two rounds of patches |
 |---|---|---|

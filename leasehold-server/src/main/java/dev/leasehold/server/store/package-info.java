@@ -1,0 +1,15 @@
+/**
+ * A shard of the bundled store.
+ *
+ * <p>{@link dev.leasehold.server.store.ShardRole} is one replica. All replicas apply the same steps
+ * to a {@code ShardState}: {@code Rows} checks epochs and versions against {@code Heads}, which are
+ * in memory so that a commit reads nothing, and writes {@code Records} to a {@code Storage}. That
+ * storage need not survive a crash, since the log and the snapshots do.
+ *
+ * <p>The {@code Leader} turns requests into steps. Reads wait in {@code Queries} until it knows
+ * that it leads, and {@code RowReads} and {@code Scans} keep them from holding commits up. {@code
+ * Attempts} and {@code LockWaits} are the two sides of a commit that spans shards. {@code Upkeep}
+ * moves the horizon and purges idle keys. {@code Backups} is the command's side of a backup, and
+ * {@code BackupSource} the shard's.
+ */
+package dev.leasehold.server.store;
