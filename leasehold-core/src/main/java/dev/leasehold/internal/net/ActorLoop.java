@@ -131,7 +131,7 @@ final class ActorLoop implements Executor {
 
   /** Takes a turn for the task on this thread if the actor is idle, or else queues it. */
   void runOrExecute(Runnable task) {
-    if (batching.isCrowded() || inTurn() || !tasks.isEmpty() || !lock.tryLock()) {
+    if (inTurn() || !tasks.isEmpty() || !lock.tryLock()) {
       execute(task);
       return;
     }

@@ -29,7 +29,7 @@ final class PollBatching {
   private long turnNanos;
 
   /** 0 unless the node is crowded. */
-  private volatile long gapNanos;
+  private long gapNanos;
 
   /** Counts a message. Those that follow each other from one sender would share a wake-up. */
   void heard(Address sender) {
@@ -37,11 +37,6 @@ final class PollBatching {
       lastSender = sender;
       senders++;
     }
-  }
-
-  /** Whether turns come so often that a caller's task had better share one. Any thread may ask. */
-  boolean isCrowded() {
-    return gapNanos != 0;
   }
 
   void turnBegins(long nowNanos) {
