@@ -55,6 +55,38 @@ In the lab, with 16 members at 12,000 calls a second on eight contended cores, t
 threads took 2.02 cores and 21,500 switches a second with neither, and 1.60 and 13,600 with callers' turns alone. That
 run's latencies were worse, and its compilers twice as busy, which is how [compilation.md](compilation.md) began.
 
+## Busy members
+
+We suspected that callers' turns would cost a crowded member its batches, and tried switching them off there (26074e5).
+Eight members at 120,000 calls a second on eight cores of a busy machine, alternately:
+
+| | Members' cores | Read p50 | Read p99 |
+|---|---|---|---|
+| **Callers take turns** | 4.00, 3.78 | 0.24, 0.26 ms | 4.5, 9.0 ms |
+| Not while crowded | 4.35, 4.18 | 0.26, 0.30 ms | 5.0, 8.4 ms |
+
+So it was taken out again. One pair at 16 members and 750,000 a second had pointed the other way, 20.3 cores against 17.9
+with no callers' turns at all, but the host withheld more than twice as much CPU from the cheaper run, which makes batches
+larger. That rate deserves a quiet comparison.
+
+In those larger runs most callbacks ended in the pool, whose threads took 2.5 cores and switched 74,000 times a second.
+A turn's completions are now handed over together. What that gains was not measured.
+
+The rests between turns ([wake-ups.md](wake-ups.md)) were kept. The one run without them had a read p99 of 118 ms against
+36, but it also lost the most CPU to the host, so it shows little.
+
+## TLS and JDK 25
+
+`lab transport --tls`, one run of each at the same time:
+
+| CPU for one round trip | 0.3.0 | Now |
+|---|---|---|
+| 64 B, 1,000 in flight | 1.00 µs | 0.56 µs |
+| 512 B, 1,000 in flight | 3.6 µs | 3.8 µs |
+| 64 B, alone | 214 µs | 173 µs |
+
+On JDK 25 a mixed call cost the same 128 µs as on 17, and the compiler took 2.1 s against 2.5.
+
 ## Left alone
 
 `Rpc` checks a group at most ten times a second while calls wait, and a member that is in use wakes 25 times a second
