@@ -10,7 +10,7 @@ import java.util.Objects;
 final class RaftLibrary {
   private RaftLibrary() {}
 
-  /** Call it once, before any other use of JRaft. */
+  /** Call it before any other use of JRaft. */
   static void load() {
     // JRaft sizes its shared pools by this; they only pass on heartbeats and failures.
     System.setProperty("jraft.available_processors", "1");

@@ -20,6 +20,12 @@ import org.junit.jupiter.api.Test;
 class LeaderTermTest {
   private static final long SECOND = 1000 * Timing.MILLISECOND_NANOS;
 
+  static {
+    // The node below would otherwise take Flight Recorder's signal from the tests that share this
+    // JVM.
+    RaftLibrary.load();
+  }
+
   private final List<Task> proposed = new ArrayList<>();
   private final List<ReadIndexClosure> rounds = new ArrayList<>();
   private final List<String> confirmed = new ArrayList<>();
