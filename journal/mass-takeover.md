@@ -98,3 +98,24 @@ rarer with many calls waiting, pings back off, and a direct read ends when the s
 
 With 8 members to a machine and 20 of 200 lost, on the same servers, it was 3.09 s. So nothing was built to grant keys ahead of an
 expiry: it changes the log and the wire, and would only relieve the directory.
+
+## The directory's share, again
+
+`DirectoryBench` runs one partition's leader and follower with no Raft and no sockets: 2 million keys, and 200,000 waiters for 40 of 400 owners.
+The machine was busy and runs differed by up to half, so the follower's column, whose code did not change, is the control.
+
+| Thread CPU and allocation for each key | Leader before | Leader after | Follower before, after |
+|---|---|---|---|
+| Parking a waiter | 1.69 µs, 970 B | 1.37 µs, 828 B | |
+| From the expiry to its grant | 3.42 µs, 1,027 B | 2.20 µs, 578 B | 0.87, 0.70 µs |
+| Releasing | 1.60 µs, 1,315 B | 1.25 µs, 1,130 B | 1.05, 0.76 µs |
+
+Against the control, only the second row's time has clearly fallen, by a fifth. Nearly all of it is cache misses on objects made seconds earlier.
+
+- The leader applies its own entry as it made it, without decoding. Alone that saved 150 B a key at the takeover and 310 B a grant, and no time that could be seen.
+- An orphan is proposed without a look-up: any change to its key would have ended its wait. Lining orphans up by waiter reads one field, not a chain of four objects.
+- A round of recalls prunes 4,096 waits, not all. One could take 50 to 200 ms just as the lease ran out, which this benchmark does not show.
+
+At 2.2 µs, 200,000 keys are 0.44 s on one partition and 0.11 s on four, so a fleet of 400 needs four or more to stay within 3.3 s.
+They can now be added while it runs. Promising keys ahead of the expiry would leave one message for each waiter, not one for each key. It was again not built: a promise
+must be taken back when the owner turns out to be alive, which is a new log step, a new snapshot field and a new way to hand a key out early.
