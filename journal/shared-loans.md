@@ -51,6 +51,7 @@ took all later writes of its thread with it. The owner now keeps the numbers of 
 **Every loan at first ended after two commits.** With 8 members `hotbank` then achieved only 54,000 a second, on 4.4 of 8 cores. Each end of a busy player's loan
 stops that thread's later deposits for a commit and a round trip, and with dozens of busy players one is always ending. Now the lender says when it wants the key back.
 In the simulation, where CPU is free, one thread that deposits 20,000 times a second from 400 skewed players went from a median of 43 ms to 13 ms.
+That change was not measured on real processes.
 
 **The bank moved while it was swamped.** Its backlog was counted in its queue, and these jobs waited elsewhere, for loans and for each other.
 
@@ -61,6 +62,8 @@ Reads of a lead wait for a commit that holds loans, so in `trades` a busy bank's
 does. That was not built.
 
 Starting Flight Recorder in a running member made it compile everything again, and the first profile showed only that. Record from the start.
+
+Before that last change, `trades` with 4 members and 200,000 keys held 120,000 a second at a read p99 of 8 ms and a write p99 of 23 ms on the 8 cores. It achieved 200,000 at 21 and 58 ms.
 
 ## Many keys at once
 
