@@ -83,7 +83,11 @@ public final class Main {
 
   /** Returns the commands, set to report a bad setting or a failed call in one line. */
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    CommandLine commands = new CommandLine(new Main());
+    CommandLine.IParameterExceptionHandler usual = commands.getParameterExceptionHandler();
+    return commands
+        .setParameterExceptionHandler(
+            (mistake, words) -> usual.handleParseException(withoutUrl(mistake), words))
         // One of the library's request ids starts with @, and so may a table's name.
         .setExpandAtFiles(false)
         .registerConverter(Address.class, Address::parse)
@@ -97,6 +101,15 @@ public final class Main {
               command.getErr().println("error: " + Terminal.safe(describe(failure)));
               return 1;
             });
+  }
+
+  /** A complaint quotes the words that were not understood, and a URL may hold a password. */
+  private static CommandLine.ParameterException withoutUrl(CommandLine.ParameterException mistake) {
+    String message = String.valueOf(mistake.getMessage());
+    String hidden = message.replaceAll("(?s)(jdbc:)?postgres(ql)?:.*", "(a URL, not shown)");
+    return hidden.equals(message)
+        ? mistake
+        : new CommandLine.ParameterException(mistake.getCommandLine(), hidden);
   }
 
   static String describe(Throwable failure) {

@@ -168,4 +168,11 @@ class GatewayTest {
   private static Table<Long> gold(Leasehold member) {
     return member.table("gold", Codecs.int64());
   }
+
+  @Test
+  void aMisspeltOptionIsNamedWithoutItsUrl() {
+    assertThat(servers.operate("server", "--listen=g:1", "--postgress=jdbc:postgresql:game?password=hunter2"))
+        .contains("--postgress")
+        .doesNotContain("hunter2");
+  }
 }

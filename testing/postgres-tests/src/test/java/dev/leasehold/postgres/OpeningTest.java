@@ -1,5 +1,9 @@
 package dev.leasehold.postgres;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import dev.leasehold.RequestId;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,5 +143,18 @@ class OpeningTest {
     }
     assertThatThrownBy(() -> store.durableWithout("synchronous_commit"))
         .hasMessageContaining("only fsync and full_page_writes");
+  }
+
+  @Test
+  void aStoredDatabaseOfFormatTwoIsOpened() throws Exception {
+    SERVER.sql(Files.readString(Path.of("src/test/resources/postgres-v2.sql")));
+    TestMember member = SERVER.member("member");
+    RequestId order = RequestId.of("order", Instant.parse("2100-01-01T00:00:00Z"));
+
+    assertThat(member.read("ada").get()).isEqualTo("sword");
+    assertThat(member.claim("ada", 6).get().epoch()).isEqualTo(7);
+    assertThat(member.client().findReceipt(TestMember.key("ada"), order).receipt().result())
+        .containsExactly(9);
+    assertThat(member.commit(TestMember.write("ada", 7, 2, "shield")).get()).isTrue();
   }
 }
