@@ -1,5 +1,7 @@
 # The store on PostgreSQL
 
+This is the store of 0.3.0. [gateways.md](gateways.md) and [long-snapshots.md](long-snapshots.md) replace its loop, and its waits for reads.
+
 All figures are single runs on a shared 32-core virtual machine, with PostgreSQL 18 and a synchronous standby on the same
 disk. Differences under about 20% are noise.
 

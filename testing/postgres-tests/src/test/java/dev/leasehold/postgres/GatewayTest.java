@@ -171,7 +171,9 @@ class GatewayTest {
 
   @Test
   void aMisspeltOptionIsNamedWithoutItsUrl() {
-    assertThat(servers.operate("server", "--listen=g:1", "--postgress=jdbc:postgresql:game?password=hunter2"))
+    assertThat(
+            servers.operate(
+                "server", "--listen=g:1", "--postgress=jdbc:postgresql:game?password=hunter2"))
         .contains("--postgress")
         .doesNotContain("hunter2");
   }

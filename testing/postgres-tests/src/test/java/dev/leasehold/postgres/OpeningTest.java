@@ -1,12 +1,12 @@
 package dev.leasehold.postgres;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import dev.leasehold.RequestId;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.RequestId;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
