@@ -65,6 +65,26 @@ The reply to a read carries the horizon, for a blank ledger, under a new tag. It
 A row that had left memory counted as written when the last table of heads was dropped, so each drop made all such reads wait for 50 ms. What is dropped was last written
 a whole generation earlier, and now counts from then.
 
+## The whole store
+
+`StoreLoad` on two shards of three replicas with 2 million rows, servers and load together on 8 cores, one run each of 8 to 10 s a step. The disk was shared with other work. The
+new side also has the shorter Raft round and the leader's lease, so the gain is not the store's alone.
+
+| Each second; p50 / p99 in ms, and servers' cores | 0.3.0 | Now |
+|---|---|---|
+| Claiming and writing the rows | 25.0 s | 18.9 s |
+| 200,000 patches | 5.1 / 33; 4.5 | 4.0 / 15.5; 4.2 |
+| 14,400 patches | 2.5 / 4.9; 2.4 | 1.9 / 3.9; 2.1 |
+| The same with 60,000 reads: commits | 7.1 / 29; 4.4 | 3.4 / 11; 3.7 |
+| Those reads | 6.8 / 36 | 1.3 / 12 |
+| 100,000 whole values | 4.0 / 16; 4.8 | 3.7 / 44; 3.9 |
+
+**A p99 of 10 ms at 200,000 a second was not shown**, and no run had the 32 cores for which that target was set. The tail of whole values was worse, in one run on a shared disk, and
+we did not find out why.
+
+The CPU at 14,400 a second is half of that at 200,000, so it is spent on rounds and not on commits. In another run, Raft's threads took 1.1 cores, the roles' 0.9, of which applying
+the commits is about 0.1, and the replicas' background threads 0.2.
+
 ## Not built
 
 - **Fencing a dead member once at each shard.** It would spare a takeover its claims. But a read of an orphan now needs no claim, and a write carries its own, so what is left to save is one
