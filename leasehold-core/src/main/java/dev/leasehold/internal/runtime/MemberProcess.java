@@ -71,7 +71,7 @@ public final class MemberProcess {
   public static Leasehold start(Launch launch) {
     MemberProcess process = new MemberProcess(launch);
     try {
-      Rehearsal.once(launch.security());
+      WarmUp.once(launch.security());
       process.join();
     } catch (RuntimeException e) {
       process.abort();

@@ -24,10 +24,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Has a new JVM load and compile a member's code before the first real call. Otherwise it does so
  * in the second in which its users arrive, and they wait. Two throwaway members call each other
- * over loopback, with an {@link Understudy} for their servers, so the real cluster sees none of it.
+ * over loopback, with {@link StubServers} for their servers, so the real cluster sees none of it.
  */
-final class Rehearsal {
-  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final AtomicBoolean HELD = new AtomicBoolean();
 
   /** The JVM compiles a method after 200 to 300 calls. */
@@ -56,13 +56,13 @@ final class Rehearsal {
   private final long untilNanos;
   private final AtomicInteger keys = new AtomicInteger();
 
-  private Rehearsal(Leasehold first, Leasehold second) {
-    this.first = first.table("rehearsal", Codecs.string()).async();
-    this.second = second.table("rehearsal", Codecs.string()).async();
+  private WarmUp(Leasehold first, Leasehold second) {
+    this.first = first.table("warm-up", Codecs.string()).async();
+    this.second = second.table("warm-up", Codecs.string()).async();
     untilNanos = Clock.SYSTEM.nanos() + LONGEST_NANOS;
   }
 
-  /** Rehearses, unless this JVM has. Its links are protected as the real member's are. */
+  /** Warms up, unless this JVM has. Its links are protected as the real member's are. */
   static void once(Security security) {
     if (HELD.getAndSet(true)) {
       return;
@@ -70,7 +70,7 @@ final class Rehearsal {
     try {
       run(security);
     } catch (RuntimeException e) {
-      LOG.info("This member's first calls may be slow, since it could not rehearse them", e);
+      LOG.info("This member's first calls may be slow, since it could not warm up", e);
     }
   }
 
@@ -79,20 +79,20 @@ final class Rehearsal {
     String clusterId = UUID.randomUUID().toString();
     try (Node servers =
         Node.bind(
-            new NodeSettings("leasehold-rehearsal", Engine.READER)
+            new NodeSettings("leasehold-warm-up", Engine.READER)
                 .listen(new Address("127.0.0.1", 0))
                 .security(security)
                 .clusterId(clusterId)
                 .admitNewcomers())) {
-      servers.start(new Understudy(servers.env(), clusterId));
+      servers.start(new StubServers(servers.env(), clusterId));
       try (Leasehold first = member(servers, security);
           Leasehold second = member(servers, security)) {
-        Rehearsal rehearsal = new Rehearsal(first, second);
-        Stream.generate(rehearsal::playKeys)
+        WarmUp warmUp = new WarmUp(first, second);
+        Stream.generate(warmUp::playKeys)
             .limit(KEYS_AT_ONCE)
             .toList()
             .forEach(CompletableFuture::join);
-        return rehearsal.keys.get();
+        return warmUp.keys.get();
       }
     }
   }

@@ -33,8 +33,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Plays the coordinator and the store in a {@link Rehearsal}. It keeps no value and no lease. */
-final class Understudy implements Actor {
+/** Plays the coordinator and the store in a {@link WarmUp}. It keeps no value and no lease. */
+final class StubServers implements Actor {
   private static final Row BLANK = new Row(0, 0, new byte[0], null);
 
   private final Env env;
@@ -42,7 +42,7 @@ final class Understudy implements Actor {
   private final Map<Key, Placement> owners = new HashMap<>();
   private long lastNumber;
 
-  Understudy(Env env, String clusterId) {
+  StubServers(Env env, String clusterId) {
     this.env = env;
     List<Address> group = List.of(env.self());
     layout = new Layout(clusterId, group, List.of(group), List.of(group), Duration.ofHours(1));

@@ -6,13 +6,13 @@ import dev.leasehold.Security;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-class RehearsalTest {
+class WarmUpTest {
   /** A member that starts only logs a failed rehearsal, so nothing else would notice one. */
   @Test
   @Timeout(60)
   void everyCallIsAnsweredAndNoThreadIsLeft() throws InterruptedException {
     long before = engineThreads();
-    assertThat(Rehearsal.run(Security.loopbackOnly())).isPositive();
+    assertThat(WarmUp.run(Security.loopbackOnly())).isPositive();
     while (engineThreads() > before) {
       Thread.sleep(5);
     }
