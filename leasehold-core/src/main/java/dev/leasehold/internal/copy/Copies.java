@@ -218,7 +218,9 @@ public final class Copies {
       }
       if (grant.kind() == Grant.Kind.NEVER) {
         follow(copy, gatherer(source), nowNanos);
-      } else if (grant.kind() != Grant.Kind.LATER && copy.renewal == renewed.number()) {
+      } else if (grant.kind() == Grant.Kind.LATER) {
+context.timers.setBy(source, nowNanos + 4 * Tuning.FIRST_PAUSE_NANOS);
+} else if (copy.renewal == renewed.number()) {
 
         show(copy, grant, renewed.leaseMillis());
       }

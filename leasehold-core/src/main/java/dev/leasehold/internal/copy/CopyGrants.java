@@ -50,10 +50,9 @@ public final class CopyGrants {
   }
 
   /** Hears that another member has read a key, and invites it to keep a copy if that would pay. */
-  public void read(Address reader, Key key, Entry entry) {
-    Traffic traffic = entry.traffic;
+  public void read(Address reader, Key key, Entry entry, long nowNanos) { Traffic traffic = entry.traffic;
     if (traffic != null
-        && traffic.readAt(entry.version(), context.settings.readsBeforeCopies())
+        && traffic.read(context.settings.readsBeforeCopies(), nowNanos)
         && entry.committed().size() <= MOST_VALUE_BYTES) {
       context.env.send(reader, new Invite(context.self().id(), key));
     }
@@ -75,7 +74,7 @@ public final class CopyGrants {
     for (Held held : renew.copies()) {
       Entry entry = mine ? keys.get(held.key()) : null;
       Value value = entry == null ? null : entry.peek(clock);
-      if (entry == null || !suitsCopies(entry)) {
+      if (entry == null || !suitsCopies(entry, nowNanos)) {
         grants.add(Grant.NEVER);
       } else if (value == null || bytes > MOST_REPLY_BYTES || !canShare(entry.state())) {
         grants.add(Grant.LATER);
@@ -94,9 +93,9 @@ public final class CopyGrants {
         new Renewed(renew.number(), leaseMillis, mine && sharedKeys < MOST_GATHERED_KEYS, grants));
   }
 
-  private static boolean suitsCopies(Entry entry) {
+  private static boolean suitsCopies(Entry entry, long nowNanos) {
     return entry.committed().size() <= MOST_VALUE_BYTES
-        && (entry.traffic == null || !entry.traffic.isWrittenOften());
+        && (entry.traffic == null || !entry.traffic.isWrittenOften(nowNanos));
   }
 
   private static boolean canShare(@Nullable KeyState state) {
@@ -125,6 +124,9 @@ public final class CopyGrants {
       state = agenda.open(key, keys.table(key.table()), entry);
       sharing = state.share();
       sharedKeys++;
+if (entry.traffic == null) {
+entry.traffic = new Traffic(0, context.now());
+}
       agenda.lookBy(state, untilNanos);
     }
     entry.addCredit(1);
@@ -140,10 +142,6 @@ public final class CopyGrants {
     }
     sharing.revocation = context.nextNumber();
     long nowNanos = context.now();
-    if (state.entry.traffic == null) {
-      state.entry.traffic = new Traffic(0, nowNanos);
-    }
-    state.entry.traffic.copiesRevoked(nowNanos);
     Revoke revoke = new Revoke(state.key, sharing.revocation);
     sharing.untilNanos.keySet().forEach(reader -> context.env.send(reader, revoke));
     timeOut(state, nowNanos);

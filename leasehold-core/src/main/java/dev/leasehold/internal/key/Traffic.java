@@ -17,7 +17,10 @@ public final class Traffic {
 
   private static final int WINDOW_CALLS = 64;
   private static final int TRACKED_CALLERS = 4;
-  private static final int MOST_QUICK_REVOCATIONS = 3;
+  private static final int MOST_QUICK_WRITES = 3;
+
+/** Of the reads that earn a key its copies, each write takes this share away. */
+private static final int WRITE_SHARE = 8;
 
   private long candidate;
   private int lead;
@@ -41,15 +44,13 @@ public final class Traffic {
 
   private boolean shared;
 
-  /** Others' reads of one version, and that version's lowest bits. */
-  private short readsOfVersion;
+  /** Others' reads, less a share of those that copies need for each write. */
+  private short readCredit;
 
-  private byte readVersion;
+  /** How many writes running came soon after the one before, and when the last came. */
+  private byte quickWrites;
 
-  /** How many times running its copies were revoked soon after the time before, and the last. */
-  private byte quickRevocations;
-
-  private int revokedMillis;
+  private int writtenMillis;
 
   /** Calls since the window was full. */
   private byte overtime;
@@ -126,30 +127,27 @@ public final class Traffic {
     callers = null;
   }
 
-  /** Counts another member's read, and returns whether there have been so many with no write. */
-  public boolean readAt(long version, int enough) {
-    if (readVersion != (byte) version) {
-      readVersion = (byte) version;
-      readsOfVersion = 0;
-    }
-    if (readsOfVersion < enough && ++readsOfVersion == enough) {
-      quickRevocations = 0;
-    }
-    return readsOfVersion == enough;
+  /** Counts another member's read, and returns whether the key has earned copies. */
+  public boolean read(int enough, long nowNanos) {
+    readCredit = (short) Math.min(enough, readCredit + 1);
+    return readCredit == enough && !isWrittenOften(nowNanos);
   }
 
-  public void copiesRevoked(long nowNanos) {
-    int nowMillis = (int) (nowNanos / Timing.MILLISECOND_NANOS);
-    boolean quick =
-        Math.abs(nowMillis - revokedMillis)
-            < Tuning.COPY_WRITE_GAP_NANOS / Timing.MILLISECOND_NANOS;
-    quickRevocations = (byte) (quick ? Math.min(MOST_QUICK_REVOCATIONS, quickRevocations + 1) : 0);
-    revokedMillis = nowMillis;
+  /** Counts a write or a loan as it arrives. Commits would not do, since a hot key's are shared. */
+  public void written(int enough, long nowNanos) {
+    readCredit = (short) Math.max(0, readCredit - enough / WRITE_SHARE);
+    quickWrites = (byte) (wasJustWritten(nowNanos) ? Math.min(MOST_QUICK_WRITES, quickWrites + 1) : 0);
+    writtenMillis = (int) (nowNanos / Timing.MILLISECOND_NANOS);
+  }
+
+  private boolean wasJustWritten(long nowNanos) {
+    int gapMillis = (int) (nowNanos / Timing.MILLISECOND_NANOS) - writtenMillis;
+    return gapMillis >= 0 && gapMillis < Tuning.COPY_WRITE_GAP_NANOS / Timing.MILLISECOND_NANOS;
   }
 
   /** Whether copies would cost its writers more than they save its readers. */
-  public boolean isWrittenOften() {
-    return quickRevocations == MOST_QUICK_REVOCATIONS;
+  public boolean isWrittenOften(long nowNanos) {
+    return quickWrites == MOST_QUICK_WRITES && wasJustWritten(nowNanos);
   }
 
   /** How the running vote stands. */

@@ -18,8 +18,7 @@ public record MemberSettings(
     Observer observer,
     int readsBeforeCopies) {
   /**
-   * A key gets read copies once others have read one version of it this often. At 85% reads that
-   * happens to one version in a billion. The simulation asks for fewer, so that its short runs do.
+   * A key gets read copies once others have read it this often, less 16 for each write. The simulation asks for fewer, so that its short runs have copies too.
    */
   public static final int READS_BEFORE_COPIES = 128;
 

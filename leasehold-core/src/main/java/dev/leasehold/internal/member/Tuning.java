@@ -126,7 +126,7 @@ public final class Tuning {
   public static final long COPY_IDLE_NANOS = 60_000 * MS;
 
   /**
-   * A key loses its copies if they are revoked at shorter gaps than this, several times running.
+   * A key has no copies while it is written at shorter gaps than this, several times running.
    */
   public static final long COPY_WRITE_GAP_NANOS = 500 * MS;
 

@@ -83,7 +83,9 @@ final class Dispatcher {
     } else if ((job.borrowsAll() || (entry != null && entry.loaded())) && !borrower.gather(job)) {
       // A key that is only being taken may be elsewhere, so no loan is asked for before it is here.
       return;
-    } else if (entry == null || job.borrowsAll()) {
+    } else if (job.borrowsAll() && context.env.inline()) {
+context.env.execute(() -> jobs.resume(job));
+} else if (entry == null || job.borrowsAll()) {
       writer.run(job, null);
     } else {
       enqueue(job, agenda.open(job.key(), job.table, entry));

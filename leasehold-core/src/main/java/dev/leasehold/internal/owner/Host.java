@@ -135,7 +135,7 @@ public final class Host implements Directory.Listener {
         context.respond(from, forward.call(), new Result.Found(value));
         alarms.shown(from, forward);
         if (!local && ask == Ask.Plain.READ) {
-          copyGrants.read(from, forward.key(), entry);
+          copyGrants.read(from, forward.key(), entry, nowNanos);
         }
         return;
       }
@@ -213,6 +213,9 @@ public final class Host implements Directory.Listener {
       Address from, PeerMessage.Forward forward, Entry entry, boolean local, long nowNanos) {
     Ask ask = forward.ask();
     inspector.called(forward.key(), local);
+if (entry.traffic != null && (ask instanceof Ask.Write || ask.borrows())) {
+entry.traffic.written(context.settings.readsBeforeCopies(), nowNanos);
+}
     if (!local) {
       context.count(Counters.Counter.SERVED);
     }

@@ -1,11 +1,14 @@
 package dev.leasehold.sim;
 
+import dev.leasehold.internal.wire.Message;
+
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.copy.CopyMessage;
+import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
@@ -86,7 +89,31 @@ class CopiesTest {
   }
 
   @Test
-  void aKeyThatComesToBeWrittenOftenLosesItsCopies() {
+  void aBankWhoseWritesShareSlowCommitsGetsNoCopies() {
+    cluster.network.delay(p -> p.body() instanceof CommitWrites, 40 * MILLISECOND, 60 * SECOND);
+    List<Message> invitations = new ArrayList<>();
+    cluster.network.watch(
+        p -> {
+          if (p.body() instanceof CopyMessage.Invite) {
+            invitations.add(p.body());
+          }
+        },
+        60 * SECOND);
+
+    for (int i = 0; i < 20_000; i++) {
+      Service caller = cluster.services.get(i % MEMBERS);
+      if (i % 7 == 0) {
+        caller.call(cluster.request(Kind.PUT, Temper.WILLING, 0), null, answer -> {});
+      } else {
+        caller.readUnrecorded(0);
+      }
+      world.runFor(MILLISECOND / 10);
+    }
+
+    assertThat(invitations).isEmpty();
+  }
+
+  @Test void aKeyThatComesToBeWrittenOftenLosesItsCopies() {
     play(1, 1, Integer.MAX_VALUE);
     play(2, 1, 7);
     long shared = cluster.counts.get("transition SHARE");
