@@ -69,12 +69,13 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
   }
 
   /** Ends a call that the engine will never see. A retry leaves an unknown outcome unknown. */
-  void refuse(String reason) {
-    if (stamp != null && stamp.retriesUnknown()) {
-      abandon(reason);
-    } else {
-      fail(new NotAppliedException(reason));
-    }
+  void refuse(String reason, Executor refusals) {
+    RuntimeException refusal =
+        stamp != null && stamp.retriesUnknown()
+            ? new OutcomeUnknownException(reason, stamp.id())
+            : new NotAppliedException(reason);
+    calls.failed(refusal);
+    run(() -> future.completeExceptionally(refusal), refusals);
   }
 
   private boolean end(@Nullable A result, @Nullable RuntimeException cause) {
@@ -106,16 +107,12 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
   @SuppressWarnings("NullAway") // With no failure there is an answer.
   public void run() {
     calls.leave(this, answerBytes);
-    if (failure instanceof NotAppliedException) {
-      calls.notApplied.increment();
-    } else if (failure instanceof OutcomeUnknownException) {
-      calls.unknown.increment();
-    }
     try {
       if (failure == null) {
         future.complete(decode.apply(answer));
       } else {
-        future.completeExceptionally(failure);
+calls.failed(failure);
+future.completeExceptionally(failure);
       }
     } catch (Throwable e) {
       future.completeExceptionally(e);

@@ -1,5 +1,8 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
+
 import dev.leasehold.internal.member.MemberSettings;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallsInFlight {
   private final MemberSettings settings;
+private final String tooManyCalls;
+private final String tooManyBytes;
 
   /** Those that the engine has not answered. */
   private final Set<CallFuture<?, ?>> unanswered = ConcurrentHashMap.newKeySet();
@@ -31,23 +36,41 @@ public final class CallsInFlight {
 
   public CallsInFlight(MemberSettings settings) {
     this.settings = settings;
+tooManyCalls = "This process has reached its limit of " + settings.maxInFlight() + " calls in flight";
+tooManyBytes = "This process has reached its limit of " + settings.bytesHeld() + " bytes in flight";
   }
 
   long nextNumber() {
     return numbers.incrementAndGet();
   }
 
-  /** Counts a call, and returns why it must be refused, or null if it may go on. */
+  /** Counts a call and returns null, or returns why it must be refused. */
   @Nullable String enter(CallFuture<?, ?> call) {
-    unanswered.add(call);
+    String refusal = count(call);
+    if (refusal == null) {
+      // A member that closes now either sees this call, or is seen by it.
+      unanswered.add(call);
+      refusal = open.get() || !unanswered.remove(call) ? null : "This member is closed";
+    }
+    if (refusal != null) {
+      leave(call, 0);
+    }
+    return refusal;
+  }
+
+  private @Nullable String count(CallFuture<?, ?> call) {
     boolean tooMany = weight.addAndGet(weightOf(call)) > settings.maxInFlight();
     long heldBytes = isCounted(call.bytes) ? carriedBytes.getAndAdd(call.bytes) : 0;
-    if (tooMany) {
-      return "This process has reached its limit of " + settings.maxInFlight() + " calls in flight";
-    } else if (heldBytes >= settings.bytesHeld()) {
-      return "This process's calls in flight carry " + heldBytes + " bytes, which is its limit";
+    return tooMany ? tooManyCalls : heldBytes >= settings.bytesHeld() ? tooManyBytes : null;
+  }
+
+  /** Counts a failure that a caller is told of. */
+  void failed(RuntimeException failure) {
+    if (failure instanceof NotAppliedException) {
+      notApplied.increment();
+    } else if (failure instanceof OutcomeUnknownException) {
+      unknown.increment();
     }
-    return open.get() ? null : "This member is closed";
   }
 
   /** Returns whether this is the call's first answer. If so, {@link #leave} must follow. */

@@ -30,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class Gate {
   private static final long FUTURE_ID_MILLIS = TimeUnit.HOURS.toMillis(1);
 
-  /** What a gate needs of its member. */
+  /** Completes a blocking call, whose thread only waits. */
+private static final Executor AT_ONCE = Runnable::run;
+
+/** What a gate needs of its member. */
   public interface Entrance {
     /** Returns the id that the library's request ids are made from. */
     long member();
@@ -127,7 +130,7 @@ public final class Gate {
    * Starts a call whose future completes on the thread that ends it, so no user code may follow.
    */
   <A> CallFuture<A, A> start(PreparedCall<A, ?> call) {
-    return submit(call, Function.identity(), Runnable::run);
+    return submit(call, Function.identity(), AT_ONCE);
   }
 
   /** Every blocking call asks, also one that the heap can answer, so that none works by luck. */
@@ -172,7 +175,7 @@ public final class Gate {
         };
     String refusal = calls.enter(future);
     if (refusal != null) {
-      future.refuse(refusal);
+      future.refuse(refusal, executor == AT_ONCE ? executor : CallbackPool.forRefusal(settings.callbacks()));
     } else {
       env.runOrExecute(admit);
     }
