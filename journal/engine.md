@@ -84,7 +84,7 @@ A peer stayed "silent" for good after one reset, because only a pong cleared tha
 | Tell the coordinator which request hung | A new message and a log entry, and a retry can arrive before them |
 | **Run a request that looks like a retry on the side thread** | Built. The first try costs one member. A retry leaves one thread behind after 4 s, and the next fails with a receipt |
 
-A request looks like a retry if a copy of it was lost, or if its id was over a second old when the call began. Judging the age at the owner would have sent a twentieth of a hot key's
+A request looks like a retry if it goes to a new owner after the last fell silent on it, or if its id was over a second old when the call began. Judging the age at the owner would have sent a twentieth of a hot key's
 writes aside as soon as its queue was a second long.
 
 A new request with the same poison still costs another member. Only its author can mend that, and the log names the function.

@@ -111,8 +111,8 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
       if (failure == null) {
         future.complete(decode.apply(answer));
       } else {
-calls.failed(failure);
-future.completeExceptionally(failure);
+        calls.failed(failure);
+        future.completeExceptionally(failure);
       }
     } catch (Throwable e) {
       future.completeExceptionally(e);

@@ -2,7 +2,6 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
-
 import dev.leasehold.internal.member.MemberSettings;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallsInFlight {
   private final MemberSettings settings;
-private final String tooManyCalls;
-private final String tooManyBytes;
+  private final String tooManyCalls;
+  private final String tooManyBytes;
 
   /** Those that the engine has not answered. */
   private final Set<CallFuture<?, ?>> unanswered = ConcurrentHashMap.newKeySet();
@@ -36,8 +35,10 @@ private final String tooManyBytes;
 
   public CallsInFlight(MemberSettings settings) {
     this.settings = settings;
-tooManyCalls = "This process has reached its limit of " + settings.maxInFlight() + " calls in flight";
-tooManyBytes = "This process has reached its limit of " + settings.bytesHeld() + " bytes in flight";
+    tooManyCalls =
+        "This process has reached its limit of " + settings.maxInFlight() + " calls in flight";
+    tooManyBytes =
+        "This process has reached its limit of " + settings.bytesHeld() + " bytes in flight";
   }
 
   long nextNumber() {

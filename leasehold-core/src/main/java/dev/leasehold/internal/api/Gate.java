@@ -31,9 +31,9 @@ public final class Gate {
   private static final long FUTURE_ID_MILLIS = TimeUnit.HOURS.toMillis(1);
 
   /** Completes a blocking call, whose thread only waits. */
-private static final Executor AT_ONCE = Runnable::run;
+  private static final Executor AT_ONCE = Runnable::run;
 
-/** What a gate needs of its member. */
+  /** What a gate needs of its member. */
   public interface Entrance {
     /** Returns the id that the library's request ids are made from. */
     long member();
@@ -175,7 +175,8 @@ private static final Executor AT_ONCE = Runnable::run;
         };
     String refusal = calls.enter(future);
     if (refusal != null) {
-      future.refuse(refusal, executor == AT_ONCE ? executor : CallbackPool.forRefusal(settings.callbacks()));
+      future.refuse(
+          refusal, executor == AT_ONCE ? executor : CallbackPool.forRefusal(settings.callbacks()));
     } else {
       env.runOrExecute(admit);
     }

@@ -47,6 +47,9 @@ public abstract class PendingCall extends Timer {
   /** Whether a copy got no answer at all, and so may still be on its way to an owner. */
   boolean hasLostCopy;
 
+  /** The last member that was sent a copy and then fell silent; 0 if none has. */
+  long silentCallee;
+
   boolean done;
 
   PendingCall(Router router, Key key) {

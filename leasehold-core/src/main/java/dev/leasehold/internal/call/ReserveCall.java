@@ -68,7 +68,7 @@ final class ReserveCall extends PendingCall {
         if (!write.blocked) {
           write.attempt();
         }
-      } else if (write.runsAside(value)) {
+      } else if (write.runsAside(owner, value)) {
         // Until that write is through, another reservation would get the value from before it.
         ReserveCall next = new ReserveCall(router, key);
         router.reserving.put(key, next);

@@ -190,7 +190,7 @@ public final class Router {
             ask,
             after,
             startByMillis,
-            call instanceof WriteCall write && write.isRetry()));
+            call instanceof WriteCall write && write.isRetry(to)));
     if (call instanceof WriteCall write) {
       order.sent(write);
     }
@@ -251,6 +251,9 @@ public final class Router {
   /** Stops waiting for a callee, and waits for its lease to end or for it to answer a ping. */
   private void waitOut(PendingCall call) {
     Member callee = Objects.requireNonNull(call.callee);
+    if (call.number != 0) {
+      call.silentCallee = callee.id();
+    }
     forget(call);
     if (call.peer == null && (!context.joined() || callee.id() == context.self().id())) {
       backOff(call);

@@ -16,6 +16,7 @@ import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -46,7 +47,7 @@ public final class WriteCall extends PendingCall {
 
   private final Change change;
   private final Completion<Value> completion;
-  private final boolean looksRetried;
+
   private boolean runsHere;
   private boolean turnedRound;
 
@@ -70,16 +71,22 @@ public final class WriteCall extends PendingCall {
     runsHere = change.plain() == null && change.procedure() == null;
     Stamp stamp = change.stamp();
     inDoubt = stamp.retriesUnknown();
-    looksRetried =
-        inDoubt
-            || (stamp.supplied()
-                && router.context.env.clock().wallMillis() - stamp.id().issuedAtMillis()
-                    > Tuning.RETRY_AGE_MILLIS);
   }
 
-  /** Whether an earlier try may have hung the member that ran its code. */
-  boolean isRetry() {
-    return looksRetried || hasLostCopy;
+  /**
+   * Whether an earlier try may have hung the member that ran its code. A call that is only slow
+   * must not look so, or overload would send ever more code to the side thread.
+   */
+  boolean isRetry(Member owner) {
+    Stamp stamp = change.stamp();
+    if (stamp.retriesUnknown() || (silentCallee != 0 && silentCallee != owner.id())) {
+      return true;
+    } else if (!stamp.supplied()) {
+      return false;
+    }
+    long sinceStartMillis = (router.context.now() - startNanos) / Timing.MILLISECOND_NANOS;
+    long startMillis = router.context.env.clock().wallMillis() - sinceStartMillis;
+    return startMillis - stamp.id().issuedAtMillis() > Tuning.RETRY_AGE_MILLIS;
   }
 
   boolean runsHere() {
@@ -180,9 +187,9 @@ public final class WriteCall extends PendingCall {
   }
 
   /** Whether its code belongs on the side thread. */
-  boolean runsAside(Value value) {
+  boolean runsAside(Member owner, Value value) {
     return change.logic() != null
-        && (isRetry() || SideThread.isLarge((long) value.size() + change.argument().size()));
+        && (isRetry(owner) || SideThread.isLarge((long) value.size() + change.argument().size()));
   }
 
   /**

@@ -29,19 +29,20 @@ public final class CallbackPool implements Executor {
 
   private final Executor workers;
   private final Executor helpers;
-private final @Nullable CallbackPool refusals;
+  private final @Nullable CallbackPool refusals;
   private volatile @Nullable DirectCallbacks direct;
 
   /** Callbacks get the context class loader of the thread that calls this. */
   public CallbackPool() {
-this(RUNNING_THREADS, new CallbackPool(1, null));
-}
+    this(RUNNING_THREADS, new CallbackPool(1, null));
+  }
 
-private CallbackPool(int runningThreads, @Nullable CallbackPool refusals) {
-this.refusals = refusals;
+  private CallbackPool(int runningThreads, @Nullable CallbackPool refusals) {
+    this.refusals = refusals;
     ClassLoader loader = Thread.currentThread().getContextClassLoader();
     workers =
-        new ForkJoinPool(runningThreads,
+        new ForkJoinPool(
+            runningThreads,
             pool -> prepare(new ForkJoinWorkerThread(pool) {}, loader),
             null,
             true,
@@ -78,15 +79,18 @@ this.refusals = refusals;
   }
 
   /**
-   * As {@link #forCall}, for a call that is refused at once. Callers that retry can make far more of
-   * those than of answers, which must not queue behind them.
+   * As {@link #forCall}, for a call that is refused at once. Callers that retry can make far more
+   * of those than of answers, which must not queue behind them.
    */
   public static Executor forRefusal(Executor callbacks) {
     return forCall(
-        callbacks instanceof CallbackPool pool && pool.refusals != null ? pool.refusals : callbacks);
+        callbacks instanceof CallbackPool pool && pool.refusals != null
+            ? pool.refusals
+            : callbacks);
   }
 
-  @Override public void execute(Runnable completion) {
+  @Override
+  public void execute(Runnable completion) {
     DirectCallbacks quicker = direct;
     if (quicker == null || !quicker.offer(completion)) {
       enqueue(completion);

@@ -219,8 +219,8 @@ public final class Copies {
       if (grant.kind() == Grant.Kind.NEVER) {
         follow(copy, gatherer(source), nowNanos);
       } else if (grant.kind() == Grant.Kind.LATER) {
-context.timers.setBy(source, nowNanos + 4 * Tuning.FIRST_PAUSE_NANOS);
-} else if (copy.renewal == renewed.number()) {
+        context.timers.setBy(source, nowNanos + 4 * Tuning.FIRST_PAUSE_NANOS);
+      } else if (copy.renewal == renewed.number()) {
 
         show(copy, grant, renewed.leaseMillis());
       }

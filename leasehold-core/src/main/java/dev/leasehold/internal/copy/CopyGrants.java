@@ -50,7 +50,8 @@ public final class CopyGrants {
   }
 
   /** Hears that another member has read a key, and invites it to keep a copy if that would pay. */
-  public void read(Address reader, Key key, Entry entry, long nowNanos) { Traffic traffic = entry.traffic;
+  public void read(Address reader, Key key, Entry entry, long nowNanos) {
+    Traffic traffic = entry.traffic;
     if (traffic != null
         && traffic.read(context.settings.readsBeforeCopies(), nowNanos)
         && entry.committed().size() <= MOST_VALUE_BYTES) {
@@ -124,9 +125,9 @@ public final class CopyGrants {
       state = agenda.open(key, keys.table(key.table()), entry);
       sharing = state.share();
       sharedKeys++;
-if (entry.traffic == null) {
-entry.traffic = new Traffic(0, context.now());
-}
+      if (entry.traffic == null) {
+        entry.traffic = new Traffic(0, context.now());
+      }
       agenda.lookBy(state, untilNanos);
     }
     entry.addCredit(1);

@@ -19,8 +19,8 @@ public final class Traffic {
   private static final int TRACKED_CALLERS = 4;
   private static final int MOST_QUICK_WRITES = 3;
 
-/** Of the reads that earn a key its copies, each write takes this share away. */
-private static final int WRITE_SHARE = 8;
+  /** Of the reads that earn a key its copies, each write takes this share away. */
+  private static final int WRITE_SHARE = 8;
 
   private long candidate;
   private int lead;
@@ -136,7 +136,8 @@ private static final int WRITE_SHARE = 8;
   /** Counts a write or a loan as it arrives. Commits would not do, since a hot key's are shared. */
   public void written(int enough, long nowNanos) {
     readCredit = (short) Math.max(0, readCredit - enough / WRITE_SHARE);
-    quickWrites = (byte) (wasJustWritten(nowNanos) ? Math.min(MOST_QUICK_WRITES, quickWrites + 1) : 0);
+    quickWrites =
+        (byte) (wasJustWritten(nowNanos) ? Math.min(MOST_QUICK_WRITES, quickWrites + 1) : 0);
     writtenMillis = (int) (nowNanos / Timing.MILLISECOND_NANOS);
   }
 

@@ -18,7 +18,8 @@ public record MemberSettings(
     Observer observer,
     int readsBeforeCopies) {
   /**
-   * A key gets read copies once others have read it this often, less 16 for each write. The simulation asks for fewer, so that its short runs have copies too.
+   * A key gets read copies once others have read it this often, less 16 for each write. The
+   * simulation asks for fewer, so that its short runs have copies too.
    */
   public static final int READS_BEFORE_COPIES = 128;
 

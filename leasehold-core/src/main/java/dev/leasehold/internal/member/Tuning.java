@@ -125,9 +125,7 @@ public final class Tuning {
   /** A reader drops a copy that it has not read for this long. */
   public static final long COPY_IDLE_NANOS = 60_000 * MS;
 
-  /**
-   * A key has no copies while it is written at shorter gaps than this, several times running.
-   */
+  /** A key has no copies while it is written at shorter gaps than this, several times running. */
   public static final long COPY_WRITE_GAP_NANOS = 500 * MS;
 
   // Watches.

@@ -84,8 +84,8 @@ final class Dispatcher {
       // A key that is only being taken may be elsewhere, so no loan is asked for before it is here.
       return;
     } else if (job.borrowsAll() && context.env.inline()) {
-context.env.execute(() -> jobs.resume(job));
-} else if (entry == null || job.borrowsAll()) {
+      context.env.execute(() -> jobs.resume(job));
+    } else if (entry == null || job.borrowsAll()) {
       writer.run(job, null);
     } else {
       enqueue(job, agenda.open(job.key(), job.table, entry));

@@ -213,9 +213,9 @@ public final class Host implements Directory.Listener {
       Address from, PeerMessage.Forward forward, Entry entry, boolean local, long nowNanos) {
     Ask ask = forward.ask();
     inspector.called(forward.key(), local);
-if (entry.traffic != null && (ask instanceof Ask.Write || ask.borrows())) {
-entry.traffic.written(context.settings.readsBeforeCopies(), nowNanos);
-}
+    if (entry.traffic != null && (ask instanceof Ask.Write || ask.borrows())) {
+      entry.traffic.written(context.settings.readsBeforeCopies(), nowNanos);
+    }
     if (!local) {
       context.count(Counters.Counter.SERVED);
     }

@@ -1,7 +1,5 @@
 package dev.leasehold.sim;
 
-import dev.leasehold.internal.wire.Message;
-
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
@@ -113,7 +112,8 @@ class CopiesTest {
     assertThat(invitations).isEmpty();
   }
 
-  @Test void aKeyThatComesToBeWrittenOftenLosesItsCopies() {
+  @Test
+  void aKeyThatComesToBeWrittenOftenLosesItsCopies() {
     play(1, 1, Integer.MAX_VALUE);
     play(2, 1, 7);
     long shared = cluster.counts.get("transition SHARE");
