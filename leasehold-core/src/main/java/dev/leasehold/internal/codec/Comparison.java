@@ -5,18 +5,25 @@ import java.net.URL;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +96,12 @@ public final class Comparison {
       return null;
     }
     String difference = compare(structure, written, read, depth + 1);
+    if (difference == null
+        && rules != TRUSTING_EQUALS
+        && structure.kind != Structure.Kind.SCALAR
+        && structure.kind != Structure.Kind.OBJECT) {
+      difference = besideContents(structure, written, read, depth + 1);
+    }
     if (difference != null && compared != null) {
       compared.remove(written);
     }
@@ -126,6 +139,42 @@ public final class Comparison {
     };
   }
 
+  /** Compares what a collection holds apart from its elements. */
+  private @Nullable String besideContents(
+      Structure structure, Object written, Object read, int depth) {
+    Comparator<?> natural = Comparator.naturalOrder();
+    Comparator<?> order = orderOf(written);
+    if (order != null && !natural.equals(order) && natural.equals(orderOf(read))) {
+      return " has a comparator, and reads back without it";
+    }
+    if (written.getClass() != read.getClass()) {
+      return null;
+    }
+    for (Field field : structure.addedState) {
+      String difference =
+          compare(Structure.read(field, written), Structure.read(field, read), depth);
+      if (difference != null) {
+        return "." + field.getName() + difference;
+      }
+    }
+    return null;
+  }
+
+  /** Returns null for anything that does not sort its elements. */
+  private static @Nullable Comparator<?> orderOf(Object value) {
+    Comparator<?> given;
+    if (value instanceof SortedMap<?, ?> map) {
+      given = map.comparator();
+    } else if (value instanceof SortedSet<?> set) {
+      given = set.comparator();
+    } else if (value instanceof PriorityQueue<?> queue) {
+      given = queue.comparator();
+    } else {
+      return null;
+    }
+    return given != null ? given : Comparator.naturalOrder();
+  }
+
   private boolean sameOpaque(Structure structure, Object written, Object read, int depth) {
     if (written instanceof Map.Entry<?, ?> entry && read instanceof Map.Entry<?, ?> other) {
       return compare(entry.getKey(), other.getKey(), depth) == null
@@ -141,10 +190,20 @@ public final class Comparison {
     if (written instanceof AtomicReference<?> reference) {
       return compare(reference.get(), ((AtomicReference<?>) read).get(), depth) == null;
     }
+    if (written instanceof Pattern pattern && pattern.flags() != ((Pattern) read).flags()) {
+      return false;
+    }
+    // Its seed cannot be read from outside, so JSON never holds it. Another codec may.
+    if (written instanceof RandomGenerator) {
+      return rules == TRUSTING_EQUALS;
+    }
     boolean printsItsState =
         written instanceof Number
             || written instanceof CharSequence
             || written instanceof AtomicBoolean
+            || written instanceof IntSummaryStatistics
+            || written instanceof LongSummaryStatistics
+            || written instanceof DoubleSummaryStatistics
             || written instanceof URL;
     return !printsItsState || written.toString().equals(read.toString());
   }

@@ -62,6 +62,9 @@ public final class Structure {
   /** Those of the fields that are part of the value: not transient, and not a lazy cache. */
   final Field[] state;
 
+  /** The state that a subclass of a JDK collection, such as {@code ArrayList}, adds to it. */
+  final Field[] addedState;
+
   /** False if a module keeps some field from being read. */
   final boolean open;
 
@@ -98,6 +101,7 @@ public final class Structure {
     }
     fields = readable.toArray(new Field[0]);
     state = ofValue.toArray(new Field[0]);
+    addedState = kind == Kind.OBJECT ? new Field[0] : addedState(type);
     open = allReadable;
     definesEquals = definesEquals(type);
     frozen = kind == Kind.OBJECT ? allFinal && allReadable : isUnmodifiable(type);
@@ -169,6 +173,24 @@ public final class Structure {
       return List.class.isAssignableFrom(type) ? Kind.LIST : Kind.OTHER_COLLECTION;
     }
     return isOfJdk(type) ? Kind.OPAQUE : Kind.OBJECT;
+  }
+
+  /** A class that extends no concrete collection keeps the contents themselves in its fields. */
+  private static Field[] addedState(Class<?> type) {
+    List<Field> added = new ArrayList<>();
+    Class<?> level = type;
+    for (; level != null && !isOfJdk(level); level = level.getSuperclass()) {
+      added.addAll(List.of(level.getDeclaredFields()));
+    }
+    if (level == null
+        || Modifier.isAbstract(level.getModifiers())
+        || !(Collection.class.isAssignableFrom(level) || Map.class.isAssignableFrom(level))) {
+      return new Field[0];
+    }
+    return added.stream()
+        .filter(field -> !Modifier.isStatic(field.getModifiers()) && isState(field))
+        .filter(Field::trySetAccessible)
+        .toArray(Field[]::new);
   }
 
   private static boolean isState(Field field) {

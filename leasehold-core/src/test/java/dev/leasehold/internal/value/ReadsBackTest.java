@@ -21,11 +21,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** A value reads back as it was written, or cannot be written. */
@@ -146,6 +150,58 @@ class ReadsBackTest {
     assertThat(copy(Codecs.json(Counter.class), counter).cached).isZero();
     counter.hit();
     assertRefused(Counter.class, counter, ".hits reads back as another value");
+  }
+
+  @SuppressWarnings("serial")
+  static final class Inventory extends ArrayList<String> {
+    public int capacity;
+    transient int cached;
+  }
+
+  @SuppressWarnings("serial")
+  static final class Skills extends HashMap<String, Long> {
+    public int level;
+  }
+
+  @Test
+  void theFieldsOfACollectionsSubclassAreNotLost() {
+    Inventory inventory = new Inventory();
+    inventory.add("sword");
+    inventory.cached = 1;
+    assertThat(copy(Codecs.json(Inventory.class), inventory)).containsExactly("sword");
+    inventory.capacity = 20;
+    assertRefused(Inventory.class, inventory, ".capacity reads back as another value");
+    Skills skills = new Skills();
+    skills.level = 3;
+    assertRefused(Skills.class, skills, ".level reads back as another value");
+  }
+
+  record Guild(SortedMap<String, Long> members) {}
+
+  @Test
+  void aComparatorIsNotLostWhileTheOrderHappensToBeTheSame() {
+    Guild anyCase = new Guild(new TreeMap<>(String.CASE_INSENSITIVE_ORDER));
+    anyCase.members().put("Ada", 1L);
+    assertRefused(Guild.class, anyCase, ".members has a comparator");
+    assertRefused(Ranks.class, new Ranks(new TreeSet<>(Comparator.reverseOrder())), "comparator");
+    Guild natural = new Guild(new TreeMap<>(Comparator.<String>naturalOrder()));
+    assertThat(copy(Codecs.json(Guild.class), natural)).isEqualTo(natural);
+  }
+
+  record Loot(Random dice) {}
+
+  record Damage(LongSummaryStatistics dealt) {}
+
+  record Filter(Pattern banned) {}
+
+  @Test
+  void theHiddenStateOfAJdkClassIsNotLost() {
+    assertRefused(Loot.class, new Loot(new Random(1)), ".dice");
+    assertRefused(Damage.class, new Damage(new LongSummaryStatistics(1, 3, 3, 3)), ".dealt");
+    assertRefused(
+        Filter.class, new Filter(Pattern.compile("a+", Pattern.CASE_INSENSITIVE)), ".banned");
+    assertThat(copy(Codecs.json(Filter.class), new Filter(Pattern.compile("a+"))).banned())
+        .hasToString("a+");
   }
 
   record Scores(Map<String, Integer> scores) {}
