@@ -26,6 +26,8 @@ final class Connections {
   /** A batch that has been out for this long holds up its lane no longer. */
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final int OVERLAPPING_COMMITS = 3;
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final List<Turn> turns = new ArrayList<>();
@@ -140,6 +142,7 @@ final class Connections {
           turns.remove(turn);
           turns.add(turn);
           turn.out++;
+          turn.lane.reserve();
           unhurriedOut += turn.lane.kind.isUrgent ? 0 : 1;
           turn.startedNanos = System.nanoTime();
           wakeIfWanted();
@@ -160,11 +163,20 @@ final class Connections {
           && (turn.lane.kind.isUrgent ? turn.out : unhurriedOut) < Math.max(1, connected - 1)
           && (turn.out == 0
               || waiting >= Lane.WORTH_A_CALL
+              || mayOverlap(turn)
               || System.nanoTime() - turn.startedNanos > SLOW_NANOS)) {
         return turn;
       }
     }
     return null;
+  }
+
+  /** A commit then waits for the gap, and not for the disk's answer to the batch before. */
+  private static boolean mayOverlap(Turn turn) {
+    return turn.lane.kind == Lane.Kind.COMMITS
+        && turn.out < OVERLAPPING_COMMITS
+        && turn.lane.isDue()
+        && System.nanoTime() - turn.startedNanos > turn.lane.kind.gapNanos;
   }
 
   private void wakeIfWanted() {

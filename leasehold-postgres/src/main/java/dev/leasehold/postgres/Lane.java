@@ -44,6 +44,7 @@ final class Lane<R extends Request> {
 
   private long retryAtNanos;
   private volatile long dueNanos = System.nanoTime();
+  private volatile boolean filling;
   private volatile boolean closed;
 
   /** What a lane carries. */
@@ -104,6 +105,16 @@ final class Lane<R extends Request> {
     return queue.size();
   }
 
+  /** Says that a connection has been set aside for the next batch, and will {@link #send} it. */
+  void reserve() {
+    filling = true;
+  }
+
+  /** Whether the last batch has left, and its gap has passed. */
+  boolean isDue() {
+    return !filling && System.nanoTime() - dueNanos >= 0;
+  }
+
   synchronized void dropCancelled() {
     queue.removeIf(Request::isCancelled);
   }
@@ -127,6 +138,7 @@ final class Lane<R extends Request> {
     }
     // A lone caller that waits for each answer would gain nothing from a gap.
     dueNanos = System.nanoTime() + (requests.size() > 1 ? kind.gapNanos : 0);
+    filling = false;
     return requests;
   }
 
