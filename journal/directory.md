@@ -93,3 +93,17 @@ Ignored recalls are counted, not timed, so a stalled partition blames nobody.
 A resend that arrives while its grant is in the log is recognised. One that arrives after it has been applied gets a
 second grant, which the member never hears of. That is safe, and heals when someone asks for the key, but until then a
 release of the first epoch leaves the entry in place.
+
+## Doubling the partitions
+
+The aim was 1.8 times the grants. `lab coordinator`, single runs, with the three coordinators and all members on the same 8 cores:
+
+| Members, keys | Grants/s on 1, then 2 partitions | Ratio | CPU a grant | Look-ups' ratio |
+|---|---|---|---|---|
+| 8, 5 million | 259,000, 414,000 | 1.6 | 10.7, 11.3 µs | 2.4 |
+| 16, 10 million | 276,000, 411,000 | 1.5 | 9.7, 11.0 µs | 1.7 |
+
+That is a miss. The second run was made in the belief that compiling held the first back, and shows that it did not. With two partitions the
+coordinators use 4.6 cores and the members share the rest, and all six logs sync on one disk. Which of those is the limit was not found out, and
+it has not been run on separate machines. The CPU of a grant now rises by a tenth with a second partition, where four partitions cost 76% more in the table above.
+A leader now gathers changes until its log can start a round, but Raft's own path changed at the same time, and the two were not measured apart.

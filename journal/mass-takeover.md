@@ -119,3 +119,5 @@ Against the control, only the second row's time has clearly fallen, by a fifth. 
 At 2.2 µs, 200,000 keys are 0.44 s on one partition and 0.11 s on four, so a fleet of 400 needs four or more to stay within 3.3 s.
 They can now be added while it runs. Promising keys ahead of the expiry would leave one message for each waiter, not one for each key. It was again not built: a promise
 must be taken back when the owner turns out to be alive, which is a new log step, a new snapshot field and a new way to hand a key out early.
+
+With real processes, 400 bare members and four partitions on the same 8 cores, the last of 200,000 keys was granted after 3.57 s. That still misses 3.3 s.
