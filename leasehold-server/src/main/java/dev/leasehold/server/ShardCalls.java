@@ -56,8 +56,8 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
       if (answer instanceof StartedGroups heard
           && ShardCount.differs(cluster.foundingShards(), heard.names())) {
         throw new IOException(
-            "The cluster file lists %d shards, but the servers at %s have %s. Use the servers' own file"
-                .formatted(cluster.foundingShards(), cluster.shards().get(shard), heard.names()));
+            "The cluster file lists %d shards, but the servers at %s have another number. Use the servers' own file"
+ .formatted(cluster.foundingShards(), cluster.shards().get(shard)));
       }
     }
   }
