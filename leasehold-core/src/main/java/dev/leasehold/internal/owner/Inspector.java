@@ -1,5 +1,7 @@
 package dev.leasehold.internal.owner;
 
+import dev.leasehold.internal.copy.CopyMessage;
+
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.copy.CopyGrants;
 import dev.leasehold.internal.inspect.Departure;
@@ -101,6 +103,13 @@ public final class Inspector {
   void called(Key key, boolean local) {
     if (sampler != null) {
       sampler.called(key, local);
+    }
+  }
+
+  /** The reads that a copy answers never reach the owner, so its renewal counts as one call. */
+  public void renewed(CopyMessage.Renew renew) {
+    if (sampler != null) {
+      renew.copies().forEach(copy -> called(copy.key(), false));
     }
   }
 

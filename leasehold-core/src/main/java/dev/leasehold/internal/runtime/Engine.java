@@ -113,7 +113,8 @@ public final class Engine implements Actor {
 
   private void handle(Address from, CopyMessage message) {
     if (message instanceof CopyMessage.Renew renew) {
-      host.copyGrants.renew(from, renew, host.member() != 0);
+      host.inspector.renewed(renew);
+ host.copyGrants.renew(from, renew, host.member() != 0);
     } else if (message instanceof CopyMessage.Renewed renewed) {
       copies.renewed(from, renewed);
     } else if (message instanceof CopyMessage.Invite invite) {
