@@ -21,6 +21,12 @@ final class Admission {
   private static final int LEAST_WINDOW = 32;
   private static final int NO_WINDOW = 1 << 20;
 
+/** Calls that only time out may all be for a dead shard, and must leave room for others. */
+private static final int LEAST_UNANSWERED_WINDOW = 1024;
+
+/** Assumed until a call is quicker, so that a store that is only far away holds nothing up. */
+private static final long FIRST_USUAL_NANOS = 2 * Tuning.ADMISSION_ROUND_NANOS;
+
   /** A pause makes calls slow too, but they then all end together. */
   private static final int STANDING_ROUNDS = 2;
 
@@ -43,7 +49,7 @@ final class Admission {
   private int slowRounds;
 
   /** How long the quickest calls take when this member's own calls form no queue. */
-  private long usualNanos;
+  private long usualNanos = FIRST_USUAL_NANOS;
 
   Admission(Context context, Consumer<PendingCall> start, BooleanSupplier callersKeepUp) {
     this.context = context;
@@ -117,8 +123,10 @@ final class Admission {
     } else if (call.admittedNanos >= lastRoundNanos) {
       old--;
     }
-    long tookNanos = context.now() - call.admittedNanos;
+    long nowNanos = context.now();
     ends++;
+    if (nowNanos >= call.deadlineNanos) { return; }
+    long tookNanos = nowNanos - call.admittedNanos;
     quickestNanos = Math.min(quickestNanos, tookNanos);
     if (window < NO_WINDOW && tookNanos < usualNanos + Tuning.STANDING_QUEUE_NANOS / 2) {
       window++;
@@ -142,18 +150,19 @@ final class Admission {
   }
 
   private void adjust(long elapsedNanos) {
+    boolean answered = quickestNanos != Long.MAX_VALUE;
     long allowedNanos = usualNanos + Tuning.STANDING_QUEUE_NANOS;
     slowRounds = quickestNanos > allowedNanos ? slowRounds + 1 : 0;
     if (quickestNanos < usualNanos) {
       usualNanos = quickestNanos;
-    } else if (window == LEAST_WINDOW) {
+    } else if (answered && window == LEAST_WINDOW) {
       // So few calls are no queue, so the way itself is slow.
       usualNanos += (quickestNanos - usualNanos) / 4;
     }
     if (slowRounds >= STANDING_ROUNDS) {
       // As many as end in the time allowed, at the present pace.
-      long fitting = ends * allowedNanos / elapsedNanos;
-      window = (int) Math.max(LEAST_WINDOW, Math.min(window, fitting));
+      long fitting = answered ? Math.max(LEAST_WINDOW, ends * allowedNanos / elapsedNanos) : LEAST_UNANSWERED_WINDOW;
+      window = (int) Math.min(window, fitting);
     }
   }
 }

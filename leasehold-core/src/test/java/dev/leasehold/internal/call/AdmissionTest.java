@@ -32,6 +32,7 @@ class AdmissionTest {
   private long delayNanos;
   private long answeredInTime;
   private long longestWaitNanos;
+  private long longestAtServerNanos;
 
   private final class Sent extends PendingCall {
     final long size;
@@ -72,6 +73,7 @@ class AdmissionTest {
   private double run(int millis, int offered, int offeredInVain, int capacity) {
     answeredInTime = 0;
     longestWaitNanos = 0;
+    longestAtServerNanos = 0;
     for (int left = millis; left > 0; left--) {
       env.nanos += MILLISECOND;
       for (int i = 0; i < offered + offeredInVain; i++) {
@@ -80,6 +82,7 @@ class AdmissionTest {
       for (int i = 0; i < capacity && isReady(server.peek()); i++) {
         Sent call = server.remove();
         answeredInTime += env.nanos < call.deadlineNanos ? 1 : 0;
+        longestAtServerNanos = Math.max(longestAtServerNanos, env.nanos - call.admittedNanos);
         admission.ended(call);
       }
       while (!lost.isEmpty() && lost.get(0).deadlineNanos <= env.nanos) {
@@ -99,6 +102,37 @@ class AdmissionTest {
     run(15_000, 100, 0, 10);
 
     assertThat(run(20_000, 100, 0, 10)).isGreaterThan(9);
+  }
+
+  @Test
+  void overloadKeepsTheServersQueueShort() {
+    run(5_000, 100, 0, 20);
+
+    assertThat(run(1_000, 100, 0, 20)).isGreaterThan(19);
+    assertThat(longestAtServerNanos).isLessThan(250 * MILLISECOND);
+  }
+
+  @Test
+  void callersThatOnlyRetryADeadShardLeaveRoomForOthers() {
+    assertThat(longestWaitAtAHundredASecond(8, 0, 1)).isZero();
+  }
+
+  @Test
+  void aStoreThatIsOnlyFarAwayHoldsUpNothing() {
+    delayNanos = 400 * MILLISECOND;
+
+    assertThat(longestWaitAtAHundredASecond(20, 1, 0)).isZero();
+  }
+
+  private long longestWaitAtAHundredASecond(int seconds, int offered, int offeredInVain) {
+    long longestNanos = 0;
+    for (int i = 0; i < 100 * seconds; i++) {
+      run(1, offered, offeredInVain, 100);
+      longestNanos = Math.max(longestNanos, longestWaitNanos);
+      run(9, 0, 0, 100);
+      longestNanos = Math.max(longestNanos, longestWaitNanos);
+    }
+    return longestNanos;
   }
 
   @Test
