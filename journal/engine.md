@@ -49,6 +49,11 @@ wheel's constructor, which read the clock. The simulation had started that proce
 window's own 150 ms become usual, and the window opens again. It now rises only while the window is at its floor. `AdmissionTest` has that case, a dead shard,
 and ten times capacity, at which over 90% of the capacity goes to calls that end in time.
 
+The independent check found that `AdmissionTest` was looser than the pacer's tests that it replaced. With their rates restored, two cases failed. A hundred calls a second that all
+timed out closed the window to 32, and held calls for a healthy shard for 1.1 s. And a store 400 ms away held calls for 270 ms, because "usual" began at zero. Timeouts
+alone now close the window only to 1,024, and "usual" begins at 500 ms. One trade-off stays: under lasting overload the line is first in, first out, so an answered call has
+waited for up to five sixths of its timeout, where the old gate refused at once and answered the rest in 250 ms. Serving the newest first would mend that, and is untried.
+
 The size of a value that has not arrived is a guess for each table: 1 MiB until one is seen, and then the largest of late.
 
 Two mistakes were found only by the heap programs:

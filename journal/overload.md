@@ -39,3 +39,18 @@ ends are now judged as they come. It also let the window grow with time, which k
 
 With 4 members and `--faults overload`, 0.2.0 answered 273,000 to 346,000 calls a second in six runs on three machines, and the new code 349,000 to 502,000 in four runs
 on two others. The machines differ and the store changed too, so that shows no loss, not a gain.
+
+## Callers that retry at once
+
+[The engine's rebuild](engine.md#admission) replaced the gate with a line, on the argument that a held call costs nothing. The target was 80% of peak goodput at five times capacity, with callers that retry every failure at once.
+
+It is missed. With 4 members on 8 cores, heaps of 390 MB and 530,000 calls a second offered, single seconds ranged from 39,000 to 340,000 answers. The fleet was back to normal 1 to 2 s after the overload, with no violation.
+The model in `AdmissionTest` keeps over 90%, so the window is not the cause. A held call costs no work, but it does cost heap: 32,000 of them, and the callers' own garbage, brought collections of 50 to 150 ms back to back.
+
+| Tried | Outcome |
+|---|---|
+| Refusals without a stack trace or a built message (e0160db) | Kept. The pauses remain |
+| Refusals on a pool of their own, and outside `maxInFlight` (5e6d1ee) | Kept: they had queued ahead of answers, and kept the limit full by themselves |
+| A window that never goes below 1,024 | Worse on a [cold fleet](cold-fleet.md): 462,000 errors against 279,000 |
+
+The next design to try bounds the line by the heap that is free.

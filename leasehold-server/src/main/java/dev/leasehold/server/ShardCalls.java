@@ -57,7 +57,7 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
           && ShardCount.differs(cluster.foundingShards(), heard.names())) {
         throw new IOException(
             "The cluster file lists %d shards, but the servers at %s have another number. Use the servers' own file"
- .formatted(cluster.foundingShards(), cluster.shards().get(shard)));
+                .formatted(cluster.foundingShards(), cluster.shards().get(shard)));
       }
     }
   }

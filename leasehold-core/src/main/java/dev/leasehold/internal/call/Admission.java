@@ -21,11 +21,11 @@ final class Admission {
   private static final int LEAST_WINDOW = 32;
   private static final int NO_WINDOW = 1 << 20;
 
-/** Calls that only time out may all be for a dead shard, and must leave room for others. */
-private static final int LEAST_UNANSWERED_WINDOW = 1024;
+  /** Calls that only time out may all be for a dead shard, and must leave room for others. */
+  private static final int LEAST_UNANSWERED_WINDOW = 1024;
 
-/** Assumed until a call is quicker, so that a store that is only far away holds nothing up. */
-private static final long FIRST_USUAL_NANOS = 2 * Tuning.ADMISSION_ROUND_NANOS;
+  /** Assumed until a call is quicker, so that a store that is only far away holds nothing up. */
+  private static final long FIRST_USUAL_NANOS = 2 * Tuning.ADMISSION_ROUND_NANOS;
 
   /** A pause makes calls slow too, but they then all end together. */
   private static final int STANDING_ROUNDS = 2;
@@ -125,7 +125,9 @@ private static final long FIRST_USUAL_NANOS = 2 * Tuning.ADMISSION_ROUND_NANOS;
     }
     long nowNanos = context.now();
     ends++;
-    if (nowNanos >= call.deadlineNanos) { return; }
+    if (nowNanos >= call.deadlineNanos) {
+      return;
+    }
     long tookNanos = nowNanos - call.admittedNanos;
     quickestNanos = Math.min(quickestNanos, tookNanos);
     if (window < NO_WINDOW && tookNanos < usualNanos + Tuning.STANDING_QUEUE_NANOS / 2) {
@@ -161,7 +163,10 @@ private static final long FIRST_USUAL_NANOS = 2 * Tuning.ADMISSION_ROUND_NANOS;
     }
     if (slowRounds >= STANDING_ROUNDS) {
       // As many as end in the time allowed, at the present pace.
-      long fitting = answered ? Math.max(LEAST_WINDOW, ends * allowedNanos / elapsedNanos) : LEAST_UNANSWERED_WINDOW;
+      long fitting =
+          answered
+              ? Math.max(LEAST_WINDOW, ends * allowedNanos / elapsedNanos)
+              : LEAST_UNANSWERED_WINDOW;
       window = (int) Math.min(window, fitting);
     }
   }

@@ -1,9 +1,8 @@
 package dev.leasehold.internal.owner;
 
-import dev.leasehold.internal.copy.CopyMessage;
-
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.copy.CopyGrants;
+import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.internal.inspect.Departure;
 import dev.leasehold.internal.inspect.Holding;
 import dev.leasehold.internal.inspect.InspectMessages.Describe;

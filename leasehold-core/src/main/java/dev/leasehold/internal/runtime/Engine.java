@@ -114,7 +114,7 @@ public final class Engine implements Actor {
   private void handle(Address from, CopyMessage message) {
     if (message instanceof CopyMessage.Renew renew) {
       host.inspector.renewed(renew);
- host.copyGrants.renew(from, renew, host.member() != 0);
+      host.copyGrants.renew(from, renew, host.member() != 0);
     } else if (message instanceof CopyMessage.Renewed renewed) {
       copies.renewed(from, renewed);
     } else if (message instanceof CopyMessage.Invite invite) {
