@@ -125,7 +125,8 @@ final class Admission {
     }
     long nowNanos = context.now();
     ends++;
-    if (nowNanos >= call.deadlineNanos) {
+    // A call that times out is ended a little before its deadline.
+    if (nowNanos >= Router.startByNanos(call)) {
       return;
     }
     long tookNanos = nowNanos - call.admittedNanos;

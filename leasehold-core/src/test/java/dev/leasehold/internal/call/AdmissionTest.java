@@ -85,7 +85,7 @@ class AdmissionTest {
         longestAtServerNanos = Math.max(longestAtServerNanos, env.nanos - call.admittedNanos);
         admission.ended(call);
       }
-      while (!lost.isEmpty() && lost.get(0).deadlineNanos <= env.nanos) {
+      while (!lost.isEmpty() && Router.startByNanos(lost.get(0)) <= env.nanos) {
         admission.ended(lost.remove(0));
       }
       admission.startHeld();
