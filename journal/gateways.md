@@ -61,6 +61,30 @@ A member now answers a key's first read from the store, so those reads set the p
 The sleep is in the database, so it also binds members of 0.3.0, and works through a pooler. Any other read takes the old path. With the 200 ms taken out,
 `aDeposedPrimaryAnswersNoReadOnceItsSuccessorHasCommitted` fails.
 
+## One batch of commits at a time, or three
+
+With one out, a commit waits for half of the batch before it and then for its own, and each is two syncs in a row. Both builds and PostgreSQL alone ran at
+the same time on the same disk: `tidewater`, 20,000 keys, 30,000 a second (4,000 for PostgreSQL alone), 25 s.
+
+| | Write p50 / p99, ms | Median over PostgreSQL's | The database's cores |
+|---|---|---|---|
+| One at a time (bdd66b2) | 8.8 / 28 | 2.4 | 0.78 |
+| **Up to three, 1.5 ms apart (51a6614)** | 6.9 / 21 | 1.9 | 1.28 |
+| PostgreSQL alone | 3.6 / 12 | | |
+
+The median had to be under twice PostgreSQL's, and the CPU had room.
+
+## Against PostgreSQL alone
+
+These ran on 8 cores of their own, with a synchronous standby and a checkpoint every minute, on a disk that others used. The fleet's 96,000 a second came
+from 4 members, since 128 do not fit; the gateway sends the database the same calls either way. The database used 2.3 cores (1.8 with one batch at a time).
+Alone it used 3.3 for 24,000 a second, and 11.9 for 96,000 from 128 members on 32 cores with no standby.
+
+**The sustained rate misses by far.** PostgreSQL alone held the loose limits at 80,000 a second, the highest rate tried. Through gateways 96,000 held, and
+120,000 did not: write p99 was 81 ms. At 240,000 there was still no error, on 6.3 cores, with a write p99 of 225 ms. So the limit is the tail, not the CPU.
+Those steps were 15 s each, a minute after a cold start. The cause was not found. Suspects are the full pages that each claim and commit logs after a
+checkpoint, the claims of keys that are still cold, and the shared disk. `trades` and `logins` were not compared.
+
 ## What went wrong
 
 - A commit that held a key twice, once with a claim, could pass its checks and then be written in part. The contract test caught it before it landed. Such a
