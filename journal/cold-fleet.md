@@ -9,7 +9,7 @@
 | Change | Outcome |
 |---|---|
 | None | No recovery: 560 calls a second. The shard's leader got 0.05 of a core |
-| The lab starts each server in a process session of its own (e0160db) | 279,000 errors, and none after 48 s |
+| The lab starts each server in a process session of its own (ca4e1ee) | 279,000 errors, and none after 48 s |
 | That, with no warm-up in the member | 454,000 errors, so the warm-up stays |
 | That, with an admission window of at least 1,024 | 462,000 errors |
 | A longer warm-up, of 2,500 keys | No gain, though it was tried only before the first change |

@@ -49,7 +49,7 @@ The model in `AdmissionTest` keeps over 90%, so the window is not the cause. A h
 
 | Tried | Outcome |
 |---|---|
-| Refusals without a stack trace or a built message (e0160db) | Kept. The pauses remain |
+| Refusals without a stack trace or a built message (5971a7d) | Kept. The pauses remain |
 | Refusals on a pool of their own, and outside `maxInFlight` (5e6d1ee) | Kept: they had queued ahead of answers, and kept the limit full by themselves |
 | A window that never goes below 1,024 | Worse on a [cold fleet](cold-fleet.md): 462,000 errors against 279,000 |
 
