@@ -56,3 +56,6 @@ taken out alone, just before 5baee5f; 5,000 seeds pass with all in place.
 
 The simulation does not run JRaft. `ReplicaGroupTest` checks on real sockets that a lease is over when the next leader starts,
 and that a late request for a vote is refused.
+
+Three seeds in 55,000 (5031430, 5050834, 5055043) read a stale row from a deposed leader, each after two hand-overs in quick succession. The fault was in the simulated log, not in the servers. It ended the
+old leader's lease only if that leader voted, and one that is still bound by a promise to its own predecessor does not. `RaftCalls` ends the lease when it sends the urging, and the simulated log now does the same.

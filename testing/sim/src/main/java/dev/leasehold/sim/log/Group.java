@@ -136,7 +136,11 @@ public final class Group<T> {
     if (voters.size() <= replicas.size() / 2) {
       return false;
     }
-    voters.forEach(voter -> voter.forfeitLease(term));
+    if (urged) {
+// It has sent the urging, even if a promise to its own predecessor keeps it from voting.
+Objects.requireNonNull(leader).forfeitLease(term);
+}
+voters.forEach(voter -> voter.forfeitLease(term));
     return true;
   }
 
