@@ -47,3 +47,8 @@ suspended owner would run the write on waking. So P9 rests on the same assumptio
 
 Three scenarios made all their calls from one thread, though they stand for many players, and now name threads. The hottest key of a slow fleet settled 86% of its commands from
 one thread for each member, against over 95% from many, since they waited behind that thread's wide transactions.
+
+## An engine that fails
+
+In 55,000 fresh seeds, three broke the order (5010283, 5013927, 5035651). Each had an exception in the engine. Its calls ended as unknown, the new engine knew no lanes, and the thread's next write
+passed one that was still queued at its owner. A new engine now takes over the places of writes that are out, until no owner would start them. Holding all writes for a timeout was simpler, but one call with a long timeout would have stopped the member.

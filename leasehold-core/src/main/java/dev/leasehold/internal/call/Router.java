@@ -10,6 +10,7 @@ import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.SideThread;
+import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.owner.Host;
@@ -83,6 +84,32 @@ public final class Router {
     call.admission = admission;
     if (!admission.offer(call)) {
       setTimer(call);
+    }
+  }
+
+  /**
+   * Takes over from the router of an engine that has failed. Its calls have all ended, but a write
+   * that an owner may yet start still comes before its thread's next one.
+   */
+  public void takeOver(Router failed) {
+    for (WriteCall write : failed.order.writes()) {
+      if (write.hasLostCopy || (write.number != 0 && write.peer != null)) {
+        write.hasLostCopy = true;
+        write.done = true;
+        write.number = 0;
+        order.add(write, writes);
+        leaveOrder(write);
+      }
+    }
+  }
+
+  /** Frees an ended write's place, once no owner would start a copy of it. */
+  void leaveOrder(WriteCall write) {
+    long startByNanos = startByNanos(write);
+    if (write.hasLostCopy && context.now() < startByNanos) {
+      context.timers.set(Timer.of(unused -> order.remove(write)), startByNanos);
+    } else {
+      order.remove(write);
     }
   }
 

@@ -7,7 +7,6 @@ import dev.leasehold.RefusedException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.SideThread;
-import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
@@ -317,12 +316,7 @@ public final class WriteCall extends PendingCall {
   @Override
   void ended() {
     endAttempt();
-    long startByNanos = Router.startByNanos(this);
-    if (hasLostCopy && router.context.now() < startByNanos) {
-      router.context.timers.set(Timer.of(unused -> router.order.remove(this)), startByNanos);
-    } else {
-      router.order.remove(this);
-    }
+    router.leaveOrder(this);
   }
 
   private void endAttempt() {

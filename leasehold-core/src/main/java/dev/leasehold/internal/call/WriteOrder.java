@@ -4,9 +4,11 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +84,21 @@ final class WriteOrder {
       }
     }
     return admission;
+  }
+
+  /**
+   * Returns every write that has a place. It relies on nothing that a failed turn may have broken.
+   */
+  Set<WriteCall> writes() {
+    Set<WriteCall> writes = new LinkedHashSet<>();
+    for (Place last : lanes.values()) {
+      for (Place place = last; place != null; place = place.earlier) {
+        if (place.write != null) {
+          writes.add(place.write);
+        }
+      }
+    }
+    return writes;
   }
 
   /** Returns any write that comes just before this one on one of its keys. */

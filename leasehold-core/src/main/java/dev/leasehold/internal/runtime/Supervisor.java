@@ -73,7 +73,9 @@ final class Supervisor implements Actor {
     if (broken) {
       keys.clear();
       calls.abandon(Long.MAX_VALUE, "An internal error ended the call");
-      engine = newEngine();
+      Engine next = newEngine();
+      next.router.takeOver(engine.router);
+      engine = next;
       if (store != null) {
         engine.context.use(store.get());
       }

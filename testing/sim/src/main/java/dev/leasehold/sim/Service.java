@@ -207,6 +207,10 @@ final class Service implements Observer {
     node.mishaps().arrange(point, world.chance(0.7) ? 1 : world.random().nextInt(2, 6));
   }
 
+  Mishaps engineMishaps() {
+    return engine.mishaps();
+  }
+
   void stopThrowing() {
     engine.mishaps().cancel();
     keeper.mishaps().cancel();

@@ -10,6 +10,7 @@ import dev.leasehold.sim.game.Answer.Outcome;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.Mishaps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +87,25 @@ class OrderScenarioTest extends Stage {
     world.runFor(10 * SECOND);
 
     assertThat(stored()).containsExactly(first, warm, next);
+  }
+
+  @Test
+  void aWriteIsNotPassedAfterItsEngineHasFailed() {
+    int warm = write(b);
+    delay(b, PeerMessage.Forward.class, 500 * MILLISECOND, MILLISECOND);
+    Request slow = purchase();
+    List<Answer> answers = start(b, slow, null);
+    world.runFor(2 * MILLISECOND);
+    b.engineMishaps().arrange(Mishaps.Point.SEND, 1);
+    while (answers.isEmpty()) {
+      cluster.await(b, cluster.request(Kind.GET, Temper.WILLING, 0), null);
+    }
+    assertThat(answers.get(0).outcome()).isEqualTo(Outcome.UNKNOWN);
+
+    int next = write(b);
+    world.runFor(SECOND);
+
+    assertThat(stored()).containsExactly(first, warm, slow.number(), next);
   }
 
   @Test

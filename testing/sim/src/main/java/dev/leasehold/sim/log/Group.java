@@ -137,10 +137,10 @@ public final class Group<T> {
       return false;
     }
     if (urged) {
-// It has sent the urging, even if a promise to its own predecessor keeps it from voting.
-Objects.requireNonNull(leader).forfeitLease(term);
-}
-voters.forEach(voter -> voter.forfeitLease(term));
+      // It has sent the urging, even if a promise to its own predecessor keeps it from voting.
+      Objects.requireNonNull(leader).forfeitLease(term);
+    }
+    voters.forEach(voter -> voter.forfeitLease(term));
     return true;
   }
 
