@@ -118,6 +118,13 @@ class AdmissionTest {
   }
 
   @Test
+  void aShardThatDiesAfterQuickCallsLeavesRoomForOthers() {
+    run(1_000, 1, 0, 100);
+
+    assertThat(longestWaitAtAHundredASecond(8, 0, 1)).isZero();
+  }
+
+  @Test
   void aStoreThatIsOnlyFarAwayHoldsUpNothing() {
     delayNanos = 400 * MILLISECOND;
 
