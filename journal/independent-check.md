@@ -48,6 +48,90 @@ torn transactions, 9 requests applied twice, and swords both doubled and lost. T
 build that let a key change while its function ran on the second thread, and kept the stale result, gave 52 forks and 9
 torn transactions in 30 s. Servers of 0.1.0 on empty folders became ready, and gave 17,249 impossible orders.
 
+## Runs for 0.4.0
+
+All on one 32-core virtual machine with other work beside them, at 2,000 calls a second from four or five members. No run gave a
+wrong answer. The audit now runs on the lab's servers and faults, and changes the cluster's shape meanwhile. Its members and its
+checker are still its own.
+
+| Commit | Run | Seed | Size |
+|---|---|---|---|
+| 090f769 | Audit, 2 shards, 80 s | 771301 | 254,630 answers |
+| be6fa0f | Audit, gateways, 80 s | 771302 | 187,028 answers |
+| 0e53998 | `trades`, JSON, `mixed`, upgraded from 0.3.0 | 771303 | 290,492 operations |
+| 0e53998 | `tidewater`, gateways, one fault at a time | 771304 | 255,974 operations |
+| 4e0a648 | Audit, 2 shards, 90 s | 880411 | 249,778 answers, 12 changes of shape |
+| 4e0a648 | Audit, gateways, 90 s | 880412 | 275,200 answers, 12 changes of shape |
+| 4e0a648 | The upgrade again; it drew `overload` | 880413 | 15,661,212 operations, 10.7 million of them errors |
+| 4e0a648 | `catalogue`, 1 shard, one fault at a time | 880414 | 282,502 operations |
+| 4e0a648 | Simulation | 8,000 from 88041000 | 0 failed, 2 searches given up |
+
+The 24 programs that showed the faults of 0.3.0 each ran once on 4e0a648, and all passed.
+
+### What the audit does not call
+
+A scratch program checked the new promises on the bundled store, with four member processes. They share a mapped page that holds, for
+each counter, the highest value that anyone has seen and the number of tries. Every answer must lie between the two, so no
+record or search is needed. Members, leaders and whole groups were paused, members and leaders were killed, and shards and partitions
+came and went.
+
+| Promise | Check | 090f769, no shard added | 4e0a648 |
+|---|---|---|---|
+| P9, P8 | A thread starts up to 14 writes of all kinds to its JSON key, a third of them with 100 ms to run, while others move the key. Each must replace what the last left, or what an unknown one since may have | 99,841 applied, 91 unknown | 77,513 applied, 112 unknown |
+| Copies | Three counters that every member reads about 400 times a second | 480,992 reads, 94% local | 532,019 reads, 89% local |
+| Cold reads, first writes, leader leases | 3,000 counters that are released all the time | 72,260 reads, 17,029 writes | 67,995 reads, 17,438 writes |
+| Watches | Never go back, and end at the newest | 5,837 states | 6,189 states |
+| Scans | Each key once, and no older than the scan | 306 | 343 |
+| `erase` | A retry is told "applied", and does not run | 1,203 | 1,364 |
+| `outcomeOf` | Agrees with what the caller heard | 4,087 | 4,194 |
+
+Two more runs, on 0e53998, ended in timeouts because the program killed the servers of a shard that it had not removed. They showed
+no wrong answer until then. The program was never shown a broken build, so nothing proves that its checks can fail.
+
+### Availability
+
+The longest waits, from the single faults above and the scratch program.
+
+| Fault | Read | Write |
+|---|---|---|
+| A member closes | 165 ms | 218 ms |
+| An owner is killed | 158 ms | All keys writable after 2.7 to 3.2 s |
+| An owner is cut off | 331 ms | 3.2 to 3.3 s |
+| An owner is paused | 205 and 629 ms | 3.3 and 3.5 s |
+| A leader is killed or paused | 801 ms | 840 ms |
+| A gateway is killed, paused or cut off | 121 ms | 121 ms |
+| Shards and partitions are doubled and halved | 159 ms | 210 ms |
+| The coordinator is paused for 5 s | 208 ms | An unowned key waits it out |
+
+So the table in the promises holds, but the goals of 250 ms and 3.3 s were missed for a paused or cut-off owner on this busy machine.
+In the upgrade that drew `overload`, the longest read took 4.2 s and the longest write 6.0 s from when they fell due.
+
+While the coordinator was paused, a write to a copied key that had been moving waited 2.5 and 3.0 s, in two outages of two. With those keys
+left in place it took 140 ms at most, in two. The likely cause is that a reader of a copy has an old hint, and after two redirects
+believes only the directory. That was not confirmed.
+
+### What the review found
+
+- **P8 had three holes**, found by writing about 70 odd values. The fields of a subclass of `ArrayList` or `HashMap`, a sorted
+  collection's comparator, and the state of a `Random`, a `Pattern`'s flags or a summary of statistics were acknowledged and lost.
+  They are refused since 0e53998. Still lost: such a subclass or comparator in a field declared as a plain `List`, `Set` or `Map`; that two
+  fields hold one object; the defaults of a `Properties`; and the state of other JDK classes that have no `equals`, such as a future.
+- **`AdmissionTest` had dropped cases of `PacerTest`, and two failed when they were put back.** At 100 calls a second, a dead shard held new
+  calls for 1.1 s, and a store 400 ms away held them for 270 ms. Fixed in 0c98ab2. That fix knew a timeout by its deadline, but the
+  router ends a call just before it, so it worked only in the test; f7b5ccd mends that. The old bound of 250 ms on an answered call
+  under overload is given up on purpose: such a call now waits up to 2.5 s in line. The cases of a starved process went with that mechanism.
+- **The other changed tests are as strict as before.** `MovesTest` has a tighter bound, though its reads are no longer recorded.
+  `HotKeyTest` and `CrowdTest` name threads because P9 orders one thread's writes. `InspectCommandsTest` waits for a key that is now taken
+  behind the read. `UnknownFieldsTest`, `OutcomesTest` and Spring's test of a procedure bean ask for the same or more.
+- **The simulation's three mended false alarms are sound.** The wider search drops an objection only when it finds an order. Rounds stall
+  as before once members have joined. A leader that urges a successor gives up its lease, as `RaftCalls` does, and no earlier.
+- Reading found no wrong answer in the key states, stand-ins, shared loans, write order, copies, leader leases, moves of ranges, gateways
+  or PostgreSQL's batches. It also missed a real one: the simulation then showed that a replaced engine forgot the order of writes.
+
+Not checked: the scratch program on PostgreSQL; dropped packets; TLS; wrong clocks; groups of five; large fleets; recalls; the 250 ms that a
+dead reader may cost, apart from its death as an owner; the 3.3 s for an owner cut off only from the coordinator, whose program first
+looks after 5 s; export and import; Protocol Buffers; and `Pipeline` against JRaft's source.
+
 ## Runs for 0.3.0
 
 Until 777f097 every write of the audit changed nearly all of its value's bytes, so it would have passed almost without a
