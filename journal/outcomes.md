@@ -97,3 +97,13 @@ Seed 15084689 of 0.3.0 had two unanswered deletes that together explained a tran
 alone did. It now tries one that helps any part of a step, and checks an objection with a search that tries them all.
 In seed 15002508 a simulated stall of the log, of up to 2 s, fell within the 5 s allowed for a start with no fault. Stalls now begin
 once the members have joined, and the limit is the same. Both seeds pass on 9ee0334 with these changes.
+
+## An answered request that had "not run"
+
+In seeds 5014608, 5024114 and 5028933 of 8716e8d, `outcomeOf` said `NOT_SO_FAR` of a request that had been answered. The checker was
+right and so was the search: a shard's old leader had answered it under its lease, after the new leader had committed the request.
+Each seed had two elections within half a second. The first winner urged the second, but its promise to its own predecessor kept it
+from voting, and the simulated group took the lease only from voters.
+
+A real leader gives the lease up as it sends the urging, in `RaftCalls`, so the fault was in the model. The simulated group now does the
+same, and no check has changed. `GroupTest` holds fifty elections 200 ms apart, and requires that no lease outlives any of them.
