@@ -72,12 +72,12 @@ public final class LeaderLease {
   }
 
   /**
-   * Either clock can end the lease, since the monotonic one stands still in a suspended machine.
+   * Either clock can end the lease, since the monotonic one stands still in a suspended machine. A wall clock that is set back could hide that, so it ends the lease too.
    */
   public boolean holds(long term) {
     Sent since = start;
     return since.term == term
         && clock.nanos() - since.nanos < NANOS
-        && clock.wallMillis() - since.wallMillis < NANOS / Timing.MILLISECOND_NANOS;
+        && Math.abs(clock.wallMillis() - since.wallMillis) < NANOS / Timing.MILLISECOND_NANOS;
   }
 }
