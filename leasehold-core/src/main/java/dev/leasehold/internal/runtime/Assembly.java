@@ -127,14 +127,19 @@ public final class Assembly {
   public CompletableFuture<Void> close() {
     if (calls.shut()) {
       watches.close();
-      env.execute(() -> supervisor.close(() -> keeper.leave(this::left)));
+      // Made here, so that the engine cannot run out of memory before it knows of the close.
+Runnable leave = () -> keeper.leave(this::left);
+env.execute(() -> supervisor.close(leave));
     }
     return closed;
   }
 
   private void left() {
-    calls.abandon(Long.MAX_VALUE, "The member closed during the call");
-    closed.complete(null);
+    try {
+calls.abandon(Long.MAX_VALUE, "The member closed during the call");
+} finally {
+closed.complete(null);
+}
   }
 
   /** Stops answering at once, as a crash would. */
