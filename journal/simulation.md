@@ -127,3 +127,16 @@ Seeds 1 to 100,000 passed just before c1a4d5f, in 167 s on 10 threads of a busy 
 
 Not simulated: Raft, RocksDB, PostgreSQL, sockets, the blocking API, a rebuilt coordinator, backups, and load high enough to
 fill the servers' queues.
+
+## 155,000 fresh seeds after the engine's rebuild
+
+Runs of 4,000 to 6,000 seeds had passed all along. Seeds 5000001 to 5155043 then showed 15 failures of seven kinds, so each kind comes about once in 70,000 seeds.
+
+| Seeds | Cause |
+|---|---|
+| Six stale answers | The simulated log: see [the leader lease](leader-lease.md) |
+| 5061470 | A wall clock set back during a suspension: the same entry |
+| Three writes out of order | [An engine that fails](write-order.md#an-engine-that-fails) |
+| 5094445, 5131183 | `close` never ended, after an allocation failed at its first step or its last |
+| 5098167 | The test. An owner of 0.3.0 answers "unknown" to the retry of an update whose large result was not kept. The test allowed for that only with bulky values, and a small one had grown. It now finishes the upgrade, and demands that the retry settles then |
+| 5038828, 5072440 | A transfer timed out with no fault |

@@ -59,7 +59,7 @@ final class Service implements Observer {
     this.world = cluster.world;
     this.machine = machine;
     machine.stallInClock(0, 0);
-    machine.install(world.chance(cluster.mix.oldReleases()) ? Level.V0_3 : Level.CURRENT);
+    machine.install(world.chance(cluster.oldReleases) ? Level.V0_3 : Level.CURRENT);
     boolean small = world.chance(cluster.mix.smallMembers());
     world.trace(
         () ->
