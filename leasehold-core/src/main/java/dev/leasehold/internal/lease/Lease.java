@@ -6,9 +6,9 @@ import dev.leasehold.internal.protocol.Timing;
 /** One member's lease, as that member counts it. Any thread may check it. */
 public final class Lease {
   /** A wall clock that has been set back this far from the lease's end could hide a suspension. */
-private static final long SET_BACK_MILLIS = 2 * Timing.LEASE_NANOS / Timing.MILLISECOND_NANOS;
+  private static final long SET_BACK_MILLIS = 2 * Timing.LEASE_NANOS / Timing.MILLISECOND_NANOS;
 
-private final Member member;
+  private final Member member;
   private volatile long untilNanos;
   private volatile long untilWallMillis;
   private volatile boolean ended;
@@ -26,7 +26,7 @@ private final Member member;
    */
   public boolean holds(long nanos, long wallMillis) {
     long leftMillis = untilWallMillis - wallMillis;
-return nanos < untilNanos && leftMillis > 0 && leftMillis < SET_BACK_MILLIS && !ended;
+    return nanos < untilNanos && leftMillis > 0 && leftMillis < SET_BACK_MILLIS && !ended;
   }
 
   /** Returns for how much longer it holds by both clocks, or 0. */

@@ -128,18 +128,18 @@ public final class Assembly {
     if (calls.shut()) {
       watches.close();
       // Made here, so that the engine cannot run out of memory before it knows of the close.
-Runnable leave = () -> keeper.leave(this::left);
-env.execute(() -> supervisor.close(leave));
+      Runnable leave = () -> keeper.leave(this::left);
+      env.execute(() -> supervisor.close(leave));
     }
     return closed;
   }
 
   private void left() {
     try {
-calls.abandon(Long.MAX_VALUE, "The member closed during the call");
-} finally {
-closed.complete(null);
-}
+      calls.abandon(Long.MAX_VALUE, "The member closed during the call");
+    } finally {
+      closed.complete(null);
+    }
   }
 
   /** Stops answering at once, as a crash would. */

@@ -197,7 +197,14 @@ class ReadsBackTest {
   @Test
   void theHiddenStateOfAJdkClassIsNotLost() {
     assertRefused(Loot.class, new Loot(new Random(1)), ".dice");
-    assertRefused(Damage.class, new Damage(new LongSummaryStatistics(1, 3, 3, 3)), ".dealt");
+    // Jackson 2.16 cannot read this class at all, so there the refusal names it and not the field.
+    assertThatThrownBy(
+            () ->
+                Value.encode(
+                    Codecs.json(Damage.class), new Damage(new LongSummaryStatistics(1, 3, 3, 3))))
+        .isInstanceOf(CodecException.class)
+        .hasMessageFindingMatch(
+            "[.]dealt|Invalid type definition for type .java.util.LongSummaryStatistics");
     assertRefused(
         Filter.class, new Filter(Pattern.compile("a+", Pattern.CASE_INSENSITIVE)), ".banned");
     assertThat(copy(Codecs.json(Filter.class), new Filter(Pattern.compile("a+"))).banned())

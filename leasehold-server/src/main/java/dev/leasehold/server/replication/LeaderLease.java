@@ -72,7 +72,8 @@ public final class LeaderLease {
   }
 
   /**
-   * Either clock can end the lease, since the monotonic one stands still in a suspended machine. A wall clock that is set back could hide that, so it ends the lease too.
+   * Either clock can end the lease, since the monotonic one stands still in a suspended machine. A
+   * wall clock that is set back could hide that, so it ends the lease too.
    */
   public boolean holds(long term) {
     Sent since = start;

@@ -50,14 +50,14 @@ class LeaderLeaseTest implements Clock {
   }
 
   @Test
-void soDoesAWallClockThatIsSetBack() {
-lease.accepted(B, lease.sending(TERM));
-wallMillis -= 1000;
-assertThat(lease.holds(TERM)).isFalse();
-}
+  void soDoesAWallClockThatIsSetBack() {
+    lease.accepted(B, lease.sending(TERM));
+    wallMillis -= 1000;
+    assertThat(lease.holds(TERM)).isFalse();
+  }
 
-@Test
-void ofFiveTheOlderOfTwoFollowersCounts() {
+  @Test
+  void ofFiveTheOlderOfTwoFollowersCounts() {
     followers = List.of(B, C, D, E);
     lease.accepted(B, lease.sending(TERM));
     assertThat(lease.holds(TERM)).isFalse();

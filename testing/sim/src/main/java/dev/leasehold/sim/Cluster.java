@@ -39,8 +39,8 @@ final class Cluster implements AutoCloseable {
   final World world;
   final Mix mix;
 
-/** The chance that a member starts on release 0.3.0. */
-double oldReleases;
+  /** The chance that a member starts on release 0.3.0. */
+  double oldReleases;
 
   final Network network;
   final Servers servers;
@@ -60,7 +60,7 @@ double oldReleases;
   Cluster(World world, Mix mix) {
     this.world = world;
     this.mix = mix;
- oldReleases = mix.oldReleases();
+    oldReleases = mix.oldReleases();
     requests = mix.bulky() ? Trails.FIRST_BULKY_REQUEST : 0;
     readsBeforeCopies =
         !mix.calls().isEmpty() && world.chance(0.5)
@@ -90,16 +90,19 @@ double oldReleases;
   }
 
   /** Restarts every member on the current release. */
-void finishUpgrade() {
-oldReleases = 0;
-for (Service service : List.copyOf(services)) {
-service.crash();
-replace(service, false);
-}
-world.require(world.runUntil(() -> services.stream().allMatch(Service::steady), 30 * World.SECOND), "recovery", () -> "an upgraded member is not back");
-}
+  void finishUpgrade() {
+    oldReleases = 0;
+    for (Service service : List.copyOf(services)) {
+      service.crash();
+      replace(service, false);
+    }
+    world.require(
+        world.runUntil(() -> services.stream().allMatch(Service::steady), 30 * World.SECOND),
+        "recovery",
+        () -> "an upgraded member is not back");
+  }
 
-/** Returns the processes that believe that they own a key, rightly or not, the latest last. */
+  /** Returns the processes that believe that they own a key, rightly or not, the latest last. */
   List<Service> serversOf(int key) {
     return servers.ownership.serversOf(Request.key(key)).stream()
         .flatMap(member -> services.stream().filter(each -> each.up() && each.member() == member))

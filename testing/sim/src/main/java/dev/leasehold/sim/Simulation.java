@@ -211,12 +211,15 @@ public final class Simulation {
               .await(world.pick(cluster.services), write.getKey(), write.getValue())
               .settled()
           && remembered) {
-        if (world.now() >= deadlineNanos && cluster.oldReleases > 0 && write.getKey().kind() == Kind.LAMBDA) {
-// Any value can outgrow what an update's receipt keeps. Once upgraded, the retry must settle.
-cluster.finishUpgrade();
-deadlineNanos = world.now() + RECOVERY_NANOS;
-}
-world.require(world.now() < deadlineNanos, "receipts", () -> "no retry settles " + write);
+        if (world.now() >= deadlineNanos
+            && cluster.oldReleases > 0
+            && write.getKey().kind() == Kind.LAMBDA) {
+          // Any value can outgrow what an update's receipt keeps. Once upgraded, the retry must
+          // settle.
+          cluster.finishUpgrade();
+          deadlineNanos = world.now() + RECOVERY_NANOS;
+        }
+        world.require(world.now() < deadlineNanos, "receipts", () -> "no retry settles " + write);
         world.runFor(100 * MILLISECOND);
       }
     }
