@@ -107,3 +107,10 @@ from voting, and the simulated group took the lease only from voters.
 
 A real leader gives the lease up as it sends the urging, in `RaftCalls`, so the fault was in the model. The simulated group now does the
 same, and no check has changed. `GroupTest` holds fifty elections 200 ms apart, and requires that no lease outlives any of them.
+
+## Transfers that timed out beside members of 0.3.0
+
+In seed 5038828 a transfer timed out with no fault. A transaction first asks for all of its keys at once, on the terms that none
+makes it wait. A member of 0.3.0 has no such request and got the one that waits, so transactions held keys out of order, and each
+cycle took a timeout of 200 ms to end. Such a request is now refused unsent, and the transaction borrows in order.
+A peer that has not been heard for a second is still asked, since its release is not known without a connection.

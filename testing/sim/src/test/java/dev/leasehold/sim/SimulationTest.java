@@ -18,6 +18,11 @@ class SimulationTest {
   }
 
   @Test
+  void crossingTransfersDoNotTimeOutOnLoansFromAnOldRelease() {
+    assertThat(Simulation.run(5038828, null).failure()).isNull();
+  }
+
+  @Test
   void aSeedReplaysExactlyWhetherItIsTracedOrNot() {
     for (long seed = 1; seed <= 20; seed++) {
       List<String> first = new ArrayList<>();
