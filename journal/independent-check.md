@@ -65,8 +65,12 @@ checker are still its own.
 | 4e0a648 | The upgrade again; it drew `overload` | 880413 | 15,661,212 operations, 10.7 million of them errors |
 | 4e0a648 | `catalogue`, 1 shard, one fault at a time | 880414 | 282,502 operations |
 | 4e0a648 | Simulation | 8,000 from 88041000 | 0 failed, 2 searches given up |
+| c2faf1c | Audit, 2 shards, 80 s | 990511 | 203,155 answers |
+| c2faf1c | Audit, gateways, 80 s | 990512 | 199,052 answers |
+| c2faf1c | The upgrade again | 990513 | 7,571,639 operations |
+| c2faf1c | Simulation, `--fault THROW` | 4,000 from 99051000 | 0 failed |
 
-The 24 programs that showed the faults of 0.3.0 each ran once on 4e0a648, and all passed.
+The 24 programs that showed the faults of 0.3.0 each ran once on 4e0a648 and once on c2faf1c, and all passed.
 
 ### What the audit does not call
 
