@@ -39,3 +39,44 @@ sustained rate needs, so they are upper estimates.
 - Short steps are noisy: 595,000/s gave 2.6 / 17.7 ms just after 707,000/s gave 2.0 / 10.2.
 - The first step after the warm-up was the worst for every backend, even after 60 s: 10.7 / 45 ms at 500,000/s, and
   2.0 / 9.9 at once afterwards. The cause was [deoptimization](peers.md#a-sweeps-first-step), as far as the logs show.
+
+## As shipped: 0.3.0, the peer and the floor
+
+Everything above, and [the figures of 0.3.0](figures-0.3.0.md), used what is now `--tuned`. These are the same lab's defaults (b0612aa, with `--build` for 0.3.0),
+on a quiet 32-core machine, one run each. The commands are in [performance](../docs/performance.md).
+
+| Fleet shape | Errors from cold | Last error | Loose limits from | Then: cores | Read p50 / p99 | Write p50 / p99 |
+|---|---|---|---|---|---|---|
+| Floor | 0 | | 11 s | 7.7 | 0.12 / 0.46 | 1.6 / 3.3 |
+| PostgreSQL | 6,867 | 5 s | 28 s | 24.6 | 0.81 / 4.9 | 2.0 / 6.8 |
+| 0.3.0, still compiling after 170 s | 11.7 million | 156 s | never | 25.6 | 0.18 / 69 | 8.0 / 252 |
+| 8f4b7f5, the new engine before any tuning | 14.3 million in 150 s | never stopped | never | 31.3 | failed | failed |
+| 8716e8d, two hours later | 764,125 | 40 s | 64 s | 16.3 | 0.16 / 1.2 | 2.2 / 4.7 |
+
+The last row is not the product's gain alone. Between them the lab began to start servers [in sessions of their own](cold-fleet.md), as PostgreSQL does for itself,
+and to [limit the inlining](compilation.md) of its own load, for every backend. 0.3.0 was not run again after those.
+
+With 16 members, in steps of 20 s, 0.3.0 gave p99s of 6.2 / 9.4 at 100,000 a second, 7.1 / 11 at 300,000 and 8.0 / 19 at 700,000. PostgreSQL gave 1.3 / 2.9 at 150,000,
+2.02 / 4.5 at 250,000 and 2.6 / 152 at 350,000. I had expected cold keys to matter only in the warm-up. But first touches go on for minutes, and at 5 to 9 ms
+each they kept 0.3.0 from the tight limits at every rate tried.
+
+## 0.4.0 against its targets
+
+The manual's figures are of 8716e8d, and those of `logins`, `roaming`, `trades`, `unsticky` and `catalogue` of 3e2b75c less a few commits. Ratios are to PostgreSQL alone.
+
+| | Target | Measured |
+|---|---|---|
+| Fleet shape: cores; median write | 0.55; 1.2 | **0.64**; 1.02 |
+| From cold: failures in 15 s; loose limits from | 1%; 45 s | **49%; 64 s** |
+| `tidewater`: tight; loose | 3; 5 | **Not shown; missed.** No rate between 200,000 and 900,000 was tried, and 0.3.0's 700,000 is in that gap |
+| First read; first write against a warm one | 1.5; 2 | 0.95; **2.6** |
+| `logins`, `roaming`, `trades`, `unsticky`, `catalogue` | 3 each | **Not shown, 2, at most 1.3,** over 3, 3 |
+| Read p99 at the peer's rates | 1 | **0.95 to 4.2** |
+| `hotbank`; `twobanks` | 100,000; 20,000 | **50,000**; 100,000 |
+| 400 members: p99s; writable after; longest read in the fault | 10 / 25 ms; 3.3 s; 250 ms | **12 / 35**; 3.1 s; **693** |
+
+The fleet's members use 13.3 cores against the floor's 6.6, so that is where the CPU is missed. The cold start is the compilers' time. The other misses were not profiled.
+An earlier run of 400 members, on 6 shards and with a shorter warm-up, had p99s of 70 / 245 ms and 201 errors.
+
+**Shards.** In the fleet shape one shard and one partition saved 1.1 cores and halved the cold start's errors, and cost a write 0.35 ms. The lab keeps two on 32 cores,
+since the shards' threads took 3.0 cores at 1,400,000 a second. Four were not tried.

@@ -23,7 +23,7 @@ machines' host was crowded, so the latencies are high throughout and only the co
 | | always | 42,492 | 211 ms | failed | 9% | 16,057 |
 
 On `roaming`, the adaptive policy gets as many local reads as always moving, with a twentieth of the moves. The hottest
-key did not move in any adaptive run. These are fixed rates; [the sustained ones](../docs/moves.md#the-policies-compared) were searched for later.
+key did not move in any adaptive run. These are fixed rates; [the sustained ones](figures-0.3.0.md#the-policies-compared) were searched for later.
 
 ## The rules
 

@@ -69,3 +69,15 @@ Checking a sample of keys across hosts would leave most operations unchecked, an
 alone cannot explain the writes of other hosts. So the records are brought to one host and checked
 whole; only the figures need to leave it. The hosts meet through the cluster under test, by writing
 their arrival times to keys past the run's own, so the lab has no channel between hosts.
+
+## Clocks
+
+The allowance for several hosts' clocks used to be an argument, and was 15 to 35 ms. Each host now asks the first for its time 200 times over UDP, before the load and after.
+An answer is made between its question's sending and its own arrival, so the offset has sure bounds. The checker corrects by their middle and allows only their width.
+On 25 machines with a round trip of about 3 ms that came to 5 to 7 ms, most of it probably drift: one host moved by 1 ms in a minute.
+
+## One harness for the lab and the audit
+
+The audit now runs on the lab's processes, servers and faults, and so meets resharding and upgrades. Its members and checker stay in a module that cannot see the lab's.
+Each still has its own driver of members, behind `Members`, because the two speak different protocols and that difference is the independence.
+The first merged run showed that the audit did not know two new outcomes. It now demands that an update which was "already applied" shows in the key's history.
