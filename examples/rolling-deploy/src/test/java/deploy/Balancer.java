@@ -87,7 +87,9 @@ final class Balancer {
             .build();
     try {
       HttpResponse<String> response = http.send(built, BodyHandlers.ofString());
-      return new Answer(response.statusCode(), response.body());
+      // A stopping Tomcat can send its own error page. The game's answers are never HTML.
+      boolean cutShort = response.statusCode() == 400 && response.body().startsWith("<!doctype");
+      return new Answer(cutShort ? NO_CONNECTION : response.statusCode(), response.body());
     } catch (IOException e) {
       return new Answer(NO_CONNECTION, e.toString());
     }
