@@ -182,7 +182,8 @@ public final class Router {
       return;
     }
     Peer peer = context.isSelf(to.address()) ? null : peers.at(to.address());
-    long after = 0;
+    int budgetMillis = (int) ((startByNanos - nowNanos) / Timing.MILLISECOND_NANOS);
+long after = 0;
     long startByMillis = PeerMessage.Forward.ANY_TIME;
     if (call instanceof WriteCall write) {
       after = order.after(write, to, peer == null || peer.keepsOrder(to.id()));
@@ -190,7 +191,8 @@ public final class Router {
         setTimer(call);
         return;
       }
-      startByMillis = peer == null ? startByMillis : peer.clockBy(to.id(), startByNanos);
+      // This thread too may stall before it takes the call, and a budget would then start anew.
+startByMillis = peer == null ? context.steadyClock.millis(nowNanos) + budgetMillis : peer.clockBy(to.id(), startByNanos);
     }
     Ask ask = call.ask(to);
     if (ask == Ask.Plain.TRY_BORROW && peer != null && isOfOldRelease(peer)) {
@@ -219,8 +221,7 @@ public final class Router {
             confirmed,
             peer != null && host.wantsKey(ask, nowNanos),
             host.mover.reportedLoad(nowNanos),
-            (int) ((startByNanos - nowNanos) / Timing.MILLISECOND_NANOS),
-            ask,
+            budgetMillis, ask,
             after,
             startByMillis,
             call instanceof WriteCall write && write.isRetry(to)));
