@@ -35,6 +35,7 @@ final class Balancer {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Instance> instances = new CopyOnWriteArrayList<>();
+  private final List<Instance> stopping = new CopyOnWriteArrayList<>();
   private final Map<Integer, Integer> statuses = new ConcurrentSkipListMap<>();
   private final LongAccumulator slowestNanos = new LongAccumulator(Math::max, 0);
 
@@ -45,6 +46,11 @@ final class Balancer {
         .failFast(instance.name() + " stopped; see its log", () -> !instance.process().isAlive())
         .until(() -> send(instance, probe).status() == 200);
     instances.add(instance);
+  }
+
+  /** Notes that an instance is about to get SIGTERM. It is sent requests all the same. */
+  void expectStop(Instance instance) {
+    stopping.add(instance);
   }
 
   void remove(Instance instance) {
@@ -88,7 +94,10 @@ final class Balancer {
     try {
       HttpResponse<String> response = http.send(built, BodyHandlers.ofString());
       // A stopping Tomcat can send its own error page. The game's answers are never HTML.
-      boolean cutShort = response.statusCode() == 400 && response.body().startsWith("<!doctype");
+      boolean cutShort =
+          stopping.contains(instance)
+              && response.statusCode() == 400
+              && response.body().startsWith("<!doctype");
       return new Answer(cutShort ? NO_CONNECTION : response.statusCode(), response.body());
     } catch (IOException e) {
       return new Answer(NO_CONNECTION, e.toString());

@@ -107,6 +107,7 @@ class RollingDeployTest {
   private Instance replace(Machine machine, Instance leaving, Instance arriving) throws Exception {
     balancer.addOnceReady(arriving);
     players.awardsAreLive = true;
+    balancer.expectStop(leaving);
     leaving.process().destroy();
     leaving.process().waitFor();
     balancer.remove(leaving);

@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.copy.CopyMessages;
 import dev.leasehold.internal.lease.CoordinatorMessages;
@@ -89,12 +90,11 @@ final class Cluster implements AutoCloseable {
     return services.get(index);
   }
 
-  /** Restarts every member on the current release. */
+  /** Restarts the members of release 0.3.0 on the current one. */
   void finishUpgrade() {
     oldReleases = 0;
     for (Service service : List.copyOf(services)) {
-      service.crash();
-      replace(service, false);
+      if (service.machine().level() != Level.CURRENT) { service.crash(); replace(service, false); }
     }
     world.require(
         world.runUntil(() -> services.stream().allMatch(Service::steady), 30 * World.SECOND),
