@@ -139,4 +139,13 @@ Runs of 4,000 to 6,000 seeds had passed all along. Seeds 5000001 to 5155043 then
 | Three writes out of order | [An engine that fails](write-order.md#an-engine-that-fails) |
 | 5094445, 5131183 | `close` never ended, after an allocation failed at its first step or its last |
 | 5098167 | The test. An owner of 0.3.0 answers "unknown" to the retry of an update whose large result was not kept. The test allowed for that only with bulky values, and a small one had grown. It now finishes the upgrade, and demands that the retry settles then |
-| 5038828, 5072440 | A transfer timed out with no fault |
+| 5038828 | Transfers deadlocked through a lender of 0.3.0, and timed out (20a10f7) |
+| 5072440 | **Open.** A burst of transfers on two keys, whose owner's build lacks the procedure, timed out with no fault. The likely cause is that such loans share no commits |
+
+Seeds 6000001 to 6100000, after all of those fixes but 20a10f7, showed three more.
+
+| Seed | Cause |
+|---|---|
+| 6083597 | A transfer took effect after its thread's next write. The engine stalled for 4 s between sending the call to itself and taking it, so its budget began anew. A call to the member itself now carries a time too |
+| 6074161 | **Open.** A transfer timed out with no fault; not traced |
+| 6093061 | **Open.** An update's retry was "too old" in a fleet with members of 0.3.0. It looks like 5098167, at a check that does not allow for it |

@@ -183,7 +183,7 @@ public final class Router {
     }
     Peer peer = context.isSelf(to.address()) ? null : peers.at(to.address());
     int budgetMillis = (int) ((startByNanos - nowNanos) / Timing.MILLISECOND_NANOS);
-long after = 0;
+    long after = 0;
     long startByMillis = PeerMessage.Forward.ANY_TIME;
     if (call instanceof WriteCall write) {
       after = order.after(write, to, peer == null || peer.keepsOrder(to.id()));
@@ -192,7 +192,10 @@ long after = 0;
         return;
       }
       // This thread too may stall before it takes the call, and a budget would then start anew.
-startByMillis = peer == null ? context.steadyClock.millis(nowNanos) + budgetMillis : peer.clockBy(to.id(), startByNanos);
+      startByMillis =
+          peer == null
+              ? context.steadyClock.millis(nowNanos) + budgetMillis
+              : peer.clockBy(to.id(), startByNanos);
     }
     Ask ask = call.ask(to);
     if (ask == Ask.Plain.TRY_BORROW && peer != null && isOfOldRelease(peer)) {
@@ -221,7 +224,8 @@ startByMillis = peer == null ? context.steadyClock.millis(nowNanos) + budgetMill
             confirmed,
             peer != null && host.wantsKey(ask, nowNanos),
             host.mover.reportedLoad(nowNanos),
-            budgetMillis, ask,
+            budgetMillis,
+            ask,
             after,
             startByMillis,
             call instanceof WriteCall write && write.isRetry(to)));

@@ -1,6 +1,5 @@
 package dev.leasehold.sim;
 
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.copy.CopyMessages;
 import dev.leasehold.internal.lease.CoordinatorMessages;
@@ -8,6 +7,7 @@ import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.peer.AlarmMessages;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.ShardRole;
 import dev.leasehold.sim.check.History;
@@ -94,7 +94,10 @@ final class Cluster implements AutoCloseable {
   void finishUpgrade() {
     oldReleases = 0;
     for (Service service : List.copyOf(services)) {
-      if (service.machine().level() != Level.CURRENT) { service.crash(); replace(service, false); }
+      if (service.machine().level() != Level.CURRENT) {
+        service.crash();
+        replace(service, false);
+      }
     }
     world.require(
         world.runUntil(() -> services.stream().allMatch(Service::steady), 30 * World.SECOND),
