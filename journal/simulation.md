@@ -149,3 +149,5 @@ Seeds 6000001 to 6100000, after all of those fixes but 20a10f7, showed three mor
 | 6083597 | A transfer took effect after its thread's next write. The engine stalled for 4 s between sending the call to itself and taking it, so its budget began anew. A call to the member itself now carries a time too |
 | 6074161 | **Open.** A transfer timed out with no fault; not traced |
 | 6093061 | **Open.** An update's retry was "too old" in a fleet with members of 0.3.0. It looks like 5098167, at a check that does not allow for it |
+
+With 6083597 mended, seeds 7000001 to 7100000 pass. The open seeds above are no less open for that.
