@@ -122,4 +122,27 @@ class StoredJsonTest {
           .isEqualTo(trees.readTree(lines.get(i)));
     }
   }
+
+  static class Purse {
+    private long gold;
+    private String owner;
+
+    public long getGold() {
+      return gold;
+    }
+
+    public String getOwner() {
+      return owner;
+    }
+  }
+
+  @Test
+  void aPrivateFieldWithOnlyAGetterIsReadAndWritten() {
+    Codec<Purse> codec = Codecs.json(Purse.class);
+    Purse purse = codec.decode("{\"gold\":500,\"owner\":\"ada\"}".getBytes(UTF_8));
+    assertThat(purse.getGold()).isEqualTo(500);
+    purse.gold++;
+    assertThat(new String(Value.encode(codec, purse).bytes(), UTF_8))
+        .isEqualTo("{\"gold\":501,\"owner\":\"ada\"}");
+  }
 }

@@ -19,12 +19,20 @@ import java.util.Set;
 final class DerivedGetters extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
 
+  /**
+   * Whether decoding can set a property. Jackson's {@code couldDeserialize()} says no to a private
+   * field with only a getter, although Jackson does set that field.
+   */
+  static boolean isFilled(BeanPropertyDefinition property) {
+    return property.hasConstructorParameter() || property.hasField() || property.hasSetter();
+  }
+
   @Override
   public List<BeanPropertyDefinition> updateProperties(
       DeserializationConfig config, BeanDescription bean, List<BeanPropertyDefinition> properties) {
     Set<String> filled = new HashSet<>();
     for (BeanPropertyDefinition property : properties) {
-      if (property.couldDeserialize()) {
+      if (isFilled(property)) {
         filled.add(property.getInternalName());
       }
     }
@@ -34,14 +42,14 @@ final class DerivedGetters extends BeanDeserializerModifier {
         return properties;
       }
     }
-    return new ArrayList<>(properties.stream().filter(p -> p.couldDeserialize()).toList());
+    return new ArrayList<>(properties.stream().filter(DerivedGetters::isFilled).toList());
   }
 
   @Override
   public BeanDeserializerBuilder updateBuilder(
       DeserializationConfig config, BeanDescription bean, BeanDeserializerBuilder builder) {
     for (BeanPropertyDefinition property : bean.findProperties()) {
-      if (!property.couldDeserialize() && !builder.hasProperty(property.getFullName())) {
+      if (!isFilled(property) && !builder.hasProperty(property.getFullName())) {
         builder.addIgnorable(property.getName());
       }
     }

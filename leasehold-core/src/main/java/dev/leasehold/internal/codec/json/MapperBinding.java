@@ -92,7 +92,7 @@ final class MapperBinding implements Binding {
     Set<String> ignored = new HashSet<>(listed == null ? Set.of() : listed.getIgnored());
     List<Members.Property> readable = new ArrayList<>();
     for (BeanPropertyDefinition property : bean.findProperties()) {
-      if (property.couldDeserialize() && !ignored.contains(property.getName())) {
+      if (DerivedGetters.isFilled(property) && !ignored.contains(property.getName())) {
         readable.add(describe(config, property));
       }
     }
