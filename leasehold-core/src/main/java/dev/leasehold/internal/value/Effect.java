@@ -23,11 +23,11 @@ public record Effect(
   public static Effect of(Logic logic, List<? extends Codec<?>> codecs, List<Value> values) {
     UserCode.setRunning(true);
     try {
-      Sheet sheet = new Sheet(codecs, values);
-      Value result = logic.run(sheet);
+      ScratchCells cells = new ScratchCells(codecs, values);
+      Value result = logic.run(cells);
       List<Value> after = new ArrayList<>(values.size());
       for (int i = 0; i < values.size(); i++) {
-        after.add(sheet.value(i));
+        after.add(cells.value(i));
       }
       return new Effect(Receipt.Outcome.APPLIED, after, result, null);
     } catch (RefusedException e) {

@@ -6,7 +6,7 @@ import dev.leasehold.Procedure;
 @FunctionalInterface
 public interface Logic {
   /** Reads and changes the keys, and returns the encoded result. */
-  Value run(Sheet cells);
+  Value run(ScratchCells cells);
 
   /** Returns the logic of one call of a procedure. */
   static <A, R> Logic of(Procedure<A, R> procedure, Value argument) {

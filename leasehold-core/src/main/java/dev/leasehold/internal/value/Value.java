@@ -105,7 +105,7 @@ public final class Value {
     }
   }
 
-  private static @Nullable String difference(Codec<?> codec, Object value, @Nullable Object read) {
+  static @Nullable String difference(Codec<?> codec, Object value, @Nullable Object read) {
     return Comparison.difference(
         value,
         read,

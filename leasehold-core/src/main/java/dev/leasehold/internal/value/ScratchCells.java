@@ -14,10 +14,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The scratch copy of some keys that user code works on, so that a throw changes nothing. */
-public final class Sheet implements Cells {
+public final class ScratchCells implements Cells {
   private final Scratch<?>[] cells;
 
-  Sheet(List<? extends Codec<?>> codecs, List<Value> values) {
+  ScratchCells(List<? extends Codec<?>> codecs, List<Value> values) {
     cells = new Scratch<?>[values.size()];
     for (int i = 0; i < cells.length; i++) {
       cells[i] = new Scratch<>(codecs.get(i), values.get(i));
@@ -61,7 +61,13 @@ public final class Sheet implements Cells {
         && procedure.argument().hasUnknownFields(decoded)) {
       throw new CodecException("The argument has fields that only a newer build knows", null);
     }
+    for (Scratch<?> cell : cells) {
+      cell.mayStayUnset = true;
+    }
     R result = procedure.run(this, decoded);
+    for (int i = 0; i < cells.length; i++) {
+      cells[i].requireSetIfChanged(i);
+    }
     boolean unknownArgument = argument.hasUnknownFields(procedure.argument());
     if (!unknownArgument && !meetsUnknownFields()) {
       return Value.encode(procedure.result(), result);
@@ -142,8 +148,14 @@ public final class Sheet implements Cells {
     private final Codec<V> codec;
     private Value stored;
 
-    /** What the code last got from the stored value, if anything. */
+    /** What the code got from the stored value, if anything. */
     private @Nullable V read;
+
+    /** True for a procedure, which need not set its cells. An update always does. */
+    private boolean mayStayUnset;
+
+    /** An encoding of {@link #read} as it was handed out, if the stored bytes may not show that. */
+    private Value handedOut = Value.ABSENT;
 
     private @Nullable V replacement;
     private boolean replaced;
@@ -158,8 +170,42 @@ public final class Sheet implements Cells {
       if (replaced) {
         return replacement;
       }
-      read = stored.decode(codec);
+      if (read == null) {
+        read = stored.decode(codec);
+        if (read != null && mayStayUnset && !stored.isShared() && !stored.encodedHere) {
+          handedOut = snapshot(read);
+        }
+      }
       return read;
+    }
+
+    /**
+     * Another build's bytes may lack a field whose default differs at each decoding, such as the
+     * time, or that a getter fills in. Neither is a change that the code made.
+     */
+    private Value snapshot(V value) {
+      try {
+        return Value.of(codec.encode(value));
+      } catch (CodecException readOnlyInThisBuild) {
+        return Value.ABSENT;
+      }
+    }
+
+    /** Storing the change instead would be a guess: the code may have meant to discard it. */
+    void requireSetIfChanged(int index) {
+      if (replaced || read == null || stored.isShared()) {
+        return;
+      }
+      if (Value.difference(codec, read, stored.decode(codec)) != null
+          && Value.difference(codec, read, handedOut.decode(codec)) != null) {
+        throw new IllegalStateException(
+            "The "
+                + read.getClass().getName()
+                + " in cell "
+                + index
+                + " was changed, but never set. Call set to keep the change. To discard it, change"
+                + " a copy, or throw RefusedException");
+      }
     }
 
     @Override
