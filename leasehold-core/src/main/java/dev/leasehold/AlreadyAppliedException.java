@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>It is a retry of an {@link Table#update update} that returned more than {@link
  *       Limits#MAX_REMEMBERED_UPDATE_BYTES} bytes, and the key has changed since.
- *   <li>It is a retry, and the key has been {@linkplain Table#erase erased} since.
+ *   <li>The key has been {@linkplain Table#erase erased} since the update, command or transaction
+ *       ran.
  *   <li>This process cannot decode the result. That failure is the cause.
  * </ul>
  */

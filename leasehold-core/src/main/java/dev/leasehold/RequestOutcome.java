@@ -2,13 +2,13 @@ package dev.leasehold;
 
 /** What became of a request id; see {@link Leasehold#outcomeOf}. */
 public enum RequestOutcome {
-  /**
-   * It took effect, once, and a retry changes nothing more. For {@code compareAndSet} and {@code
-   * putIfAbsent} that includes returning false; a retry tells which.
-   */
+  /** It took effect, once, and a retry changes nothing more. */
   APPLIED,
 
-  /** Its function threw {@link RefusedException}. It changed nothing, and no retry will. */
+  /**
+   * Its function threw {@link RefusedException}, or it was a {@code compareAndSet} or {@code
+   * putIfAbsent} that returned false. It changed nothing, and no retry will.
+   */
   REFUSED,
 
   /** It ended in {@link UpdateFailedException}. It changed nothing, and no retry will. */

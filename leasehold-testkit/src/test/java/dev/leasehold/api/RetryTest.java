@@ -13,12 +13,16 @@ import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.Table;
+import dev.leasehold.testkit.Fault;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** What a retry is told, when its arguments are encoded otherwise or its result is not kept. */
@@ -86,6 +90,54 @@ class RetryTest extends ClusterTest {
     a.blobs().delete("k");
     a.blobs().release("k");
     assertThat(b.blobs().update("k", RetryTest::count, order)).isEqualTo(first);
+  }
+
+  @Test
+  void anUpdateThatOnlyTheLibraryResentReturnsItsResultThoughTheKeyHasChanged() {
+    byte[] large = new byte[Limits.MAX_REMEMBERED_UPDATE_BYTES + 1];
+    assertThat(updateWithItsAnswerLost(large, order, () -> a.blobs().put("k", large))[0]).isOne();
+    assertThat(updateWithItsAnswerLost(large, null, () -> a.blobs().erase("k"))[0]).isOne();
+  }
+
+  private byte[] updateWithItsAnswerLost(byte[] value, RequestId id, Runnable meanwhile) {
+    a.blobs().put("k", value);
+    a.blobs().prefer("k");
+    CompletableFuture<Fault> fault = new CompletableFuture<>();
+    UnaryOperator<byte[]> update =
+        old -> {
+          if (!fault.isDone()) {
+            fault.complete(cluster.loseRepliesTo(b.leasehold()));
+          }
+          return count(old);
+        };
+    CompletableFuture<byte[]> result =
+        b.blobs().withTimeout(Duration.ofMinutes(1)).async().update("k", update, id);
+    while (a.blobs().get("k")[0] == 0) {
+      Thread.onSpinWait();
+    }
+    meanwhile.run();
+    a.blobs().release("k");
+    fault.join().close();
+    return result.join();
+  }
+
+  @Test
+  void afterAnEraseAConditionalWriteStillSaysWhetherItWrote() {
+    RequestId late = RequestId.of("late", Instant.now());
+    RequestId put = RequestId.of("put", Instant.now());
+    assertThat(a.banks().putIfAbsent("k", 1L, order)).isTrue();
+    assertThat(b.banks().putIfAbsent("k", 2L, late)).isFalse();
+    a.banks().put("k", 3L, put);
+    a.banks().erase("k");
+    for (Game game : List.of(a, b)) {
+      assertThat(game.banks().putIfAbsent("k", 1L, order)).isTrue();
+      assertThat(game.banks().putIfAbsent("k", 2L, late)).isFalse();
+      game.banks().put("k", 3L, put);
+      assertThat(game.leasehold().outcomeOf(late, game.banks().key("k")))
+          .isEqualTo(RequestOutcome.REFUSED);
+      assertThat(game.banks().get("k")).isNull();
+      a.banks().release("k");
+    }
   }
 
   @Test

@@ -89,7 +89,8 @@ final class TableCalls<V> {
   private PreparedCall<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
     Stamp stamp = gate.stamp(id, "=set", List.of(key), codec, value);
     if (value.bytes() != null && codec.keepsUnknownFields()) {
-      return run(key, stamp, table.puts().put, value, Puts.putting(value), unused -> null);
+      Change put = running(key, stamp, table.puts().put, value, Puts.putting(value));
+      return write(put.resulting(Value.ABSENT, null), unused -> null);
     }
     return write(Change.setting(key, codec, stamp, value), unused -> null);
   }
@@ -107,23 +108,21 @@ final class TableCalls<V> {
     Stamp stamp = gate.stamp(id, "=compareAndSet", List.of(key), codec, before, after);
     Value pair = Puts.pair(before, after);
     Puts puts = table.puts();
-    return run(key, stamp, puts.compareAndSet, pair, puts.comparing(pair), Puts::wasSet);
+    Change change = running(key, stamp, puts.compareAndSet, pair, puts.comparing(pair));
+    return write(change.resulting(Puts.YES, Puts.NO), Puts::wasSet);
   }
 
   PreparedCall<Value, V> update(String name, UnaryOperator<V> update, @Nullable RequestId id) {
     Objects.requireNonNull(update, "update");
     Key key = key(name);
-    return run(
-        key,
-        gate.stamp(id, "=update", List.of(key), codec),
-        null,
-        Value.ABSENT,
+    Stamp stamp = gate.stamp(id, "=update", List.of(key), codec);
+    Logic logic =
         cells -> {
           Cell<V> cell = cells.at(0);
           cell.set(update.apply(cell.get()));
           return cells.value(0);
-        },
-        value -> value.decode(codec));
+        };
+    return write(running(key, stamp, null, Value.ABSENT, logic), value -> value.decode(codec));
   }
 
   /** Calls a procedure whose first key is in this table. */
@@ -210,14 +209,9 @@ final class TableCalls<V> {
         (router, done) -> new LocateCall(router, key, done), Function.identity(), 0, null);
   }
 
-  private <T> PreparedCall<Value, T> run(
-      Key key,
-      Stamp stamp,
-      @Nullable Signature procedure,
-      Value argument,
-      Logic logic,
-      Function<Value, T> decode) {
-    return write(Change.running(List.of(key), codec, stamp, procedure, argument, logic), decode);
+  private Change running(
+      Key key, Stamp stamp, @Nullable Signature procedure, Value argument, Logic logic) {
+    return Change.running(List.of(key), codec, stamp, procedure, argument, logic);
   }
 
   private <T> PreparedCall<Value, T> write(Change change, Function<Value, T> decode) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param codec of the first key's table
  * @param argument of the procedure, or whatever else the write carries
+ * @param ifApplied its result whenever it is applied; null if that depends on the value
+ * @param ifRefused its result when it is refused; null if the caller gets an exception
  */
 public record Change(
     List<Key> keys,
@@ -26,15 +28,27 @@ public record Change(
     Ask.@Nullable Write plain,
     @Nullable Signature procedure,
     Value argument,
-    @Nullable Logic logic) {
+    @Nullable Logic logic,
+    @Nullable Value ifApplied,
+    @Nullable Value ifRefused) {
+
   /** Sets or deletes a value, whatever the key holds. */
   public static Change setting(Key key, Codec<?> codec, Stamp stamp, Value value) {
     Ask.Swap swap = new Ask.Swap(stamp, 0, false, Receipt.Outcome.APPLIED, value, Value.ABSENT);
-    return new Change(List.of(key), codec, stamp, swap, null, value, null);
+    return new Change(List.of(key), codec, stamp, swap, null, value, null, Value.ABSENT, null);
   }
 
   public static Change erasing(Key key, Codec<?> codec, Stamp stamp) {
-    return new Change(List.of(key), codec, stamp, new Ask.Erase(stamp), null, Value.ABSENT, null);
+    return new Change(
+        List.of(key),
+        codec,
+        stamp,
+        new Ask.Erase(stamp),
+        null,
+        Value.ABSENT,
+        null,
+        Value.ABSENT,
+        null);
   }
 
   /** Runs code, at the owner if it has {@code procedure}. */
@@ -45,6 +59,11 @@ public record Change(
       @Nullable Signature procedure,
       Value argument,
       Logic logic) {
-    return new Change(keys, codec, stamp, null, procedure, argument, logic);
+    return new Change(keys, codec, stamp, null, procedure, argument, logic, null, null);
+  }
+
+  /** Returns this change, as one whose outcome alone tells its result. */
+  public Change resulting(Value applied, @Nullable Value refused) {
+    return new Change(keys, codec, stamp, plain, procedure, argument, logic, applied, refused);
   }
 }

@@ -8,6 +8,7 @@ import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.internal.value.Value;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a write's caller that its request id has run before, when the first result cannot be. */
 public final class Endings {
@@ -25,7 +26,9 @@ public final class Endings {
    *
    * @param sent the results that this call computed and sent itself, of which one may have landed
    */
-  public static void tell(Completion<Value> caller, Stamp stamp, Result result, List<Value> sent) {
+  public static void tell(
+      Completion<Value> caller, Change change, Result result, List<Value> sent) {
+    Stamp stamp = change.stamp();
     if (!(result instanceof Result.ResultGone gone)) {
       caller.fail(
           new RequestIdReusedException(
@@ -35,11 +38,10 @@ public final class Endings {
                   : RequestOutcome.UNKNOWN));
       return;
     }
-    for (Value candidate : sent) {
-      if (Receipts.isDigestOf(gone.digest(), candidate)) {
-        caller.succeed(candidate);
-        return;
-      }
+    Value known = change.ifApplied() != null ? change.ifApplied() : landed(gone, change, sent);
+    if (known != null) {
+      caller.succeed(known);
+      return;
     }
     caller.fail(
         new AlreadyAppliedException(
@@ -48,5 +50,17 @@ public final class Endings {
                 + " took effect, once. Its result is no longer kept, since the key has been "
                 + (gone.digest().bytes() == null ? "erased" : "changed"),
             null));
+  }
+
+  /** Returns which of this call's own results the receipt stands for, if that can be told. */
+  private static @Nullable Value landed(Result.ResultGone gone, Change change, List<Value> sent) {
+    // Only this call has the library's id, so its only try is the one that landed.
+    if (change.procedure() == null && !change.stamp().supplied() && sent.size() == 1) {
+      return sent.get(0);
+    }
+    return sent.stream()
+        .filter(own -> Receipts.isDigestOf(gone.digest(), own))
+        .findAny()
+        .orElse(null);
   }
 }

@@ -56,7 +56,7 @@ public final class WriteCall extends PendingCall {
   private @Nullable Throwable cause;
   private @Nullable Runnable afterAttempt;
 
-  /** The results of earlier attempts that may have landed. */
+  /** The results of the attempts that may have landed. */
   private List<Value> sentInDoubt = List.of();
 
   /** {@code thread} names the thread that made the call. */
@@ -115,11 +115,7 @@ public final class WriteCall extends PendingCall {
   @Override
   void attempt() {
     endAttempt();
-    if (swap != null && inDoubt) {
-      sentInDoubt = new ArrayList<>(sentInDoubt);
-      sentInDoubt.add(swap.result());
-    }
-    swap = null;
+    dropSwap();
     WriteCall earlier = router.order.earlier(this);
     if (!router.context.joined()) {
       router.backOff(this);
@@ -136,6 +132,14 @@ public final class WriteCall extends PendingCall {
       }
       router.route(this);
     }
+  }
+
+  private void dropSwap() {
+    if (swap != null && inDoubt && swap.outcome() == Receipt.Outcome.APPLIED) {
+      sentInDoubt = new ArrayList<>(sentInDoubt);
+      sentInDoubt.add(swap.result());
+    }
+    swap = null;
   }
 
   /** A transfer that ran here and could not borrow its other key goes to that one, once. */
@@ -267,7 +271,8 @@ public final class WriteCall extends PendingCall {
           this, "The request is too old to tell whether it has run, so it was not run again");
     } else if (Endings.covers(result)) {
       endWithOutcome();
-      Endings.tell(completion, change.stamp(), result, sentInDoubt);
+      dropSwap();
+      Endings.tell(completion, change, result, sentInDoubt);
     } else if (result == Result.Plain.TOO_LARGE) {
       reject(
           "A transaction's values and results may hold at most "
@@ -284,7 +289,10 @@ public final class WriteCall extends PendingCall {
     boolean heard =
         switch (outcome) {
           case APPLIED -> completion.succeed(result);
-          case REFUSED -> completion.fail(new RefusedException(Effect.reason(result)));
+          case REFUSED ->
+              change.ifRefused() != null
+                  ? completion.succeed(change.ifRefused())
+                  : completion.fail(new RefusedException(Effect.reason(result)));
           case FAILED ->
               completion.fail(
                   new UpdateFailedException(

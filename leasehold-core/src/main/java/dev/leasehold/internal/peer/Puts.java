@@ -1,6 +1,7 @@
 package dev.leasehold.internal.peer;
 
 import dev.leasehold.Codec;
+import dev.leasehold.RefusedException;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Wire;
@@ -15,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * other owner lacks the procedure, and the caller then runs it.
  */
 public final class Puts {
-  private static final Value YES = Value.of(new byte[] {1});
-  private static final Value NO = Value.of(new byte[] {0});
+  /** The results of a {@code compareAndSet}. */
+  public static final Value YES = Value.of(new byte[] {1});
+
+  public static final Value NO = Value.of(new byte[] {0});
+
+  /** A mismatch is stored as a refusal, since an erasure keeps outcomes and drops results. */
+  private static final RefusedException MISMATCH = new RefusedException("Not the expected value");
 
   /** Null if the codec's model cannot be told. */
   public final @Nullable Signature put;
@@ -28,7 +34,7 @@ public final class Puts {
     this.codec = codec;
     long model = Value.model(codec);
     put = signature("=set ", model);
-    compareAndSet = signature("=compareAndSet ", model);
+    compareAndSet = signature("=setOrRefuse ", model);
   }
 
   private static @Nullable Signature signature(String name, long model) {
@@ -73,7 +79,7 @@ public final class Puts {
     return cells -> {
       ByteBuf in = Wire.reader(Objects.requireNonNull(pair.bytes()));
       if (!cells.value(0).matches(codec, Value.get(in))) {
-        return NO;
+        throw MISMATCH;
       }
       cells.put(0, Value.get(in));
       return YES;

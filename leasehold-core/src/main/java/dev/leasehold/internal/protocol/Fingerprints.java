@@ -46,6 +46,11 @@ public final class Fingerprints {
     return fingerprint & ENCODED;
   }
 
+  /** Whether it has bits that 0.3.0 does not know. No member makes a negative fingerprint. */
+  public static boolean isMarked(long fingerprint) {
+    return fingerprint > ENCODED;
+  }
+
   public static long markDigest(long fingerprint) {
     return fingerprint | DIGEST;
   }

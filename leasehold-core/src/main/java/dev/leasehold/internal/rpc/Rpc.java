@@ -2,6 +2,7 @@ package dev.leasehold.internal.rpc;
 
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Level;
@@ -49,6 +50,10 @@ public final class Rpc {
     this.env = env;
     // A random start, or a late reply to an earlier process on this address could end a call.
     this.lastId = env.random().nextLong();
+  }
+
+  public Clock clock() {
+    return env.clock();
   }
 
   /** Returns a new way to call a group, which lasts as long as this object. */

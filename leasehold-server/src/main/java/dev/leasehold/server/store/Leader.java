@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
@@ -191,11 +192,12 @@ final class Leader implements Leadership {
     state.attemptsOn(keys).forEach(lockWaits::resolve);
   }
 
-  /** A replica of 0.3.0 could not apply an erasure. */
   private boolean needsUpgrade(Message request) {
     return !log.level().has(Level.V0_4)
-        && ((request instanceof CommitWrites commit && commit.commit().erases())
-            || (request instanceof Prepare prepare && prepare.part().erases()));
+        && ((request instanceof CommitWrites commit
+                && CommitForm.needsUpgradedGroup(commit.commit()))
+            || (request instanceof Prepare prepare
+                && CommitForm.needsUpgradedGroup(prepare.part())));
   }
 
   private void load(Caller caller, Load load) {

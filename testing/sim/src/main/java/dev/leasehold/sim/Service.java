@@ -231,7 +231,8 @@ final class Service implements Observer {
               !hadRun || outcome != RequestOutcome.NOT_SO_FAR,
               "outcome",
               () -> request + " has been answered, yet is said not to have run");
-          Answer.told(outcome).ifPresent(answer -> cluster.history.answered(request, answer));
+          Answer.told(request, outcome)
+              .ifPresent(answer -> cluster.history.answered(request, answer));
         });
   }
 

@@ -76,9 +76,7 @@ public final class History {
           "outcome",
           () -> request + " was blamed for a fault that is not its own: " + answer);
       story.answer = answer;
-      if (!hidesItsEffect(request, answer)) {
-        requireDurable(story, answer);
-      }
+      requireDurable(story, answer);
     }
   }
 
@@ -120,7 +118,7 @@ public final class History {
       // Nobody may see a write before it is durable, and knowing so shortens the search.
       long start = Math.max(story.start, landing);
       Answer answer = story.answer;
-      if (answer != null && !hidesItsEffect(request, answer)) {
+      if (answer != null) {
         world.require(
             !landed || changed(answer), "P6", () -> request + " landed, yet ended in " + answer);
         steps.add(
@@ -179,14 +177,6 @@ public final class History {
     }
   }
 
-  /** A compare-and-set that is known only to have returned may have changed nothing. */
-  private static boolean hidesItsEffect(Request request, Answer answer) {
-    return answer.untold()
-        && answer.outcome() == Outcome.APPLIED
-        && (request.kind() == Request.Kind.COMPARE_AND_SET
-            || request.kind() == Request.Kind.PUT_IF_ABSENT);
-  }
-
   private static boolean changed(Answer answer) {
     return answer.outcome() == Outcome.APPLIED && !answer.text().equals("false");
   }
@@ -203,10 +193,7 @@ public final class History {
       switch (request.kind()) {
         case PUT_IF_ABSENT, COMPARE_AND_SET -> {
           saw = changed ? Trails.head(request.expected()) : Step.NONE;
-          sawNot =
-              changed || (answer != null && answer.untold())
-                  ? Step.NONE
-                  : Trails.head(request.expected());
+          sawNot = changed ? Step.NONE : Trails.head(request.expected());
         }
         case LAMBDA, COMMAND, TRANSFER, TRANSACTION -> {
           if (answer == null || answer.untold()) {

@@ -58,7 +58,13 @@ public record Answer(Outcome outcome, String text, @Nullable RequestId retryId) 
   }
 
   /** Returns what a question about a request has shown, if it showed that it has run. */
-  public static Optional<Answer> told(RequestOutcome outcome) {
+  public static Optional<Answer> told(Request request, RequestOutcome outcome) {
+    boolean compares =
+        request.kind() == Request.Kind.COMPARE_AND_SET
+            || request.kind() == Request.Kind.PUT_IF_ABSENT;
+    if (compares && (outcome == RequestOutcome.APPLIED || outcome == RequestOutcome.REFUSED)) {
+      return Optional.of(of(String.valueOf(outcome == RequestOutcome.APPLIED), null));
+    }
     return switch (outcome) {
       case APPLIED, REFUSED, FAILED ->
           Optional.of(new Answer(Outcome.valueOf(outcome.name()), UNTOLD, null));
