@@ -114,3 +114,25 @@ In seed 5038828 a transfer timed out with no fault. A transaction first asks for
 makes it wait. A member of 0.3.0 has no such request and got the one that waits, so transactions held keys out of order, and each
 cycle took a timeout of 200 ms to end. Such a request is now refused unsent, and the transaction borrows in order.
 A peer that has not been heard for a second is still asked, since its release is not known without a connection.
+
+## Three outcomes that lied in 0.4.0
+
+**A first `update` threw `AlreadyAppliedException`.** After a reset connection the library sent the same result again, the owner had only its
+digest, and the caller compared that with its earlier attempts but not with the one that was still out. It now compares all of them. An erased receipt has no digest. But if
+the id is the library's and only one attempt is in doubt, that attempt is the one that landed. With 20 resets in 10 s, all of 46,515 updates returned.
+
+**An erased `false` became a success.** A mismatch was stored as "applied, with the result false", and an erasure keeps only outcomes.
+
+| Option | Why not, or why |
+|---|---|
+| Let an erasure keep results of one byte | It would mend receipts of 0.4.0 too, but keeps a byte of a player's data, and changes both stores |
+| A fourth outcome | Its ordinal is stored, and older processes would fail on it |
+| Answer "unknown" after an erasure | Honest, but no retry would ever settle |
+| **Store the mismatch as a refusal** | Chosen. The outcome alone now gives the result of `put`, `delete`, `erase` and `compareAndSet`, so they never lose it |
+
+The procedure has a new name, so an older caller runs its own code and is not sent a refusal that it would throw. The simulation's checker had an allowance for
+"a compare-and-set that may have changed nothing", which was this very fault. It is gone.
+
+**A retry beside 0.3.0 was told that it had failed.** Members marked receipts as soon as a shard's *leader* was upgraded, and an old replica that led later showed the
+marks to old members. The member cannot know the group's level, and a new message for one release seemed too much. So the shard rejects a commit with marks until its whole
+group is upgraded, as it does an erasure, and a member that is rejected by a shard that never took one writes none for 5 s. That costs a fence every 5 s, during the upgrade only.

@@ -193,7 +193,10 @@ public final class History {
       switch (request.kind()) {
         case PUT_IF_ABSENT, COMPARE_AND_SET -> {
           saw = changed ? Trails.head(request.expected()) : Step.NONE;
-          sawNot = changed ? Step.NONE : Trails.head(request.expected());
+          sawNot =
+              changed || (answer != null && answer.untold())
+                  ? Step.NONE
+                  : Trails.head(request.expected());
         }
         case LAMBDA, COMMAND, TRANSFER, TRANSACTION -> {
           if (answer == null || answer.untold()) {
