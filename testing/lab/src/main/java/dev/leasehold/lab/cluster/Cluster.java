@@ -242,7 +242,7 @@ public final class Cluster implements AutoCloseable {
         shard++) {
       init.add("--shard=" + group(options.replicas, ports));
     }
-    int gateways = Objects.requireNonNullElse(options.gateways, build.equals(Build.OWN) ? 2 : 0);
+    int gateways = Objects.requireNonNullElse(options.gateways, build.hasGateways() ? 2 : 0);
     if (options.store == ClusterOptions.StoreKind.POSTGRES && gateways > 0) {
       init.add("--gateways=" + group(gateways, ports));
     }

@@ -45,7 +45,7 @@ public final class ClusterOptions {
       names = "--gateways",
       paramLabel = "N",
       description =
-          "Gateways to PostgreSQL; 0 has each member connect. Default: 2, or 0 on another build.")
+          "Gateways to PostgreSQL; 0 has each member connect. Default: 2, or 0 on release 0.3.0.")
   @Nullable Integer gateways;
 
   /** The JDBC URL of a database that is not the lab's. */

@@ -13,12 +13,14 @@ import java.util.List;
 /** The jars that a member or a server runs on: the lab's own, or those of another Leasehold. */
 public final class Build {
   /** The build that the lab is part of. */
-  public static final Build OWN = new Build(System.getProperty("java.class.path"));
+  public static final Build OWN = new Build(System.getProperty("java.class.path"), false);
 
   private final String classPath;
+  private final boolean release3;
 
-  private Build(String classPath) {
+  private Build(String classPath, boolean release3) {
     this.classPath = classPath;
+    this.release3 = release3;
   }
 
   /**
@@ -40,7 +42,14 @@ public final class Build {
       throw new IllegalArgumentException(
           place + " holds no build of Leasehold; run ./leasehold --help in that checkout first");
     }
-    return new Build(labClasses() + File.pathSeparator + jars.toAbsolutePath().resolve("*"));
+    return new Build(
+        labClasses() + File.pathSeparator + jars.toAbsolutePath().resolve("*"),
+        Files.exists(jars.resolve("leasehold-core-0.3.0.jar")));
+  }
+
+  /** Whether it can run gateways to PostgreSQL, which came after release 0.3.0. */
+  public boolean hasGateways() {
+    return !release3;
   }
 
   private static Path labClasses() throws IOException {
