@@ -115,9 +115,55 @@ Each of the three faults in the member has a test. For the blocked write, a watc
 with TLS, and a socket factory cannot be put into a user's `DataSource`. So a statement over 32 KiB, which may not fit the socket's
 buffer, runs on a helper thread that the lane can give up on. Smaller ones pay nothing.
 
+## What an operator does to the database
+
+An independent check of 0.4.0 found one wrong answer and four outages here. No speed was measured for these changes.
+
+### A rewritten table looks empty
+
+`ALTER TABLE` writes every row anew under its own transaction id, so an earlier snapshot sees none. `read_old` was `STABLE`: it kept the snapshot of
+the query that called it, waited for `finish_upgrade`'s lock, and then answered "absent". `lacks` was `STABLE` too, so a rewrite of `calls` could have
+looked like lost writes. `VACUUM FULL` and `CLUSTER` keep old versions, and were safe.
+
+| Option for `read_old` | Verdict |
+|---|---|
+| Make it volatile | Mends only `READ COMMITTED`. At a higher default level the snapshot belongs to the transaction |
+| Make it a procedure that sets the level | A commit more in each read, and running processes of 0.4.0 call it as a function |
+| **Compare the table's file in the snapshot's `pg_class` with its present one** | Chosen. One more look-up for each batch, at any level. If they differ, the read takes the durable path |
+
+`lacks` is now volatile, and is only called at `READ COMMITTED`.
+
+The procedures live in the database, so replacing them mends running processes of 0.4.0 too. The format stays 2, since a 3 would refuse those at their next
+start. The function `revision` keeps an older build from putting its own procedures back.
+
+### A generated column in the primary key
+
+PostgreSQL 18 refuses to update a published table whose replica identity has a generated column. `REPLICA IDENTITY FULL` includes that column, a
+unique index on the key alone would undo [the eras](long-snapshots.md), and one with the version would be written by every commit. So `era` is now an
+ordinary column that `commit_2` sets. Nothing depends on its value but speed: a new row starts at 0, and a call that is under way during the change
+leaves it as it is.
+
+An ordinary column can be added with no rewrite, and I first meant `finish_upgrade` only to build the new index. But an index that is built over chains of
+updated rows is marked `indcheckxmin`, and the calls that waited for it would then scan the table once for each key. That is from how PostgreSQL
+is known to work, and was not tried under load. So it runs `CLUSTER` first, which also lets a dump that began earlier see every row.
+
+### A lock that waits holds up everybody
+
+The migration's `CREATE TRIGGER` queued behind a vacuum, and every write behind it. Its `CREATE INDEX` on the receipts could do the same. A
+`lock_timeout` alone would stall the fleet at each try by each process, for as long as a report runs. So `lock_rows` first watches `pg_locks` until
+the transactions that hold the table have ended, then waits for a vacuum in a mode that blocks no call, and only then asks for the table, for 250 ms.
+What fails is tried again in the background. The index is always built concurrently.
+
+### Warnings and poolers
+
+- Any warning counted as no answer, to catch the one about a cancelled wait for the standby. Its code is the general one and its text is translated, but
+  the server also sends its source file, `syncrep.c`. A warning without a file still counts.
+- The driver takes `in_hot_standby` from the greeting, which PgBouncer repeats from memory. `Primary` now tries the hosts itself, and asks each server.
+- Gateways prepared statements, which PgBouncer passes on by default only from 1.24. Switching them off after the first error was rejected, because
+  before any error a statement's name can lead to another client's statement. A pooler is known by the process id in its greeting, which is not the server's.
+
 ## Not settled
 
-- Any warning counts as no answer, so the warnings before a wraparound of transaction ids stop the store sooner than PostgreSQL would.
 - Since batches are the cost, 3 ms between the starts of a busy member's batches should save much CPU at middling rates.
   The one attempt to measure it was starved of CPU, so it is not in.
 - No measured run has included a checkpoint.

@@ -1,7 +1,10 @@
 package dev.leasehold.postgres;
 
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.Set;
@@ -24,7 +27,9 @@ final class JdbcUrl {
   /** The driver looks for these in the URL alone. */
   private static final Set<String> KEPT = Set.of("service", "host", "port", "dbname");
 
-  final String place;
+  /** A URL for each host, in the order given. */
+  final List<String> hosts = new ArrayList<>();
+
   private final Properties settings = new Properties();
 
   JdbcUrl(String url) {
@@ -33,8 +38,6 @@ final class JdbcUrl {
       throw malformed();
     }
     settings.setProperty("ApplicationName", "leasehold");
-    settings.setProperty("targetServerType", "primary");
-    settings.setProperty("hostRecheckSeconds", "0");
     // A deposed primary that still runs must not be the only host that is ever tried.
     settings.setProperty("loadBalanceHosts", "true");
     settings.setProperty("connectTimeout", "2");
@@ -52,12 +55,23 @@ final class JdbcUrl {
         settings.setProperty(pair[0], value);
       }
     }
-    place = parts[0] + kept;
+    String place = parts[0] + kept;
     Properties parsed = Driver.parseURL(place, settings);
     if (parsed == null) {
       throw malformed();
     }
-    if (!Stream.of(parsed.getProperty("PGHOST").split(",")).allMatch(LOOPBACK.asMatchPredicate())) {
+    String[] names = parsed.getProperty("PGHOST").split(",", -1);
+    String[] ports = parsed.getProperty("PGPORT").split(",", -1);
+    for (int i = 0; i < names.length; i++) {
+      String name = URLEncoder.encode(names[i], StandardCharsets.UTF_8);
+      hosts.add(
+          parts[0]
+              + new StringJoiner("&", "?", "")
+                  .merge(kept)
+                  .add("host=" + name)
+                  .add("port=" + ports[i]));
+    }
+    if (!Stream.of(names).allMatch(LOOPBACK.asMatchPredicate())) {
       // The driver's own default accepts any certificate, and falls back to plaintext.
       settings.putIfAbsent("sslmode", "verify-full");
     }

@@ -21,7 +21,7 @@ final class OpenStore implements Store {
   private final Lane<QuickReads.Read> reads;
   private final Lane<Scans.Ask> scans;
   private final Upkeep upkeep;
-  private final ReceiptIndex index;
+  private final Alterations alterations;
 
   OpenStore(
       Database database,
@@ -30,7 +30,7 @@ final class OpenStore implements Store {
       Duration retention,
       Executor engine)
       throws SQLException {
-    index = new ReceiptIndex(database, sessions.get(0));
+    alterations = new Alterations(database, sessions.get(0));
     commits = connections.lane(new Commits(database.ages), engine, Lane.Kind.COMMITS);
     loads = connections.lane(new Loads(database.ages, retention), engine, Lane.Kind.LOADS);
     reads =
@@ -80,7 +80,7 @@ final class OpenStore implements Store {
 
   @Override
   public boolean canErase() {
-    return index.isReady();
+    return alterations.hasIndex();
   }
 
   @Override
@@ -99,7 +99,7 @@ final class OpenStore implements Store {
   @Override
   public void close() {
     List.of(commits, reads, loads, scans).forEach(Lane::close);
-    index.close();
+    alterations.close();
     upkeep.close();
     connections.close();
   }

@@ -17,7 +17,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.Driver;
 
 /**
  * Keeps a cluster's data in PostgreSQL 15 or later, in the schema {@code leasehold}, which the
@@ -70,7 +69,7 @@ public final class PostgresStore implements Store.Provider {
     if (password != null) {
       settings.setProperty("password", password);
     }
-    return new PostgresStore(() -> new Driver().connect(parsed.place, settings), "", 2, false);
+    return new PostgresStore(new Primary(parsed.hosts, settings), "", 2, false);
   }
 
   /** Takes connections from a source, and keeps them until they fail or the member closes. */
@@ -107,8 +106,8 @@ public final class PostgresStore implements Store.Provider {
 
   /**
    * Returns a store that lets the driver prepare statements, as gateways do. That saves the
-   * database about a third of each read. It is off by default because PgBouncer before 1.21 cannot
-   * pass them on; turn it on where no such pooler is in the way. See journal/gateways.md.
+   * database about a third of each read. PgBouncer passes them on by default only from 1.24, so a
+   * URL that leads to a pooler must also set {@code prepareThreshold}.
    */
   public PostgresStore preparingStatements() {
     return new PostgresStore(connector, durableWithout, connections, true);

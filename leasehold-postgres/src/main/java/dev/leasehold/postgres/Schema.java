@@ -17,24 +17,48 @@ import java.util.stream.Stream;
 /** Creates or migrates the schema from the scripts beside it, and names a row in it. */
 final class Schema {
   private static final int FORMAT = 2;
+
+  /**
+   * Counts changes to the procedures that processes of the same format need not know of. They are
+   * replaced by the first process with a higher revision, and earlier ones then call the new ones.
+   */
+  private static final int REVISION = 1;
+
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
   /**
-   * Processes that start together take turns; the lock's first number is "leas" in ASCII. A
-   * migration only adds, so it waits for no report and disturbs no process of format 1.
+   * Processes that start together take turns; the lock's first number is "leas" in ASCII. This
+   * takes no lock that a call, a report or a vacuum would wait for; see {@link Alterations}.
    */
   private static final String INSTALL =
       """
       DO $install$
+      DECLARE
+        is_new boolean;
+        revision integer := 0;
       BEGIN
       COMMIT;
       SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
       PERFORM pg_advisory_xact_lock(1818583411, 1);
-      IF NOT %s THEN
-      %s
+      is_new := NOT %1$s;
+      IF is_new THEN
+      %2$s
+      ELSIF (SELECT format FROM leasehold.store) > %3$d THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = concat('The data has format ',
+          (SELECT format FROM leasehold.store), ', but this build knows only formats up to %3$d.');
+      ELSIF EXISTS (SELECT FROM pg_proc
+                    WHERE pronamespace = 'leasehold'::regnamespace AND proname = 'revision') THEN
+        revision := leasehold.revision();
       END IF;
-      IF NOT %s AND (SELECT format FROM leasehold.store) <= %d THEN
-      %s
+      IF revision < %4$d THEN
+      %5$s
+        CREATE OR REPLACE FUNCTION leasehold.revision() RETURNS integer LANGUAGE sql AS 'SELECT %4$d';
+      END IF;
+      IF NOT %6$s THEN
+      %7$s
+      END IF;
+      IF is_new THEN
+        PERFORM leasehold.alter_rows();
       END IF;
       COMMIT;
       END $install$
@@ -47,14 +71,16 @@ final class Schema {
   }
 
   static void install(Session session) throws SQLException {
-    String procedures =
-        Stream.of("calls.sql", "batches.sql", "reads.sql", "purge.sql", "view.sql", "migration.sql")
-            .map(Schema::script)
-            .collect(Collectors.joining("\n"));
     try {
       session.execute(
           INSTALL.formatted(
-              hasTable("store"), script("tables.sql"), hasTable("calls"), FORMAT, procedures));
+              hasTable("store"),
+              script("tables.sql"),
+              FORMAT,
+              REVISION,
+              scripts("calls.sql", "batches.sql", "reads.sql", "purge.sql", "alterations.sql"),
+              hasTable("calls"),
+              scripts("migration.sql", "view.sql")));
     } catch (SQLException e) {
       if (!INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
         throw e;
@@ -65,15 +91,10 @@ final class Schema {
               + " its user must own that schema and what is in it.",
           e);
     }
-    int format = session.query(Integer.class, "SELECT format FROM leasehold.store");
-    if (format > FORMAT) {
-      throw new SQLException(
-          "The data has format "
-              + format
-              + ", but this build knows only formats up to "
-              + FORMAT
-              + ".");
-    }
+  }
+
+  private static String scripts(String... names) {
+    return Stream.of(names).map(Schema::script).collect(Collectors.joining("\n"));
   }
 
   private static String hasTable(String name) {

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,16 +52,10 @@ final class Session implements AutoCloseable {
 
   private static final String WRITES_LOST = "LH001";
 
-  /**
-   * Checks again, since a pooler may give this statement to another server, which lacks nothing.
-   */
-  private static final String HALT_IF_BEHIND =
-      "CALL leasehold.halt(CASE WHEN NOT pg_is_in_recovery() AND leasehold.lacks((?::bigint[])[4:])"
-          + " THEN ?::uuid END, NULL)";
-
   /** A firewall may drop an idle connection without a word, so such a one is tried before use. */
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final long WARNING_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int CALLS_KEPT = 32;
   private static final int PROBE_MILLIS = 500;
 
@@ -77,6 +72,7 @@ final class Session implements AutoCloseable {
   private long oldestKeptCall = 1;
   private long answeredNanos = System.nanoTime();
   private long usedNanos;
+  private long quietUntilNanos = System.nanoTime();
 
   Session(Database database) {
     this.database = database;
@@ -109,7 +105,7 @@ final class Session implements AutoCloseable {
     } catch (SQLException e) {
       if (WRITES_LOST.equals(e.getSQLState())) {
         // Members that saw none of the lost writes cannot tell, and would build on what is left.
-        query(Boolean.class, HALT_IF_BEHIND, ticket, lineage);
+        query(Boolean.class, "CALL leasehold.halt_if_behind(?, ?, NULL)", ticket, lineage);
       }
       throw e;
     }
@@ -170,7 +166,7 @@ final class Session implements AutoCloseable {
         statement.setObject(i + 1, arguments[i]);
       }
       try (ResultSet result = statement.executeQuery()) {
-        refuseWarning(statement.getWarnings());
+        checkWarnings(statement.getWarnings());
         result.next();
         return result.getObject(1);
       }
@@ -185,12 +181,22 @@ final class Session implements AutoCloseable {
 
   /**
    * A commit whose wait for the standby was cancelled reports success, with a warning. Its text is
-   * translated and its code is the general one, so every warning makes the outcome unknown.
+   * translated and its code is the general one, so it is known by the server's source file. That
+   * warning makes the outcome unknown, as does one that names no file. Any other is only logged.
    */
-  private static void refuseWarning(@Nullable SQLWarning first) throws SQLException {
+  private void checkWarnings(@Nullable SQLWarning first) throws SQLException {
     for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
       if (String.valueOf(warning.getSQLState()).startsWith("01")) {
-        throw warning;
+        ServerErrorMessage said =
+            warning instanceof PSQLWarning w ? w.getServerErrorMessage() : null;
+        String file = said == null ? null : said.getFile();
+        if (file == null || file.endsWith("syncrep.c")) {
+          throw warning;
+        }
+        if (System.nanoTime() - quietUntilNanos >= 0) {
+          quietUntilNanos = System.nanoTime() + WARNING_GAP_NANOS;
+          LOG.warn("PostgreSQL warns: {}", warning.getMessage());
+        }
       }
     }
   }

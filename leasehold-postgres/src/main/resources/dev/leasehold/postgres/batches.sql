@@ -1,12 +1,6 @@
--- An erasure finds receipts by key. ReceiptIndex builds this for a large table. It is on an
--- expression so that no look-up of one receipt is planned on it, and reads all of a hot key's.
-IF NOT EXISTS (SELECT FROM leasehold.receipts OFFSET 10000) THEN
-  CREATE INDEX receipts_key ON leasehold.receipts ((key || ''));
-END IF;
-
 -- A receipt is its request, a fingerprint in groups of 7 bits, an outcome and a result. This finds
 -- the fingerprint's last byte, counting from 0.
-CREATE FUNCTION leasehold.fingerprint_end(request bytea, receipt bytea) RETURNS integer
+CREATE OR REPLACE FUNCTION leasehold.fingerprint_end(request bytea, receipt bytea) RETURNS integer
 LANGUAGE plpgsql IMMUTABLE
 AS $$
 DECLARE
@@ -19,7 +13,7 @@ BEGIN
 END $$;
 
 -- Leaves the request and the outcome, with the fingerprint Receipt.ERASED.
-CREATE FUNCTION leasehold.erased(request bytea, receipt bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
+CREATE OR REPLACE FUNCTION leasehold.erased(request bytea, receipt bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
 AS $$ SELECT request || '\x808080808020'::bytea
   || substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 1) || '\x00'::bytea $$;
 
@@ -28,13 +22,14 @@ AS $$ SELECT request || '\x808080808020'::bytea
 --
 -- Every batch first makes its rows and then locks them, each time in the order of their keys, so no
 -- two can deadlock.
-CREATE FUNCTION leasehold.make_rows(keys bytea[], epochs bigint[], claims boolean[]) RETURNS void
+CREATE OR REPLACE FUNCTION leasehold.make_rows(keys bytea[], epochs bigint[], claims boolean[]) RETURNS void
 LANGUAGE plpgsql
 AS $$
 DECLARE
   absent integer[];
   purged leasehold.store;
   made bytea[];
+  first_era bigint;
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(1818583411, 2);
   absent := ARRAY(
@@ -46,15 +41,15 @@ BEGIN
   END IF;
   SELECT * INTO purged FROM leasehold.store WHERE only_row;
   WITH inserted AS (
-    INSERT INTO leasehold.rows (key, epoch, version, empty_since_millis)
+    INSERT INTO leasehold.rows AS r (key, epoch, version, empty_since_millis)
       SELECT a.key, a.epoch, purged.purged_version, leasehold.now_millis()
       FROM unnest(keys, epochs) WITH ORDINALITY AS a(key, epoch, n)
       WHERE a.n = ANY (absent) AND a.epoch > purged.purged_epoch
-      ON CONFLICT DO NOTHING RETURNING key)
-  SELECT array_agg(key) INTO made FROM inserted;
+      ON CONFLICT DO NOTHING RETURNING key, r.era)
+  SELECT array_agg(key), min(era) INTO made, first_era FROM inserted;
   -- Another process may have made such a row, and written it into its next era, in between.
   IF EXISTS (SELECT FROM unnest(made) m WHERE (
-      SELECT true FROM leasehold.rows r WHERE key = m AND r.era > purged.purged_version >> 7 LIMIT 1)) THEN
+      SELECT true FROM leasehold.rows r WHERE key = m AND r.era > first_era LIMIT 1)) THEN
     RAISE serialization_failure USING MESSAGE = 'Two processes made a row at the same time.';
   END IF;
 END $$;
@@ -66,7 +61,7 @@ END $$;
 --
 -- Starting a statement costs several times what one more row does, so none is in a loop. A lateral
 -- subquery with a limit, and a join on ctid, each leave the planner only one plan.
-CREATE PROCEDURE leasehold.commit_2(
+CREATE OR REPLACE PROCEDURE leasehold.commit_2(
   ticket bigint[], known_lineage uuid, declared text,
   commits bigint[], members bigint[], sequences bigint[], show_olds bigint[],
   keys bytea[], epochs bigint[], versions bigint[], newest_requests bigint[], ledgers bytea[],
@@ -101,6 +96,7 @@ BEGIN
   UPDATE leasehold.rows r SET
     epoch = w.epoch,
     version = w.version,
+    -- The function write_eras sets the era here.
     newest_request_millis = w.newest_request,
     commit_member = w.member,
     commit_sequence = w.sequence,
@@ -138,7 +134,7 @@ END $$;
 -- their keys, no key claimed twice. The answer is the horizon, a snapshot and then one part for each,
 -- until it holds max_bytes; the caller asks for the rest again. A read says whether its row is as it
 -- was in old_snapshot.
-CREATE PROCEDURE leasehold.load_2(
+CREATE OR REPLACE PROCEDURE leasehold.load_2(
   ticket bigint[], known_lineage uuid, declared text, max_bytes bigint,
   caller_now_millis bigint, retention_millis bigint, old_snapshot text,
   keys bytea[], numbers bigint[], requests bytea[], claims boolean[],

@@ -3,15 +3,9 @@
 -- A process calls one procedure for each batch. The procedure commits before it returns, so no
 -- lock is held while the server waits for its caller, however slowly that sends or reads. Names end
 -- in the format's number where processes of format 1 may still be calling a procedure of their own.
-
--- The newest calls on each connection. A call adds a row, and now and then deletes those before it, because a row
--- that was updated instead would get slower to find for as long as any snapshot stayed open.
-CREATE TABLE leasehold.calls (
-  lane      bigint,
-  call      bigint,
-  called_at timestamptz NOT NULL DEFAULT now(),
-  PRIMARY KEY (lane, call)
-);
+--
+-- A table that ALTER TABLE has rewritten looks empty to any earlier snapshot. So a statement must take
+-- its snapshot after its locks, as it does only at READ COMMITTED and in a function that is not STABLE.
 
 CREATE OR REPLACE FUNCTION leasehold.now_millis() RETURNS bigint LANGUAGE sql STABLE
 AS $$ SELECT (extract(epoch FROM now()) * 1000)::bigint $$;
@@ -20,31 +14,25 @@ CREATE OR REPLACE FUNCTION leasehold.sized(bytes bytea) RETURNS bytea LANGUAGE s
 AS $$ SELECT coalesce(int4send(octet_length(bytes)) || bytes, int4send(-1)) $$;
 
 -- Differs between any two copies of the data, and also changes with a restart or a promotion.
-CREATE FUNCTION leasehold.server() RETURNS text LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION leasehold.server() RETURNS text LANGUAGE sql STABLE
 AS $$ SELECT extract(epoch FROM pg_postmaster_start_time())::text || '/'
   || 'leasehold.store'::regclass::oid::text || '/' || hashtext(current_database())::text $$;
 
 -- Whether a row's writer had ended by a snapshot. A row has only the low 32 bits of that id, which is
 -- taken to be the last such below next_id. So a very old row may seem new, but no new one old.
-CREATE FUNCTION leasehold.is_in(snapshot pg_snapshot, writer xid, next_id bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION leasehold.is_in(snapshot pg_snapshot, writer xid, next_id bigint) RETURNS boolean
 LANGUAGE sql STABLE
 AS $$ SELECT pg_visible_in_snapshot(
   greatest(0, next_id - ((next_id - writer::text::bigint) & 4294967295))::text::xid8, snapshot) $$;
 
-CREATE FUNCTION leasehold.horizon(stored bigint, caller_now_millis bigint, retention_millis bigint)
+CREATE OR REPLACE FUNCTION leasehold.horizon(stored bigint, caller_now_millis bigint, retention_millis bigint)
 RETURNS bigint LANGUAGE sql STABLE
 AS $$ SELECT greatest(stored, least(caller_now_millis, leasehold.now_millis()) - retention_millis) $$;
-
-CREATE TABLE leasehold.last_server (
-  only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row),
-  name     text NOT NULL
-);
-INSERT INTO leasehold.last_server (name) VALUES (leasehold.server());
 
 -- A primary whose standby has been promoted may go on answering read_old for a moment. So a server
 -- that is new to this data commits nothing until that moment is over. It sleeps in parts, since one
 -- jump of the wall clock can cut a sleep short.
-CREATE FUNCTION leasehold.await_predecessor() RETURNS void LANGUAGE plpgsql
+CREATE OR REPLACE FUNCTION leasehold.await_predecessor() RETURNS void LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 AS $$
 BEGIN
@@ -54,21 +42,9 @@ BEGIN
   END IF;
 END $$;
 
--- An owner would not notice a change that was made by hand, and would go on from what it has.
-CREATE FUNCTION leasehold.refuse_change() RETURNS trigger LANGUAGE plpgsql
-AS $$
-BEGIN
-  RAISE object_not_in_prerequisite_state USING MESSAGE =
-    'Members cache these rows, and would not notice this change. Make it through a member.';
-END $$;
-
-CREATE TRIGGER only_by_members BEFORE UPDATE OR DELETE OR TRUNCATE ON leasehold.rows
-FOR EACH STATEMENT WHEN (current_setting('leasehold.entered', true) IS DISTINCT FROM 'yes')
-EXECUTE FUNCTION leasehold.refuse_change();
-
 -- Takes pairs of a lane and a call that was answered on it. A promoted standby, a backup or a copy
 -- that lacks one of those calls is behind.
-CREATE FUNCTION leasehold.lacks(answered bigint[]) RETURNS boolean LANGUAGE plpgsql STABLE
+CREATE OR REPLACE FUNCTION leasehold.lacks(answered bigint[]) RETURNS boolean LANGUAGE plpgsql
 AS $$
 DECLARE
   newest bigint;
@@ -90,7 +66,7 @@ END $$;
 --
 -- It returns the server and a snapshot, which names the transactions that have ended. That is taken
 -- before this one has an id, so no id in it can be given out again after a crash.
-CREATE FUNCTION leasehold.enter_2(ticket bigint[], known_lineage uuid, declared text)
+CREATE OR REPLACE FUNCTION leasehold.enter_2(ticket bigint[], known_lineage uuid, declared text)
 RETURNS text LANGUAGE plpgsql
 AS $$
 DECLARE
@@ -154,6 +130,7 @@ BEGIN
   RETURN server || ' ' || store.snapshot;
 END $$;
 
+-- Processes of 0.4.0 and earlier call this themselves.
 CREATE OR REPLACE PROCEDURE leasehold.halt(known_lineage uuid, INOUT answer boolean)
 LANGUAGE plpgsql
 AS $$
@@ -165,9 +142,22 @@ BEGIN
   COMMIT;
 END $$;
 
+-- Checks again, since a pooler may give this call to another server, which lacks nothing.
+CREATE OR REPLACE PROCEDURE leasehold.halt_if_behind(
+  ticket bigint[], known_lineage uuid, INOUT answer boolean) LANGUAGE plpgsql
+AS $$
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  answer := NOT pg_is_in_recovery() AND leasehold.lacks(ticket[4:]);
+  IF answer THEN
+    CALL leasehold.halt(known_lineage, answer);
+  END IF;
+END $$;
+
 -- Answers the lineage, the time, the horizon, whether the database has the call that the cluster
 -- remembers, the server, and a snapshot.
-CREATE PROCEDURE leasehold.describe(
+CREATE OR REPLACE PROCEDURE leasehold.describe(
   ticket bigint[], known_lineage uuid, declared text, remembered bigint[], INOUT answer text)
 LANGUAGE plpgsql
 AS $$
@@ -184,7 +174,7 @@ BEGIN
 END $$;
 
 -- Gives a new database to the cluster, or makes sure that it is the cluster's already.
-CREATE PROCEDURE leasehold.open_2(
+CREATE OR REPLACE PROCEDURE leasehold.open_2(
   ticket bigint[], known_lineage uuid, declared text, cluster text, remembered_lane bigint,
   INOUT answer text) LANGUAGE plpgsql
 AS $$

@@ -1,3 +1,20 @@
+-- What format 2 adds to the tables of format 1. None of it locks a table against a call.
+
+-- The newest calls on each connection. A call adds a row, and now and then deletes those before it, because a row
+-- that was updated instead would get slower to find for as long as any snapshot stayed open.
+CREATE TABLE leasehold.calls (
+  lane      bigint,
+  call      bigint,
+  called_at timestamptz NOT NULL DEFAULT now(),
+  PRIMARY KEY (lane, call)
+);
+
+CREATE TABLE leasehold.last_server (
+  only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row),
+  name     text NOT NULL
+);
+INSERT INTO leasehold.last_server (name) VALUES (leasehold.server());
+
 -- Processes of format 1 go on calling their own procedures, and may meet a receipt whose fingerprint
 -- has marks that they cannot read. So their procedure "load" gets one more step: it takes the marks
 -- off, or hides the receipt behind the horizon if its result is gone, which means "unknown". And their
@@ -6,22 +23,6 @@ IF (SELECT format FROM leasehold.store) = 1 THEN
   -- Stands in for the column, which cannot be added while those processes run.
   CREATE FUNCTION leasehold.era(r leasehold.rows) RETURNS bigint LANGUAGE sql IMMUTABLE
   AS $$ SELECT r.version >> 7 $$;
-
-  -- For an operator, once no process of format 1 will run again. It rewrites the table of rows, and
-  -- every call waits meanwhile.
-  CREATE PROCEDURE leasehold.finish_upgrade() LANGUAGE plpgsql SET lock_timeout = '1s'
-  AS $$
-  BEGIN
-    DROP FUNCTION leasehold.era, leasehold.unmarked, leasehold.enter, leasehold.is_behind;
-    DROP PROCEDURE leasehold.open, leasehold.commit, leasehold.load, leasehold.purge,
-      leasehold.finish_upgrade;
-    ALTER TABLE leasehold.rows
-      ADD COLUMN era bigint GENERATED ALWAYS AS (version >> 7) STORED,
-      DROP CONSTRAINT rows_pkey,
-      ADD PRIMARY KEY (key, era);
-    DROP TABLE leasehold.lanes;
-    UPDATE leasehold.store SET format = 2;
-  END $$;
 
   CREATE FUNCTION leasehold.unmarked(request bytea, receipt bytea) RETURNS bytea
   LANGUAGE plpgsql IMMUTABLE STRICT

@@ -6,7 +6,7 @@
 --
 -- While a snapshot stays open, all that is dropped or replaced must still be stepped over. So the
 -- search starts at from_millis, and time moves in steps, since every call reads the horizon's row.
-CREATE PROCEDURE leasehold.purge_2(
+CREATE OR REPLACE PROCEDURE leasehold.purge_2(
   ticket bigint[], known_lineage uuid, declared text, caller_now_millis bigint,
   retention_millis bigint, from_millis bigint, max_rows integer, INOUT answer bigint)
 LANGUAGE plpgsql

@@ -5,11 +5,14 @@
 --
 -- It cannot tell that a standby has been promoted. So the caller uses the answer only soon after a
 -- call that did wait for the standby; see await_predecessor.
-CREATE FUNCTION leasehold.read_old(
+--
+-- It is one plain query, so its snapshot is older than its locks at any isolation level. If the rows
+-- have been rewritten in between, the snapshot shows their former file, and it answers nothing.
+CREATE OR REPLACE FUNCTION leasehold.read_old(
   known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text,
   max_row_bytes integer, keys bytea[]) RETURNS bytea LANGUAGE plpgsql STABLE
 SET search_path = leasehold SET enable_seqscan = off SET enable_bitmapscan = off
-SET plan_cache_mode = force_generic_plan SET jit = off
+SET plan_cache_mode = force_generic_plan SET jit = off SET lock_timeout = '2s'
 AS $$
 DECLARE
   earlier pg_snapshot := split_part(old_snapshot, ' ', 2);
@@ -32,11 +35,13 @@ BEGIN
         '\x0100000000'::bytea || int8send(s.purged_version)
           || '\x000000000000000000000000ffffffff'::bytea), '')
       FROM unnest(keys) wanted)
-    FROM leasehold.store s WHERE only_row AND lineage = known_lineage AND NOT halted), '');
+    FROM leasehold.store s WHERE only_row AND lineage = known_lineage AND NOT halted
+      AND (SELECT relfilenode = pg_relation_filenode(oid) FROM pg_class
+           WHERE oid = 'leasehold.rows'::regclass)), '');
 END $$;
 
 -- Answers the last key looked at, unless the range has ended, and then the rows that have a value.
-CREATE PROCEDURE leasehold.scan(
+CREATE OR REPLACE PROCEDURE leasehold.scan(
   ticket bigint[], known_lineage uuid, declared text, lowest bytea, above bytea, max_rows integer,
   max_bytes integer, with_values boolean, INOUT answer bytea) LANGUAGE plpgsql
 AS $$

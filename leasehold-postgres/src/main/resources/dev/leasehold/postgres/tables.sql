@@ -37,8 +37,9 @@ CREATE TABLE leasehold.rows (
   value                 bytea,
   -- While a snapshot stays open, every old version of a row stays in the index, and each look-up
   -- and each check of uniqueness steps over all that have the same index key. So that key changes
-  -- every 128 versions. The function claim keeps a key from getting a second row.
-  era                   bigint  GENERATED ALWAYS AS (version >> 7) STORED,
+  -- every 128 versions. The function make_rows keeps a key from getting a second row. The column is
+  -- not generated, since a published table with such a column in its key takes no update.
+  era                   bigint  NOT NULL DEFAULT 0,
   PRIMARY KEY (key, era)
 ) WITH (fillfactor = 70);
 CREATE INDEX rows_empty ON leasehold.rows (empty_since_millis) WHERE empty_since_millis IS NOT NULL;
@@ -50,3 +51,6 @@ CREATE TABLE leasehold.receipts (
   receipt       bytea NOT NULL,
   PRIMARY KEY (issued_millis, key, request)
 ) WITH (autovacuum_vacuum_scale_factor = 0.02);
+-- An erasure finds receipts by key. Alterations builds this in a database that is migrated. It is on
+-- an expression so that no look-up of one receipt is planned on it, and reads all of a hot key's.
+CREATE INDEX receipts_key ON leasehold.receipts ((key || ''));

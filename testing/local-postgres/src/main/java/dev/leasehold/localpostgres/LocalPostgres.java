@@ -98,6 +98,11 @@ public final class LocalPostgres implements AutoCloseable {
     return primary().port;
   }
 
+  /** Returns the port of the server that is the standby now. */
+  public int standbyPort() {
+    return standby().port;
+  }
+
   /**
    * Vacuums, and makes the files for that many more bytes of log. A server in long use reuses its
    * old ones, but a new one must fill and sync each while all commits wait.

@@ -105,10 +105,7 @@ class MigrationTest {
   }
 
   @Test
-  void itWaitsForNoReportAndIndexesManyReceiptsInTheBackground() throws Exception {
-    SERVER.sql(
-        "insert into leasehold.receipts"
-            + " select 4102444800000, int4send(n), '', '' from generate_series(1, 20000) n");
+  void itWaitsForNoReportAndIndexesTheReceiptsInTheBackground() throws Exception {
     TestMember member;
     try (Connection report = DriverManager.getConnection(SERVER.postgres.url())) {
       report

@@ -1,0 +1,104 @@
+package dev.leasehold.postgres;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The part of a migration that may have to wait for a report or a vacuum: the function {@code
+ * alter_rows}, and the index by which an erasure finds a key's receipts. What cannot be done at the
+ * start is tried again on a connection of its own, while writes go on.
+ */
+final class Alterations {
+  private static final Logger LOG = LoggerFactory.getLogger(Alterations.class);
+  private static final String ALTER_ROWS = "SELECT leasehold.alter_rows()";
+  private static final String INDEX_STATE =
+      """
+      SELECT CASE
+        WHEN indisvalid THEN 'ready'
+        WHEN EXISTS (SELECT FROM pg_locks
+                     WHERE relation = 'leasehold.receipts'::regclass AND mode = 'ShareUpdateExclusiveLock'
+                       AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+          THEN 'busy'
+        WHEN NOT indisvalid THEN 'abandoned'
+        ELSE 'missing' END
+      FROM (VALUES (1)) one LEFT JOIN pg_index ON indexrelid = to_regclass('leasehold.receipts_key')
+      """;
+
+  private final Database database;
+  private final Thread thread = new Thread(this::run, "leasehold-postgres-migration");
+  private boolean rowsAreAltered;
+  private volatile boolean hasIndex;
+
+  Alterations(Database database, Session session) throws SQLException {
+    this.database = database;
+    rowsAreAltered = session.query(Boolean.class, ALTER_ROWS);
+    hasIndex = session.query(String.class, INDEX_STATE).equals("ready");
+    if (!rowsAreAltered) {
+      LOG.info("The table leasehold.rows is in use, and will be altered once it is free");
+    }
+    if (!isDone()) {
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  boolean hasIndex() {
+    return hasIndex;
+  }
+
+  void close() {
+    thread.interrupt();
+  }
+
+  private boolean isDone() {
+    return rowsAreAltered && hasIndex;
+  }
+
+  private void run() {
+    try {
+      for (long pauseMillis = 200; !isDone(); pauseMillis = Math.min(30_000, 2 * pauseMillis)) {
+        // Two builds of the index that start at the same moment can deadlock, and one then fails.
+        Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMillis));
+        try {
+          rowsAreAltered = rowsAreAltered || ask(Boolean.class, ALTER_ROWS);
+          hasIndex = hasIndex || buildIndex();
+        } catch (SQLException e) {
+          LOG.warn("Could not finish the migration, and will try again: {}", Session.reason(e));
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Takes the next step toward the index, and returns whether it was ready. */
+  private boolean buildIndex() throws SQLException {
+    String state = ask(String.class, INDEX_STATE);
+    if (state.equals("abandoned")) {
+      runPatiently("DROP INDEX CONCURRENTLY leasehold.receipts_key");
+    } else if (state.equals("missing")) {
+      LOG.info("Indexing the receipts by key. Until that is done, erase is refused");
+      runPatiently("CREATE INDEX CONCURRENTLY receipts_key ON leasehold.receipts ((key || ''))");
+    }
+    return state.equals("ready");
+  }
+
+  private <T> T ask(Class<T> answer, String sql) throws SQLException {
+    try (Session session = new Session(database)) {
+      return session.query(answer, sql);
+    }
+  }
+
+  private void runPatiently(String sql) throws SQLException {
+    try (Connection connection = database.connector.connect();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(true);
+      connection.setNetworkTimeout(Runnable::run, 0);
+      statement.execute(sql);
+    }
+  }
+}

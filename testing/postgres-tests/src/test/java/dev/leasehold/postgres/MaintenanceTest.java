@@ -1,0 +1,251 @@
+package dev.leasehold.postgres;
+
+import static dev.leasehold.postgres.TestMember.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What an operator does to a database changes no answer, and stops no write for long. */
+@Timeout(180)
+class MaintenanceTest {
+  @RegisterExtension static final TestServer SERVER = new TestServer();
+
+  private static final String WAITING = "select pid from pg_locks where not granted";
+
+  @AfterEach
+  void dropThePublication() throws Exception {
+    SERVER.sql("drop publication if exists everything");
+  }
+
+  static Stream<Arguments> pastsAndLevels() {
+    return Stream.of(Past.values())
+        .flatMap(
+            past ->
+                Stream.of("read%5C%20committed", "repeatable%5C%20read", "serializable")
+                    .map(level -> Arguments.of(past, level)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("pastsAndLevels")
+  void callsThatWaitedForARewriteSeeWhatIsStored(Past past, String level) throws Exception {
+    past.load(SERVER);
+    TestMember member =
+        new TestMember(
+            SERVER.connect(
+                PostgresStore.at(
+                        SERVER.postgres.url()
+                            + "&options=-c%20default_transaction_isolation="
+                            + level)
+                    .connections(6)));
+    TestServer.await(member.client().store()::canErase);
+    member.claim("bo", 1).get();
+    var receipt = TestMember.receiptOfNow();
+    member.commit(write("bo", 1, 1, "sword", receipt)).get();
+    member.create("cy", "1");
+    long version = 1;
+
+    for (String rewrite : rewrites()) {
+      // Now the row is old, and the standby has just answered, so the read takes the quick way.
+      TestServer.await(() -> member.client().read(TestMember.key("bo")).waitNanos() == 0);
+      CompletableFuture<String> read;
+      CompletableFuture<Boolean> commit;
+      try (Connection operator = transaction("select")) {
+        member.claim("cy", 1).get();
+        operator.createStatement().execute(rewrite);
+        read = member.read("bo");
+        TestServer.await(() -> read.isDone() || !SERVER.sql(WAITING).isEmpty());
+        commit = member.commit(write("cy", 1, ++version, "more"));
+        var claim = member.claim("bo", 1);
+        var lookUp = member.findReceipt("bo", receipt);
+        TestServer.await(() -> commit.isDone() || SERVER.sql(WAITING).size() > 1);
+        operator.commit();
+
+        assertThat(TestMember.valueOf(claim.get().row())).as(rewrite).isEqualTo("sword");
+        assertThat(lookUp.get().receipt()).as(rewrite).isEqualTo(receipt);
+      }
+      assertThat(read.get()).as(rewrite).isEqualTo("sword");
+      assertThat(commit.get()).as(rewrite).isTrue();
+    }
+    assertThat(SERVER.sql("select halted from leasehold.store")).containsExactly("f");
+  }
+
+  /** CLUSTER stands for VACUUM FULL too, which is the same code but cannot be held open. */
+  private static List<String> rewrites() throws SQLException {
+    return Stream.of(
+            Stream.of("cluster leasehold.rows using rows_pkey"),
+            SERVER
+                .sql(
+                    "select 'call leasehold.finish_upgrade()' from leasehold.store where format = 1")
+                .stream(),
+            Stream.of("rows", "receipts", "store", "calls", "last_server")
+                .map("alter table leasehold.%s add noise float default random()"::formatted))
+        .flatMap(statements -> statements)
+        .toList();
+  }
+
+  /** These are the statements of 0.4.0 too, which gets the mended functions with no restart. */
+  @ParameterizedTest
+  @MethodSource("pastsAndLevels")
+  void aQuickReadThatWaitedForARewriteGivesNoAnswer(Past past, String level) throws Exception {
+    past.load(SERVER);
+    SERVER.member("member").create("bo", "sword");
+    String read =
+        "select length(leasehold.read_old(lineage, 0, 0, leasehold.server() || ' '"
+            + " || pg_current_snapshot(), 999, array['players\\377bo'::bytea])) from leasehold.store";
+    String url = SERVER.postgres.url() + "&options=-c%20default_transaction_isolation=" + level;
+    try (Session reader =
+        new Session(new Database(() -> DriverManager.getConnection(url), "", false))) {
+      assertThat(reader.query(Integer.class, read)).isPositive();
+      try (Connection operator =
+          transaction("alter table leasehold.rows add noise float default random()")) {
+        var committed = CompletableFuture.runAsync(() -> commitOnceAwaited(operator));
+        assertThat(reader.query(Integer.class, read)).isZero();
+        committed.get();
+      }
+      assertThat(reader.query(Integer.class, read)).isPositive();
+    }
+  }
+
+  private static void commitOnceAwaited(Connection operator) {
+    try {
+      TestServer.await(() -> !SERVER.sql(WAITING + " and locktype = 'relation'").isEmpty());
+      operator.commit();
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FORMAT_1", "MIGRATED_BY_0_4_0"})
+  void aDumpThatBeganBeforeTheUpgradeWasFinishedHasEveryRowAndCanUseTheIndex(Past past)
+      throws Exception {
+    past.load(SERVER);
+    TestMember member = SERVER.member("member");
+    try (Connection dump = transaction("set transaction isolation level repeatable read; select")) {
+      member.commit(write("ada", 7, 2, "later")).get();
+      SERVER.sql("call leasehold.finish_upgrade()");
+
+      ResultSet rows = dump.createStatement().executeQuery("select bytes from leasehold.entries");
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getBytes(1)).asString().isEqualTo("sword");
+    }
+    assertThat(SERVER.sql("select indexrelid from pg_index where indcheckxmin")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPublicationOfAllTablesStopsNothing(Past past) throws Exception {
+    past.load(SERVER);
+    SERVER.sql("create publication everything for all tables");
+    TestMember member = SERVER.member("member");
+    member.create("bo", "sword");
+    if (SERVER.sql("select format from leasehold.store").contains("1")) {
+      SERVER.sql("call leasehold.finish_upgrade()");
+    }
+
+    for (long version = 2; version <= 130; version++) {
+      assertThat(member.commit(write("bo", 1, version, version < 130 ? "axe" : null)).get())
+          .isTrue();
+    }
+    assertThat(SERVER.sql("select era from leasehold.rows where version = 130"))
+        .containsExactly("1");
+    try (Session session = SERVER.session()) {
+      TestServer.await(
+          () -> {
+            Upkeep.purge(session, Duration.ZERO, 0);
+            return SERVER.sql("select 1 from leasehold.rows where version = 130").isEmpty();
+          });
+    }
+    assertThat(member.claim("bo", 2).get().row().version()).isEqualTo(130);
+    assertThat(member.commit(write("bo", 2, 131, "bow")).get()).isTrue();
+    assertThat(member.read("bo").get()).isEqualTo("bow");
+  }
+
+  static Stream<Arguments> pastsAndLocks() {
+    return Stream.of(Past.FORMAT_1, Past.FORMAT_2)
+        .flatMap(
+            past ->
+                Stream.of("share update exclusive", "access share", "row exclusive")
+                    .map(mode -> Arguments.of(past, mode)));
+  }
+
+  /** The locks are those of a vacuum, a report, and a commit that waits for its standby. */
+  @ParameterizedTest
+  @MethodSource("pastsAndLocks")
+  void noCallQueuesBehindAMigrationThatMustWait(Past past, String mode) throws Exception {
+    past.load(SERVER);
+    String blocksCalls =
+        WAITING + " and locktype = 'relation' and mode <> 'ShareUpdateExclusiveLock'";
+    TestMember member;
+    try (Connection holder =
+        transaction(
+            "lock leasehold.rows, leasehold.receipts, leasehold.store in " + mode + " mode")) {
+      var starting = CompletableFuture.supplyAsync(() -> SERVER.member("member"));
+      while (!starting.isDone()) {
+        assertThat(SERVER.sql(blocksCalls)).isEmpty();
+      }
+      member = starting.get();
+      member.create("bo", "sword");
+      holder.commit();
+    }
+
+    String altered =
+        "select 1 from pg_trigger where tgname = 'only_by_members'"
+            + " and not exists (select from pg_attribute where attgenerated <> '')";
+    TestServer.await(() -> !SERVER.sql(altered).isEmpty() && member.client().store().canErase());
+    assertThatThrownBy(() -> SERVER.sql("delete from leasehold.rows"))
+        .hasMessageContaining("through a member");
+    assertThat(member.commit(write("bo", 1, 2, "axe")).get()).isTrue();
+  }
+
+  @Test
+  void anEarlierRevisionLeavesTheProceduresOfALaterOne() throws Exception {
+    SERVER.member("later");
+    SERVER.sql(
+        "create or replace function leasehold.revision() returns integer language sql as 'select 999'");
+
+    SERVER.member("earlier").create("bo", "sword");
+
+    assertThat(SERVER.sql("select leasehold.revision()")).containsExactly("999");
+  }
+
+  @Test
+  void aWarningThatIsNotAboutTheStandbyLeavesCallsTheirAnswers() throws Exception {
+    SERVER.member("first");
+    SERVER.sql(
+        """
+        create function leasehold.warn() returns trigger language plpgsql
+        as $$ begin raise warning 'database must be vacuumed soon'; return null; end $$;
+        create trigger warns after insert on leasehold.calls execute function leasehold.warn()
+        """);
+
+    TestMember member = SERVER.member("second");
+    member.create("ada", "sword");
+
+    assertThat(member.read("ada").get()).isEqualTo("sword");
+  }
+
+  /** Runs a statement, and leaves its transaction open. */
+  private static Connection transaction(String sql) throws SQLException {
+    Connection connection = DriverManager.getConnection(SERVER.postgres.url());
+    connection.setAutoCommit(false);
+    connection.createStatement().execute(sql);
+    return connection;
+  }
+}

@@ -1,0 +1,24 @@
+package dev.leasehold.postgres;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** What a database can have been through before this build first opens it. */
+enum Past {
+  NOTHING(""),
+  FORMAT_1("postgres-v1.sql"),
+  MIGRATED_BY_0_4_0("postgres-v1-migrated.sql"),
+  FORMAT_2("postgres-v2.sql");
+
+  private final String sample;
+
+  Past(String sample) {
+    this.sample = sample;
+  }
+
+  void load(TestServer server) throws Exception {
+    if (!sample.isEmpty()) {
+      server.sql(Files.readString(Path.of("src/test/resources", sample)));
+    }
+  }
+}
