@@ -3,8 +3,8 @@ package dev.leasehold;
 /**
  * Turns values into bytes and back. A codec is used from many threads, and never sees null.
  *
- * <p>Whatever is encoded for a write is decoded again first. The write fails unless the result
- * equals the original, or has the same contents in all fields that are not {@code transient}.
+ * <p>Whatever is encoded for a write is decoded again first. The write fails unless the result has
+ * the same contents in all fields that are not {@code transient}. Its {@code equals} is not asked.
  */
 public interface Codec<V> {
   /** Returns the value's bytes, in an array that nothing else will change. */

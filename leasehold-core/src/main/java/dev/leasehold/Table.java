@@ -99,13 +99,15 @@ public interface Table<V> {
   }
 
   /**
-   * Replaces the value if it equals {@code expected} (arrays by content); returns whether it did.
+   * Replaces the value if it has the contents of {@code expected}, and returns whether it did.
+   * Every field counts, whatever the class's {@code equals} compares.
    */
   boolean compareAndSet(
       String key, @Nullable V expected, @Nullable V value, @Nullable RequestId id);
 
   /**
-   * Replaces the value if it equals {@code expected} (arrays by content); returns whether it did.
+   * Replaces the value if it has the contents of {@code expected}, and returns whether it did.
+   * Every field counts, whatever the class's {@code equals} compares.
    */
   default boolean compareAndSet(String key, @Nullable V expected, @Nullable V value) {
     return compareAndSet(key, expected, value, null);

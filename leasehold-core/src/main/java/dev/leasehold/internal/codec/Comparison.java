@@ -1,36 +1,34 @@
 package dev.leasehold.internal.codec;
 
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
-import java.net.URL;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a value with what its bytes decode to, field by field. A class's {@code equals} would
- * not do: many have none, and some compare only an id. Collections are compared by their contents,
- * whatever their classes.
+ * Decides whether what a value's bytes decode to behaves as the value does. There are four rules.
+ *
+ * <ol>
+ *   <li>An application's object has the same class, and the same in every field. Its {@code equals}
+ *       is not asked, since many compare only an id.
+ *   <li>A collection has the same contents and the same {@link Discipline}.
+ *   <li>An object that can change is one object afterwards if it was one before.
+ *   <li>What cannot be looked into must be shown to be the same: see {@link HiddenState}.
+ * </ol>
  */
+@SuppressWarnings("ReferenceEquality") // Identity is one of the things compared.
 public final class Comparison {
   /** What a codec means to keep of an object. */
   public interface Rules {
@@ -41,8 +39,8 @@ public final class Comparison {
     boolean accepts(Object written, Object read, Structure structure);
   }
 
-  /** For a codec of the application's own. Its classes' {@code equals} may excuse a difference. */
-  public static final Rules TRUSTING_EQUALS =
+  /** For a codec of the application's own, for which only {@code transient} excuses a field. */
+  public static final Rules ALL_FIELDS =
       new Rules() {
         @Override
         public Field[] keptFields(Class<?> type, Structure structure) {
@@ -51,19 +49,23 @@ public final class Comparison {
 
         @Override
         public boolean accepts(Object written, Object read, Structure structure) {
-          // A record's equals is asked last, since its first call takes tens of milliseconds.
-          return structure.definesEquals && !(written instanceof Record) && written.equals(read);
+          return false;
         }
       };
 
-  /** Only this deep does it begin to look for cycles, which costs a map. */
+  /** Only this deep does it look for cycles of objects that cannot change, which costs a map. */
   private static final int CYCLE_DEPTH = 64;
 
   /** Elements of sets are paired by a digest of this many levels. */
   private static final int PAIRING_DEPTH = 2;
 
   private final Rules rules;
-  private @Nullable IdentityHashMap<Object, Object> compared;
+
+  /** What the objects met so far have read back as. A value of records never needs it. */
+  private @Nullable IdentityHashMap<Object, Object> copies;
+
+  /** The keys of {@link #copies} in order, so that a pairing that failed can be taken back. */
+  private final List<Object> met = new ArrayList<>();
 
   private Comparison(Rules rules) {
     this.rules = rules;
@@ -77,7 +79,6 @@ public final class Comparison {
     return new Comparison(rules).compare(written, read, 0);
   }
 
-  @SuppressWarnings("ReferenceEquality") // The same object needs no walk.
   private @Nullable String compare(@Nullable Object written, @Nullable Object read, int depth) {
     if (written == read) {
       return null;
@@ -89,68 +90,63 @@ public final class Comparison {
       return written.equals(read) ? null : changed(written, read);
     }
     Structure structure = Structure.of(written.getClass());
-    if (depth == CYCLE_DEPTH && compared == null) {
-      compared = new IdentityHashMap<>();
+    Structure other =
+        written.getClass() == read.getClass() ? structure : Structure.of(read.getClass());
+    boolean changeable = !structure.constant && !other.constant && !isEmptyArray(written);
+    if (changeable || depth > CYCLE_DEPTH) {
+      if (copies == null) {
+        copies = new IdentityHashMap<>();
+      }
+      Object earlier = copies.putIfAbsent(written, read);
+      if (earlier == null) {
+        met.add(written);
+      } else if (earlier == read) {
+        return null;
+      } else if (changeable) {
+        return " is a "
+            + written.getClass().getName()
+            + " that the value also holds in another place, and reads back as two objects. Hold it"
+            + " once and refer to it by an id or an index, or copy it, or make it immutable";
+      }
     }
-    if (compared != null && compared.put(written, read) == read) {
-      return null;
-    }
-    String difference = compare(structure, written, read, depth + 1);
-    if (difference == null
-        && rules != TRUSTING_EQUALS
-        && structure.kind != Structure.Kind.SCALAR
-        && structure.kind != Structure.Kind.OBJECT) {
-      difference = besideContents(structure, written, read, depth + 1);
-    }
-    if (difference != null && compared != null) {
-      compared.remove(written);
-    }
-    return difference;
-  }
-
-  private @Nullable String compare(Structure structure, Object written, Object read, int depth) {
+    int below = depth + 1;
     return switch (structure.kind) {
       case SCALAR -> written.equals(read) ? null : changed(written, read);
-      case OPAQUE -> sameOpaque(structure, written, read, depth) ? null : changed(written, read);
+      case OPAQUE -> opaque(structure, written, read, below);
       case PRIMITIVE_ARRAY -> Objects.deepEquals(written, read) ? null : changed(written, read);
       case ARRAY ->
           read instanceof Object[] array
-              ? inOrder(Arrays.asList((Object[]) written), Arrays.asList(array), depth)
+              ? inOrder(Arrays.asList((Object[]) written), Arrays.asList(array), below)
               : changed(written, read);
       case OPTIONAL ->
           read instanceof Optional<?> optional
-              ? compare(((Optional<?>) written).orElse(null), optional.orElse(null), depth)
+              ? compare(((Optional<?>) written).orElse(null), optional.orElse(null), below)
               : changed(written, read);
-      case LIST ->
-          read instanceof List<?> list
-              ? inOrder((List<?>) written, list, depth)
-              : changed(written, read);
-      case SET ->
-          read instanceof Set<?> set ? sets((Set<?>) written, set, depth) : changed(written, read);
-      case OTHER_COLLECTION ->
-          read instanceof Collection<?> collection
-              ? inOrder((Collection<?>) written, collection, depth)
-              : changed(written, read);
-      case MAP ->
-          read instanceof Map<?, ?> map
-              ? maps((Map<?, ?>) written, map, depth)
-              : changed(written, read);
-      case OBJECT -> objects(structure, written, read, depth);
+      case LIST, SET, OTHER_COLLECTION, MAP -> containers(structure, other, written, read, below);
+      case OBJECT -> objects(structure, written, read, below);
     };
   }
 
-  /** Compares what a collection holds apart from its elements. */
-  private @Nullable String besideContents(
-      Structure structure, Object written, Object read, int depth) {
-    Comparator<?> natural = Comparator.naturalOrder();
-    Comparator<?> order = orderOf(written);
-    if (order != null && !natural.equals(order) && natural.equals(orderOf(read))) {
-      return " has a comparator, and reads back without it";
-    }
-    if (written.getClass() != read.getClass()) {
+  private static boolean isEmptyArray(Object value) {
+    return value.getClass().isArray() && Array.getLength(value) == 0;
+  }
+
+  private @Nullable String objects(Structure structure, Object written, Object read, int depth) {
+    if (rules.accepts(written, read, structure)
+        || (structure.equalsIsComplete && written.equals(read))) {
       return null;
     }
-    for (Field field : structure.addedState) {
+    if (written.getClass() != read.getClass()) {
+      return changed(written, read);
+    }
+    String difference = fields(structure, written, read, depth);
+    return difference != null || structure.open
+        ? difference
+        : opaque(structure, written, read, depth);
+  }
+
+  private @Nullable String fields(Structure structure, Object written, Object read, int depth) {
+    for (Field field : rules.keptFields(written.getClass(), structure)) {
       String difference =
           compare(Structure.read(field, written), Structure.read(field, read), depth);
       if (difference != null) {
@@ -160,76 +156,54 @@ public final class Comparison {
     return null;
   }
 
-  /** Returns null for anything that does not sort its elements. */
-  private static @Nullable Comparator<?> orderOf(Object value) {
-    Comparator<?> given;
-    if (value instanceof SortedMap<?, ?> map) {
-      given = map.comparator();
-    } else if (value instanceof SortedSet<?> set) {
-      given = set.comparator();
-    } else if (value instanceof PriorityQueue<?> queue) {
-      given = queue.comparator();
-    } else {
-      return null;
-    }
-    return given != null ? given : Comparator.naturalOrder();
-  }
-
-  private boolean sameOpaque(Structure structure, Object written, Object read, int depth) {
+  private @Nullable String opaque(Structure structure, Object written, Object read, int depth) {
     if (written instanceof Map.Entry<?, ?> entry && read instanceof Map.Entry<?, ?> other) {
-      return compare(entry.getKey(), other.getKey(), depth) == null
-          && compare(entry.getValue(), other.getValue(), depth) == null;
+      String keys = compare(entry.getKey(), other.getKey(), depth);
+      return keys != null ? keys : compare(entry.getValue(), other.getValue(), depth);
     }
-    // The equals of a URL looks its host up.
-    if (structure.definesEquals && !(written instanceof URL)) {
-      return written.equals(read);
+    if (written instanceof AtomicReference<?> one && read instanceof AtomicReference<?> other) {
+      return compare(one.get(), other.get(), depth);
     }
-    if (written.getClass() != read.getClass()) {
-      return false;
-    }
-    if (written instanceof AtomicReference<?> reference) {
-      return compare(reference.get(), ((AtomicReference<?>) read).get(), depth) == null;
-    }
-    if (written instanceof Pattern pattern && pattern.flags() != ((Pattern) read).flags()) {
-      return false;
-    }
-    // Its seed cannot be read from outside, so JSON never holds it. Another codec may.
-    if (written instanceof RandomGenerator) {
-      return rules == TRUSTING_EQUALS;
-    }
-    boolean printsItsState =
-        written instanceof Number
-            || written instanceof CharSequence
-            || written instanceof AtomicBoolean
-            || written instanceof IntSummaryStatistics
-            || written instanceof LongSummaryStatistics
-            || written instanceof DoubleSummaryStatistics
-            || written instanceof URL;
-    return !printsItsState || written.toString().equals(read.toString());
+    return HiddenState.difference(structure, written, read);
   }
 
-  private @Nullable String objects(Structure structure, Object written, Object read, int depth) {
-    if (rules.accepts(written, read, structure)) {
-      return null;
-    }
-    if (written.getClass() != read.getClass()) {
+  private @Nullable String containers(
+      Structure structure, Structure other, Object written, Object read, int depth) {
+    boolean sameKind =
+        structure.kind == other.kind
+            || (structure.kind == Structure.Kind.OTHER_COLLECTION
+                && other.kind == Structure.Kind.LIST);
+    if (!sameKind || (structure.ownClass != null && structure.ownClass != other.ownClass)) {
       return changed(written, read);
     }
-    for (Field field : rules.keptFields(written.getClass(), structure)) {
-      String difference =
-          compare(Structure.read(field, written), Structure.read(field, read), depth);
-      if (difference != null) {
-        boolean excused = rules == TRUSTING_EQUALS && written.equals(read);
-        return excused ? null : "." + field.getName() + difference;
-      }
+    Discipline before = Discipline.of(written, structure);
+    Discipline after = Discipline.of(read, other);
+    String difference = before.lostIn(after, structure.frozen || other.frozen);
+    if (difference == null && !sameOrder(before.sorting(), after.sorting(), depth)) {
+      difference = " has a comparator, and reads back with another";
     }
-    boolean hiddenDifference = !structure.open && structure.definesEquals && !written.equals(read);
-    return hiddenDifference ? changed(written, read) : null;
+    if (difference == null) {
+      difference =
+          structure.kind == Structure.Kind.LIST || structure.kind == Structure.Kind.OTHER_COLLECTION
+              ? inOrder((Collection<?>) written, (Collection<?>) read, depth)
+              : inAnyOrder(written, read, before.needsSameOrder(after), depth);
+    }
+    return difference != null || structure.ownClass == null
+        ? difference
+        : fields(structure, written, read, depth);
+  }
+
+  /** What the JDK's comparators are made of cannot be read, so their classes must do. */
+  private boolean sameOrder(@Nullable Comparator<?> one, @Nullable Comparator<?> other, int depth) {
+    return one == null
+        || other == null
+        || (one.getClass() == other.getClass()
+            && (Structure.isOfJdk(one.getClass()) || compare(one, other, depth) == null));
   }
 
   private @Nullable String inOrder(Collection<?> written, Collection<?> read, int depth) {
     if (written.size() != read.size()) {
-      return resized(written.size(), read.size());
+      return resized(written, read);
     }
     Iterator<?> others = read.iterator();
     int index = 0;
@@ -243,65 +217,82 @@ public final class Comparison {
     return null;
   }
 
-  private @Nullable String sets(Set<?> written, Set<?> read, int depth) {
-    String inOrder = inOrder(written, read, depth);
-    if (inOrder == null
-        || written.size() != read.size()
-        || (written instanceof SortedSet && read instanceof SortedSet)) {
-      return inOrder;
+  /** Compares two sets or two maps. They mostly iterate alike, and are paired once they do not. */
+  private @Nullable String inAnyOrder(Object written, Object read, boolean ordered, int depth) {
+    boolean maps = written instanceof Map;
+    Collection<?> items = maps ? ((Map<?, ?>) written).entrySet() : (Set<?>) written;
+    Collection<?> readItems = maps ? ((Map<?, ?>) read).entrySet() : (Set<?>) read;
+    if (items.size() != readItems.size()) {
+      return resized(items, readItems);
     }
-    Map<Long, List<@Nullable Object>> unpaired = new HashMap<>();
-    for (Object element : read) {
-      unpaired.computeIfAbsent(pairingKey(element), unused -> new ArrayList<>()).add(element);
-    }
-    for (Object element : written) {
-      List<@Nullable Object> alike = unpaired.getOrDefault(pairingKey(element), List.of());
-      int at = alike.size() - 1;
-      while (at >= 0 && compare(element, alike.get(at), depth) != null) {
-        at--;
-      }
-      if (at >= 0) {
-        alike.remove(at);
-      } else if (rules != TRUSTING_EQUALS || !read.contains(element)) {
-        return inOrder;
-      }
-    }
-    return null;
-  }
-
-  private long pairingKey(@Nullable Object element) {
-    return Digest.ofLevels(element, PAIRING_DEPTH, rules);
-  }
-
-  private @Nullable String maps(Map<?, ?> written, Map<?, ?> read, int depth) {
-    if (written.size() != read.size()) {
-      return resized(written.size(), read.size());
-    }
-    boolean sorted = written instanceof SortedMap && read instanceof SortedMap;
-    Iterator<? extends Map.Entry<?, ?>> others = read.entrySet().iterator();
-    for (Map.Entry<?, ?> entry : written.entrySet()) {
-      Map.Entry<?, ?> other = others.next();
-      Object value = other.getValue();
-      String keys = compare(entry.getKey(), other.getKey(), depth);
-      if (keys != null) {
-        if (sorted || !read.containsKey(entry.getKey())) {
-          return "[a key]" + keys;
+    Iterator<?> others = readItems.iterator();
+    Map<Long, List<@Nullable Object>> unpaired = null;
+    for (Object item : items) {
+      Object key = keyOf(item, maps);
+      Object twin = unpaired == null ? others.next() : null;
+      if (unpaired == null && attempt(key, keyOf(twin, maps), depth) != null) {
+        unpaired = new HashMap<>();
+        file(unpaired, twin, maps);
+        while (others.hasNext()) {
+          file(unpaired, others.next(), maps);
         }
-        value = read.get(entry.getKey());
       }
-      String difference = compare(entry.getValue(), value, depth);
+      if (unpaired != null) {
+        List<@Nullable Object> alike = unpaired.getOrDefault(pairingKey(key), List.of());
+        String difference =
+            alike.isEmpty() && twin != null
+                ? attempt(key, keyOf(twin, maps), depth)
+                : " does not read back";
+        int at = alike.size() - 1;
+        while (at >= 0 && (difference = attempt(key, keyOf(alike.get(at), maps), depth)) != null) {
+          at--;
+        }
+        if (at < 0) {
+          return (maps ? "[a key]" : "[an element]") + difference;
+        }
+        twin = alike.remove(at);
+      }
+      String difference = maps ? compare(valueOf(item), valueOf(twin), depth) : null;
       if (difference != null) {
         return "[an entry]" + difference;
       }
     }
-    return null;
+    return unpaired != null && ordered
+        ? " reads back in another order, as a " + read.getClass().getName()
+        : null;
   }
 
-  private static String resized(int written, int read) {
-    return " has " + written + " elements, and reads back with " + read;
+  private static @Nullable Object keyOf(@Nullable Object item, boolean ofMap) {
+    return ofMap && item instanceof Map.Entry<?, ?> entry ? entry.getKey() : item;
   }
 
-  private static String changed(Object written, Object read) {
+  private static @Nullable Object valueOf(@Nullable Object item) {
+    return item instanceof Map.Entry<?, ?> entry ? entry.getValue() : null;
+  }
+
+  private void file(Map<Long, List<@Nullable Object>> byKey, @Nullable Object item, boolean ofMap) {
+    byKey.computeIfAbsent(pairingKey(keyOf(item, ofMap)), unused -> new ArrayList<>(1)).add(item);
+  }
+
+  private long pairingKey(@Nullable Object key) {
+    return key instanceof String ? key.hashCode() : Digest.ofLevels(key, PAIRING_DEPTH, rules);
+  }
+
+  /** Compares two objects that may not belong together. */
+  private @Nullable String attempt(@Nullable Object written, @Nullable Object read, int depth) {
+    int before = met.size();
+    String difference = compare(written, read, depth);
+    while (difference != null && copies != null && met.size() > before) {
+      copies.remove(met.remove(met.size() - 1));
+    }
+    return difference;
+  }
+
+  private static String resized(Collection<?> written, Collection<?> read) {
+    return " has " + written.size() + " elements, and reads back with " + read.size();
+  }
+
+  static String changed(Object written, Object read) {
     return written.getClass() == read.getClass()
         ? " reads back as another value"
         : " is a "

@@ -1,10 +1,14 @@
 package dev.leasehold.internal.codec;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.Buffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +18,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** How the objects of one class hold their state. */
@@ -56,14 +61,11 @@ public final class Structure {
 
   public final Kind kind;
 
-  /** The instance fields that can be read, inherited ones too. */
+  /** The instance fields that can be read, inherited ones too, but none of the JDK's. */
   final Field[] fields;
 
   /** Those of the fields that are part of the value: not transient, and not a lazy cache. */
   final Field[] state;
-
-  /** The state that a subclass of a JDK collection, such as {@code ArrayList}, adds to it. */
-  final Field[] addedState;
 
   /** False if a module keeps some field from being read. */
   final boolean open;
@@ -72,6 +74,18 @@ public final class Structure {
 
   /** Whether the object itself cannot change, whatever holds for the objects inside it. */
   final boolean frozen;
+
+  /** Whether ordinary code leaves its objects unchanged, so that a copy serves as well. */
+  final boolean constant;
+
+  /** Whether a library vouches for its {@code equals}, and keeps caches in its fields. */
+  final boolean equalsIsComplete;
+
+  /**
+   * The class that gives a collection its behaviour, or null if it is a library's plain collection
+   * or the JDK's. A subclass that adds nothing, as in double-brace initialisation, does not count.
+   */
+  final @Nullable Class<?> ownClass;
 
   final int shallowBytes;
 
@@ -89,7 +103,7 @@ public final class Structure {
         }
         bytes += HeapSize.slotBytes(field.getType());
         allFinal &= Modifier.isFinal(field.getModifiers());
-        if (kind != Kind.OBJECT || !field.trySetAccessible()) {
+        if (kind == Kind.SCALAR || isOfJdk(level) || !field.trySetAccessible()) {
           allReadable = false;
           continue;
         }
@@ -101,10 +115,12 @@ public final class Structure {
     }
     fields = readable.toArray(new Field[0]);
     state = ofValue.toArray(new Field[0]);
-    addedState = kind == Kind.OBJECT ? new Field[0] : addedState(type);
     open = allReadable;
     definesEquals = definesEquals(type);
     frozen = kind == Kind.OBJECT ? allFinal && allReadable : isUnmodifiable(type);
+    equalsIsComplete = definesEquals && descendsFrom(type, "com.google.protobuf.");
+    constant = frozen || equalsIsComplete || isConstant(type);
+    ownClass = kind == Kind.OBJECT ? type : ownClass(type);
     shallowBytes = (int) HeapSize.aligned(bytes);
   }
 
@@ -175,22 +191,54 @@ public final class Structure {
     return isOfJdk(type) ? Kind.OPAQUE : Kind.OBJECT;
   }
 
-  /** A class that extends no concrete collection keeps the contents themselves in its fields. */
-  private static Field[] addedState(Class<?> type) {
-    List<Field> added = new ArrayList<>();
-    Class<?> level = type;
-    for (; level != null && !isOfJdk(level); level = level.getSuperclass()) {
-      added.addAll(List.of(level.getDeclaredFields()));
+  private boolean isConstant(Class<?> type) {
+    return switch (kind) {
+      case SCALAR, OPTIONAL -> true;
+      // A Date has setters, but programs use it as a value.
+      case OPAQUE ->
+          type == Pattern.class
+              || (definesEquals && type != BitSet.class && !Buffer.class.isAssignableFrom(type));
+      case OBJECT -> open && Arrays.stream(state).allMatch(Structure::isConstant);
+      // Kotlin's listOf makes one of these too.
+      default -> type.getName().equals("java.util.Arrays$ArrayList");
+    };
+  }
+
+  /** Classes that are meant for Jackson often leave out {@code final}, and have only getters. */
+  private static boolean isConstant(Field field) {
+    return Modifier.isFinal(field.getModifiers())
+        || (Modifier.isPrivate(field.getModifiers())
+            && Arrays.stream(field.getDeclaringClass().getDeclaredMethods())
+                .allMatch(method -> !isBehaviour(method) || isQuery(method)));
+  }
+
+  private static boolean isBehaviour(Method method) {
+    return !method.isSynthetic() && !Modifier.isStatic(method.getModifiers());
+  }
+
+  private static boolean isQuery(Method method) {
+    return method
+        .getName()
+        .matches(
+            method.getParameterCount() == 0
+                ? "(get|is)[A-Z].*|hashCode|toString"
+                : "equals|compareTo");
+  }
+
+  private @Nullable Class<?> ownClass(Class<?> type) {
+    if (frozen || type.isArray() || isOfJdk(type) || type.getName().startsWith("kotlin.")) {
+      return null;
     }
-    if (level == null
-        || Modifier.isAbstract(level.getModifiers())
-        || !(Collection.class.isAssignableFrom(level) || Map.class.isAssignableFrom(level))) {
-      return new Field[0];
-    }
-    return added.stream()
-        .filter(field -> !Modifier.isStatic(field.getModifiers()) && isState(field))
-        .filter(Field::trySetAccessible)
-        .toArray(Field[]::new);
+    boolean addsNothing =
+        type.getSuperclass() != null
+            && Arrays.stream(type.getDeclaredMethods()).noneMatch(Structure::isBehaviour)
+            && Arrays.stream(state).noneMatch(field -> field.getDeclaringClass() == type);
+    return addsNothing ? ownClass(type.getSuperclass()) : type;
+  }
+
+  private static boolean descendsFrom(@Nullable Class<?> type, String prefix) {
+    return type != null
+        && (type.getName().startsWith(prefix) || descendsFrom(type.getSuperclass(), prefix));
   }
 
   private static boolean isState(Field field) {
@@ -212,6 +260,9 @@ public final class Structure {
     return name.startsWith("java.util.ImmutableCollections$")
         || name.startsWith("java.util.Collections$Unmodifiable")
         || name.startsWith("java.util.Collections$Empty")
-        || name.startsWith("kotlin.collections.Empty");
+        || name.startsWith("java.util.Collections$Singleton")
+        || name.startsWith("kotlin.collections.Empty")
+        || descendsFrom(type, "com.google.common.collect.Immutable")
+        || type == FrozenList.class;
   }
 }

@@ -107,9 +107,7 @@ public final class Value {
 
   static @Nullable String difference(Codec<?> codec, Object value, @Nullable Object read) {
     return Comparison.difference(
-        value,
-        read,
-        codec instanceof JsonCodec<?> json ? json.rules() : Comparison.TRUSTING_EQUALS);
+        value, read, codec instanceof JsonCodec<?> json ? json.rules() : Comparison.ALL_FIELDS);
   }
 
   private static Value sized(byte[] bytes) {
@@ -238,23 +236,19 @@ public final class Value {
 
   /**
    * Whether this stored value is the one that a compare-and-set expects. Equal values can differ in
-   * their bytes, and a type may have no {@code equals}.
+   * their bytes, and a type's {@code equals} may compare only an id, so their fields decide.
    */
   public <V> boolean matches(Codec<V> codec, Value expected) {
     if (bytes == null || expected.bytes == null || Arrays.equals(bytes, expected.bytes)) {
       return Arrays.equals(bytes, expected.bytes);
     }
     V value = decode(codec);
-    boolean equal = Objects.deepEquals(value, expected.decode(codec));
-    if (codec instanceof JsonCodec<V> json) {
-      return (equal || JsonForms.sameKnownFields(json, bytes, expected.bytes))
-          && (!expected.hasUnknownFields(json)
-              || JsonForms.keepsUnknownFieldsOf(json, bytes, expected.bytes));
+    if (value == null || difference(codec, value, expected.decode(codec)) != null) {
+      return false;
     }
-    return equal
-        || (value != null
-            && Arrays.equals(
-                of(codec.encode(value)).canonical(codec).bytes, expected.canonical(codec).bytes));
+    return !(codec instanceof JsonCodec<V> json)
+        || !expected.hasUnknownFields(json)
+        || JsonForms.keepsUnknownFieldsOf(json, bytes, expected.bytes);
   }
 
   public static void put(ByteBuf out, Value value) {

@@ -144,7 +144,7 @@ class ReadsBackTest {
         Notes.class, new Notes(Map.of("gold", 5L)), "Long, and reads back as a java.lang.Integer");
     TreeSet<String> descending = new TreeSet<>(Comparator.reverseOrder());
     descending.addAll(List.of("a", "b"));
-    assertRefused(Ranks.class, new Ranks(descending), ".names[0]");
+    assertRefused(Ranks.class, new Ranks(descending), ".names has a comparator");
     Counter counter = new Counter();
     counter.cached = counter.ignored = 1;
     assertThat(copy(Codecs.json(Counter.class), counter).cached).isZero();

@@ -254,7 +254,8 @@ public final class JsonCodec<V> implements Codec<V> {
     /** A tree is JSON itself, whichever classes hold its numbers. */
     @Override
     public boolean accepts(Object written, Object read, Structure structure) {
-      return written instanceof JsonNode tree && tree.toString().equals(read.toString());
+      return written instanceof JsonNode tree
+          && (tree.equals(read) || tree.toString().equals(read.toString()));
     }
   }
 }

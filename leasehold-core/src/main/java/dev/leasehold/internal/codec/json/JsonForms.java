@@ -3,7 +3,6 @@ package dev.leasehold.internal.codec.json;
 import dev.leasehold.internal.codec.Digest;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -24,15 +23,6 @@ public final class JsonForms {
     }
     Node tree = unknown.seen.withUnknownFields(attached::get);
     return sort(codec, tree) ? toBytes(codec, tree) : bytes;
-  }
-
-  /** Whether the two are the same in all that this build knows. */
-  public static boolean sameKnownFields(JsonCodec<?> codec, byte[] first, byte[] second) {
-    Node one = codec.inspect(first).seen;
-    Node other = codec.inspect(second).seen;
-    sort(codec, one);
-    sort(codec, other);
-    return Arrays.equals(toBytes(codec, one), toBytes(codec, other));
   }
 
   /**

@@ -1,8 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -15,7 +13,6 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -82,10 +79,10 @@ final class MapperBinding implements Binding {
   @Override
   public Members members(Class<?> type) {
     Structure structure = Structure.of(type);
-    if (structure.kind != Structure.Kind.OBJECT) {
-      return new Members(type, List.of(), List.of());
-    }
     DeserializationConfig config = mapper.getDeserializationConfig();
+    if (structure.kind != Structure.Kind.OBJECT) {
+      return new Members(type, List.of(), ExcusedFields.allBut(config, type));
+    }
     BeanDescription bean = config.introspect(mapper.constructType(type));
     JsonIgnoreProperties.Value listed =
         config.getDefaultPropertyIgnorals(type, bean.getClassInfo());
@@ -96,11 +93,7 @@ final class MapperBinding implements Binding {
         readable.add(describe(config, property));
       }
     }
-    ignored.addAll(bean.getIgnoredPropertyNames());
-    readable.forEach(property -> ignored.remove(property.name()));
-    List<Field> kept = new ArrayList<>(structure.state());
-    kept.removeIf(field -> isIgnored(field, ignored));
-    return new Members(type, readable, kept);
+    return new Members(type, readable, ExcusedFields.allBut(config, type));
   }
 
   private static Members.Property describe(
@@ -112,13 +105,5 @@ final class MapperBinding implements Binding {
         property.getRawPrimaryType(),
         aliases == null ? List.of() : aliases.stream().map(PropertyName::getSimpleName).toList(),
         property.hasField() || property.hasConstructorParameter());
-  }
-
-  private static boolean isIgnored(Field field, Set<String> ignored) {
-    JsonIgnore annotation = field.getAnnotation(JsonIgnore.class);
-    return (annotation != null && annotation.value())
-        || field.getType().isAnnotationPresent(JsonIgnoreType.class)
-        || ignored.contains(field.getName())
-        || ignored.contains(ModelIntrospector.beanName(field));
   }
 }

@@ -18,8 +18,6 @@ import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.leasehold.internal.wire.Text;
 import java.io.IOException;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
 /** Jackson, set up so that what it writes reads back as the same value. */
 final class Mappers {
@@ -35,10 +33,10 @@ final class Mappers {
                 .withCache((LookupCache<Object, JavaType>) new LRUMap<Object, JavaType>(16, 200)))
         .addModule(new Jdk8Module())
         .addModule(new JavaTimeModule())
+        .addModule(KeptCollections.module(true))
         .addModule(
             new SimpleModule("leasehold")
                 .setDeserializerModifier(new DerivedGetters())
-                .addAbstractTypeMapping(Set.class, LinkedHashSet.class)
                 .addSerializer(String.class, new WellFormedText(false))
                 .addKeySerializer(String.class, new WellFormedText(true)))
         .addModule(new FrozenRecords())
@@ -64,7 +62,7 @@ final class Mappers {
     if (!JsonFactory.FORMAT_NAME_JSON.equals(format)) {
       throw new IllegalArgumentException("The mapper must write JSON, not " + format);
     }
-    return mapper;
+    return KeptCollections.addedTo(mapper);
   }
 
   private static final class WellFormedText extends JsonSerializer<String> {

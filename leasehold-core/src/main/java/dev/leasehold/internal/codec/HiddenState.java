@@ -1,0 +1,63 @@
+package dev.leasehold.internal.codec;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.net.URL;
+import java.nio.Buffer;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.IntSummaryStatistics;
+import java.util.LongSummaryStatistics;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares objects whose fields a module keeps closed, as the JDK does. They are the same if their
+ * {@code equals}, their text or their serial form shows it. Otherwise they count as different.
+ */
+final class HiddenState {
+  private HiddenState() {}
+
+  static @Nullable String difference(Structure structure, Object written, Object read) {
+    if (written.getClass() != read.getClass() && !(written instanceof Buffer)) {
+      return Comparison.changed(written, read);
+    }
+    boolean same;
+    if (structure.definesEquals && !(written instanceof URL)) {
+      same = written.equals(read);
+    } else if (printsItsState(written)) {
+      same = written.toString().equals(read.toString());
+    } else if (written instanceof Pattern one && read instanceof Pattern other) {
+      same = one.flags() == other.flags() && one.pattern().equals(other.pattern());
+    } else {
+      try {
+        same = structure.open || Arrays.equals(serialForm(written), serialForm(read));
+      } catch (IOException notSerializable) {
+        return " is a "
+            + written.getClass().getName()
+            + ", whose fields cannot be read to check them. Make the field transient, or open the"
+            + " class's package";
+      }
+    }
+    return same ? null : Comparison.changed(written, read);
+  }
+
+  /** The {@code equals} of a URL looks its host up. */
+  private static boolean printsItsState(Object value) {
+    return value instanceof Number
+        || value instanceof CharSequence
+        || value instanceof IntSummaryStatistics
+        || value instanceof LongSummaryStatistics
+        || value instanceof DoubleSummaryStatistics
+        || value instanceof URL;
+  }
+
+  private static byte[] serialForm(Object value) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {
+      out.writeObject(value);
+    }
+    return bytes.toByteArray();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIgnoreType;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClassResolver;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import dev.leasehold.internal.codec.Structure;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the fields that a program has told Jackson to leave out. Jackson's own list of ignored
+ * names will not do. It also has a field that is read-only, whose setter is ignored, or whose name
+ * an ignored method happens to share, and such a field would be lost in silence.
+ */
+final class ExcusedFields {
+  private ExcusedFields() {}
+
+  /** Returns the fields that must read back. */
+  static List<Field> allBut(DeserializationConfig config, Class<?> raw) {
+    List<Field> kept = new ArrayList<>(Structure.of(raw).state());
+    if (kept.isEmpty()) {
+      return kept;
+    }
+    AnnotatedClass type = AnnotatedClassResolver.resolve(config, config.constructType(raw), config);
+    JsonIgnoreProperties.Value listed = config.getDefaultPropertyIgnorals(raw, type);
+    Set<String> names = listed == null ? Set.of() : listed.findIgnoredForSerialization();
+    kept.removeIf(
+        field ->
+            names.contains(field.getName())
+                || names.contains(ModelIntrospector.beanName(field))
+                || isIgnored(field, type)
+                || config
+                    .introspectClassAnnotations(field.getType())
+                    .getClassInfo()
+                    .hasAnnotation(JsonIgnoreType.class));
+    return kept;
+  }
+
+  /** Whether the field or its own getter is marked. Jackson is asked, since it knows of mix-ins. */
+  private static boolean isIgnored(Field field, AnnotatedClass type) {
+    for (AnnotatedField own : type.fields()) {
+      if (own.getAnnotated().equals(field) && isMarked(own)) {
+        return true;
+      }
+    }
+    String getter = "(?i)(get|is)?" + Pattern.quote(field.getName());
+    for (AnnotatedMethod method : type.memberMethods()) {
+      if (isMarked(method)
+          && method.getParameterCount() == 0
+          && method.getRawReturnType() == field.getType()
+          && method.getName().matches(getter)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isMarked(Annotated member) {
+    JsonIgnore mark = member.getAnnotation(JsonIgnore.class);
+    return mark != null && mark.value();
+  }
+}

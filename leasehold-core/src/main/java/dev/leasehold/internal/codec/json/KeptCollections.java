@@ -1,0 +1,155 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.FieldProperty;
+import com.fasterxml.jackson.databind.deser.impl.MethodProperty;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import dev.leasehold.internal.codec.Structure;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a decoded object the sorted collections that its constructor chose. Left alone, Jackson
+ * replaces the {@code TreeMap} in {@code Map<Long, String> due = new TreeMap<>()} with a hash map,
+ * and forgets the order of a set.
+ */
+final class KeptCollections extends BeanDeserializerModifier {
+  private static final long serialVersionUID = 1;
+
+  static SimpleModule module(boolean orderedSets) {
+    SimpleModule module =
+        new SimpleModule("leasehold-collections").setDeserializerModifier(new KeptCollections());
+    return orderedSets ? module.addAbstractTypeMapping(Set.class, LinkedHashSet.class) : module;
+  }
+
+  /** Returns a copy of an application's mapper with this module. Its own choice of set stands. */
+  static ObjectMapper addedTo(ObjectMapper given) {
+    try {
+      JavaType set =
+          given
+              .getDeserializationContext()
+              .getFactory()
+              .mapAbstractType(given.getDeserializationConfig(), given.constructType(Set.class));
+      return given.copy().registerModule(module(set.hasRawClass(Set.class)));
+    } catch (IllegalStateException | JsonMappingException subclassThatCannotBeCopied) {
+      // A write is then refused if its collection would come back as another kind.
+      return given;
+    }
+  }
+
+  @Override
+  public BeanDeserializerBuilder updateBuilder(
+      DeserializationConfig config, BeanDescription bean, BeanDeserializerBuilder builder) {
+    for (BeanPropertyDefinition definition : bean.findProperties()) {
+      SettableBeanProperty property = builder.findProperty(definition.getFullName());
+      if ((property instanceof FieldProperty || property instanceof MethodProperty)
+          && property.getType().isContainerType()
+          && definition.hasField()
+          && definition.getField().getAnnotated().trySetAccessible()) {
+        builder.addOrReplaceProperty(
+            new Keeping(property, definition.getField().getAnnotated()), true);
+      }
+    }
+    return builder;
+  }
+
+  private static final class Keeping extends SettableBeanProperty.Delegating {
+    private static final long serialVersionUID = 1;
+
+    private final transient Field field;
+
+    Keeping(SettableBeanProperty plain, Field field) {
+      super(plain);
+      this.field = field;
+    }
+
+    @Override
+    protected SettableBeanProperty withDelegate(SettableBeanProperty plain) {
+      return new Keeping(plain, field);
+    }
+
+    @Override
+    public void deserializeAndSet(JsonParser in, DeserializationContext context, Object bean)
+        throws IOException {
+      if (in.hasToken(JsonToken.VALUE_NULL) || emptyLike(Structure.read(field, bean)) == null) {
+        delegate.deserializeAndSet(in, context, bean);
+      } else {
+        set(bean, delegate.deserialize(in, context));
+      }
+    }
+
+    @Override
+    public void set(Object bean, @Nullable Object read) throws IOException {
+      Object sorted = emptyLike(Structure.read(field, bean));
+      boolean fits = getType().getRawClass().isInstance(sorted) && fill(sorted, read);
+      delegate.set(bean, fits ? sorted : read);
+    }
+  }
+
+  /** Returns an empty collection that sorts as the given one does, or null if that does not. */
+  private static @Nullable Object emptyLike(@Nullable Object initial) {
+    Class<?> type = initial == null ? null : initial.getClass();
+    if (initial instanceof TreeMap<?, ?> map && type == TreeMap.class) {
+      return new TreeMap<>(map.comparator());
+    }
+    if (initial instanceof TreeSet<?> set && type == TreeSet.class) {
+      return new TreeSet<>(set.comparator());
+    }
+    if (initial instanceof PriorityQueue<?> queue && type == PriorityQueue.class) {
+      return new PriorityQueue<>(queue.comparator());
+    }
+    if (initial instanceof EnumMap<?, ?> map) {
+      Map<?, ?> copy = map.clone();
+      copy.clear();
+      return copy;
+    }
+    if (initial instanceof EnumSet<?> set) {
+      Set<?> copy = set.clone();
+      copy.clear();
+      return copy;
+    }
+    return null;
+  }
+
+  /**
+   * Returns false if something would be lost. A stored value may hold a null, or two keys that the
+   * comparator takes for one. It then keeps the plain collection that holds them all.
+   */
+  @SuppressWarnings("unchecked") // Both hold what the field declares.
+  private static boolean fill(@Nullable Object sorted, @Nullable Object read) {
+    try {
+      if (sorted instanceof Map<?, ?> map && read instanceof Map<?, ?> entries) {
+        ((Map<Object, Object>) map).putAll(entries);
+        return map.size() == entries.size();
+      }
+      if (sorted instanceof Collection<?> all && read instanceof Collection<?> elements) {
+        ((Collection<Object>) all).addAll(elements);
+        return all.size() == elements.size();
+      }
+      return false;
+    } catch (RuntimeException cannotBeSorted) {
+      return false;
+    }
+  }
+}
