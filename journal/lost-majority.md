@@ -40,7 +40,16 @@ A new history starts at the wall clock's milliseconds, above any term that is kn
 they overflow, a replica that was down at that moment is refused and must be emptied. Groups begun by 0.3.0 are history 0.
 Operators are shown only the count.
 
+## Three limits that could be closed
+
+| The limit in 0.4.0 | Now |
+|---|---|
+| A rolled-back shard served old values if the coordinators did not answer within a second | It waits for a majority of them. Checking a late mark instead would have kept it available, but it serves old values meanwhile, and its new term overwrites the mark that would show the loss. The price is that a shard whose replicas all restart during an outage of the coordinator stays down until that ends |
+| Marks within a term were saved every 30 s, so "the last second" was untrue once the witness restarted too | A server also saves them when a peer's connection ends. The 30 s remain if all stop at one instant |
+| `trust-disk` only advised stopping the members, which would go on showing lost values | It refuses while one holds a lease. Evicting them instead is limited to a tenth of the fleet at a time, on purpose |
+
 ## Still open
 
-- Marks travel once a second, so a rollback of less than that passes. So does one that takes every server back.
+- Marks travel once a second, so a rollback of less than that passes. So does one that takes every server back. Members that outlive it
+  could tell, as they do on PostgreSQL, if a shard's answers carried its position. That was not built.
 - When an operator vouches for one disk while a peer is silent, no new history begins, and that peer rejoins as before.

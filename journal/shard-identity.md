@@ -42,3 +42,35 @@ A clock that stays ahead for longer than the retention still drops receipts, and
 
 Receipts are sorted by issue time, so that the expired ones are one range. Finding one key's would take a scan of all, or an index that every receipt pays
 for. Each receipt now ends with the row version that archived it (one to three bytes), and an erased key keeps one mark. Look-ups and backups compare the two.
+
+## A map from before a move
+
+Shard 0 lost its disk after `add-shard`, and was started with the cluster file from before. In 0.4.0 it waited for the coordinator's map only if
+its own file showed a change, which an old file does not. So it served all keys as absent for up to 2 s. If a write came in that time it was no longer
+blank, and ignored the true map for good. Members then took its older map, because a rebuilt coordinator counts its partitions' maps from zero
+again and one rule served both tiers. Reading for siblings found that a rolled-back shard, and any partition whose loss was accepted, ignored the map
+with no race at all. The options were weighed by argument.
+
+| Option | Verdict |
+|---|---|
+| A blank shard always waits for the lease group's map | Misses a rolled-back shard, which is not blank. A coordinator that was rebuilt with the same old file confirms the wrong map |
+| Every leader confirms its map at the start of its term | No shard could change leader while the coordinator is down |
+| `trust-disk` hands over the map | The command may have the old file too, and a restart just afterwards forgets it |
+| **Servers trade the newest map with their commit marks, and keep it in a file** | Chosen. It outlives the coordinator and any one shard, and needs no new message |
+
+A leader serves nothing while a newer map gives it other ranges than its own does. To take that map it needed a step that 0.4.0 refuses. Changing what
+`Learn` does would have let replicas of two releases differ, and a new step would have needed a new level, after which no server can go back. But a
+seal for the newer map, followed by `Learn`, is what the source of any move logs, and has the right effect. The leader first waits until no row is locked or
+half swept, since the sweep would delete a locked row, and a half-swept key could become its own again.
+
+The first draft did this by itself. But the sweep deletes data, and the map could come from a stray folder of an earlier cluster with the same id. So a
+shard with data waits for `trust-disk --accept-loss`. A partition holds no values, and does not wait.
+
+A member now takes an older map of the partitions only with a new lease.
+
+### Half of a transfer
+
+We looked again at the abort of a lost home's attempts. The home's own part is gone in any case, so the abort is the choice that leaves the transaction
+whole, as lost; a commit would leave half of it. The halves that do remain are those of transactions that had finished, and no surviving record says
+which they were. Answering only after every shard has finished would add a round to each such commit and mend none of those. So the rule stays. The
+surviving shard now logs the keys of what it aborts after an outage, and `trust-disk` says what happens to transactions.

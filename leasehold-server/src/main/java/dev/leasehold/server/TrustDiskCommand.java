@@ -5,6 +5,7 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.inspect.LostData;
+import dev.leasehold.server.inspect.MapCheck;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
@@ -20,6 +21,10 @@ import picocli.CommandLine.Option;
     description = "Makes a restarted server vote without the peers that it is waiting for.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 final class TrustDiskCommand implements Callable<Integer> {
+  private static final String OUTDATED =
+      "it has lost the record of a move. What it holds of keys that are now on other shards will be"
+          + " deleted, and keys that had moved to it will be absent. Stop every member first";
+
   @Mixin ConfigOption config;
 
   @Option(
@@ -42,7 +47,7 @@ final class TrustDiskCommand implements Callable<Integer> {
     }
     try (ReplicaClient client = cluster.client()) {
       for (Group group : LiveGroups.ask(cluster).in(server)) {
-        override(client, group);
+        override(cluster, client, group);
       }
     }
     System.out.println(
@@ -50,7 +55,7 @@ final class TrustDiskCommand implements Callable<Integer> {
     return acceptLoss ? 0 : 1;
   }
 
-  private void override(ReplicaClient client, Group group) throws IOException {
+  private void override(ClusterFile cluster, ReplicaClient client, Group group) throws IOException {
     Address named = group.replicaIn(server);
     List<ReplicaStatus> answers = client.statuses(group.replicas());
     if (answers.stream().noneMatch(answer -> answer.replica().equals(named))) {
@@ -61,11 +66,16 @@ final class TrustDiskCommand implements Callable<Integer> {
     boolean wholeGroup =
         answers.size() == group.replicas().size()
             && answers.stream().noneMatch(answer -> answer.state() == ReplicaStatus.State.LEADER);
+    boolean shard = group.kind() == Group.Kind.SHARD;
+    boolean outdated =
+        shard
+            && answers.stream().anyMatch(answer -> answer.state() == ReplicaStatus.State.LEADER)
+            && MapCheck.isOutdated(cluster, group);
     List<Address> waiting =
         answers.stream()
-            .filter(answer -> answer.state() == ReplicaStatus.State.CATCHING_UP)
+            .filter(answer -> outdated || answer.state() == ReplicaStatus.State.CATCHING_UP)
             .map(ReplicaStatus::replica)
-            .filter(replica -> wholeGroup || replica.equals(named))
+            .filter(replica -> outdated || wholeGroup || replica.equals(named))
             .toList();
     if (waiting.isEmpty()) {
       System.out.println(group.name() + " has caught up, and needs no override.");
@@ -79,10 +89,13 @@ final class TrustDiskCommand implements Callable<Integer> {
     System.out.printf(
         "%s: %s%s.%n",
         group.name(),
-        loss(group, answers, wholeGroup),
-        group.kind() == Group.Kind.SHARD
-            ? ""
+        outdated ? OUTDATED : loss(group, answers, wholeGroup),
+        shard
+            ? ". A transaction that spanned shards keeps only its part on the others"
             : ", and epochs may be used twice (rebuild-coordinator has no such risk)");
+    if (acceptLoss && shard && (wholeGroup || outdated)) {
+      LostData.requireNoMembers(cluster);
+    }
     for (Address replica : waiting) {
       if (acceptLoss && client.trustDisk(replica).isEmpty()) {
         throw new IOException(replica + " does not answer");
@@ -95,11 +108,11 @@ final class TrustDiskCommand implements Callable<Integer> {
     answers.forEach(answer -> silent.remove(answer.replica()));
     if (silent.isEmpty() && answers.stream().allMatch(ReplicaStatus::isUnused)) {
       return "every replica is empty, so all that the group held will be lost for good. Stop every"
-          + " member first, or they will go on showing the values that they own";
+          + " member first";
     }
     if (wholeGroup) {
       return "acknowledged writes that none of its disks now holds will be lost for good. Stop every"
-          + " member first, or they will go on showing the values that they own";
+          + " member first";
     }
     return "if this server's disk is empty or older than when it last ran, then acknowledged writes"
         + " that only it and %s held will be lost for good"

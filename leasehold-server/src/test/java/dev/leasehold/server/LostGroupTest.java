@@ -202,6 +202,41 @@ class LostGroupTest {
   }
 
   @Test
+  void aRolledBackShardWaitsForTheCoordinatorThatKnowsBetter() throws Exception {
+    startCluster(1, 0);
+    put("old");
+    stop(shard);
+    Folders.copy(data(shard.get(0)), aside(shard.get(0)));
+    start(shard);
+    put("new");
+    stop(List.of(coordinator));
+    restartOnOtherFolders(shard);
+
+    assertRefusesSaying("wait for the coordinators");
+    assertThat(run("trust-disk", "--server=" + shard.get(0), "--accept-loss")).isOne();
+    assertThat(output.toString()).contains("start or rebuild them first");
+    start(List.of(coordinator));
+    servers.get(coordinator).ready().join();
+    assertRefusesSaying("their disks are older");
+    restartOnOtherFolders(shard);
+    assertThat(get()).isEqualTo("new");
+  }
+
+  @Test
+  void aLossIsNotAcceptedWhileAMemberCouldShowWhatWasLost() throws Exception {
+    startCluster(1, 0);
+    try (Leasehold member = Leasehold.builder().coordinators(coordinator.toString()).start()) {
+      member.table("t", Codecs.string()).put("key", "value");
+      wipe(shard);
+      assertRefuses("shard-0");
+
+      assertThat(run("trust-disk", "--server=" + shard.get(0), "--accept-loss")).isOne();
+      assertThat(output.toString()).contains("1 still run");
+      assertRefuses("shard-0");
+    }
+  }
+
+  @Test
   void aLoneReplicaWhoseLastWriteIsDamagedDoesNotTakeItForATornOne() throws Exception {
     startCluster(1, 0);
     put("the last write");

@@ -21,6 +21,11 @@ public final class Locator {
     partitions = new Routes(rpc, layout, Tier.PARTITIONS);
   }
 
+  /** See {@link Routes#startOver}. */
+  public void startOver(Layout layout) {
+    partitions.startOver(layout);
+  }
+
   /** The reply is a hint; null means that nobody owns the key. */
   public Call locate(Key key, Consumer<@Nullable Placement> reply) {
     return partitions.call(

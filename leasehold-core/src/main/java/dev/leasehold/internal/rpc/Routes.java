@@ -89,8 +89,13 @@ public final class Routes {
   }
 
   /**
-   * Takes an older map too: a coordinator that is rebuilt begins its partitions' versions again.
+   * Takes the map that came with a new lease, whatever its version: a coordinator that was rebuilt
+   * has new partitions, and counts their maps from zero.
    */
+  public void startOver(Layout layout) {
+    adopt(layout.map(tier));
+  }
+
   private void adopt(RangeMap other) {
     Rpc.@Nullable Group[] next = new Rpc.Group[other.groups().size()];
     for (int i = 0; i < Math.max(groups.length, next.length); i++) {
@@ -136,8 +141,9 @@ public final class Routes {
             });
   }
 
+  /** Never takes an older map. One of the same version may name other addresses. */
   private void learn(RangeMap other) {
-    if (other.version() != map.version() || !other.equals(map)) {
+    if (other.version() >= map.version() && !other.equals(map)) {
       adopt(other);
     }
   }
@@ -182,7 +188,7 @@ public final class Routes {
         }
         send();
       } else {
-        // The replica is behind, or the map here is from an earlier coordinator. Do not spin.
+        // The replica is behind. Do not spin.
         learn(redirect.map());
         rpc.afterPause(this::send);
       }

@@ -196,8 +196,11 @@ public final class Engine implements Actor {
   void joined(Lease lease, Layout layout) {
     left();
     context.retainFor(layout.receiptRetention().toMillis());
-    if (context.locator() == null) {
+    Locator locator = context.locator();
+    if (locator == null) {
       context.locateWith(new Locator(lastingRpc, layout));
+    } else {
+      locator.startOver(layout);
     }
     Rpc rpc = Rpc.yielding(context.env);
     directory = new DirectoryLink(rpc, new DirectoryClient(rpc, layout, lease.member(), host));

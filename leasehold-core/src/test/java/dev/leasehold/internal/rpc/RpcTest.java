@@ -6,13 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -67,7 +73,7 @@ class RpcTest implements Env, Clock {
         } else if (busy) {
           answer(0, new Busy(request.call()));
         } else {
-          answer(replyMillis, new Reply(request.call(), BODY));
+          answer(replyMillis, new Reply(request.call(), reply));
         }
       }
     }
@@ -90,9 +96,36 @@ class RpcTest implements Env, Clock {
   private long millis;
   private int replies;
 
+  private Message reply = BODY;
+
   @BeforeEach
   void startWithALeader() {
     elect(a);
+  }
+
+  @Test
+  void routesTakeNoOlderMapFromAGroupOrFromTheCoordinator() {
+    List<Address> group = List.copyOf(replicas.keySet());
+    RangeMap old = RangeMap.founding(List.of(group));
+    Layout layout = new Layout("test", group, old, old.with(2, old.groups()), Duration.ZERO);
+    Routes routes = new Routes(rpc, layout, Tier.SHARDS);
+    reply = new MapIs(Tier.SHARDS, old);
+    replicas.values().forEach(replica -> replica.answersAsFollower = true);
+    // Slow answers make the caller ask the coordinator too.
+    replicas.values().forEach(replica -> replica.replyMillis = 150);
+    List<Message> answers = new ArrayList<>();
+
+    routes.call(new Key("table", "key"), BODY, answers::add);
+    routes.callAll(map -> BODY, answers::addAll);
+    run(2000);
+    assertThat(routes.map().version()).isEqualTo(2);
+    assertThat(answers).isEmpty();
+
+    reply = BODY;
+    run(1000);
+    assertThat(answers).hasSize(2);
+    routes.startOver(layout.with(Tier.SHARDS, old));
+    assertThat(routes.map()).isEqualTo(old);
   }
 
   private void elect(Replica leader) {

@@ -40,7 +40,7 @@ public record LiveGroups(ClusterFile file, List<Group> all) {
    */
   public static LiveGroups ask(ClusterFile file) {
     Layout layout = file.layout();
-    RangeMap map = partitionMap(file).orElse(layout.partitionMap());
+    RangeMap map = map(file, Tier.PARTITIONS).orElse(layout.partitionMap());
     List<Group> groups = new ArrayList<>(file.groups());
     groups.removeIf(group -> group.kind() == Group.Kind.DIRECTORY);
     groups.addAll(
@@ -67,7 +67,8 @@ public record LiveGroups(ClusterFile file, List<Group> all) {
         .toList();
   }
 
-  private static Optional<RangeMap> partitionMap(ClusterFile file) {
+  /** Returns the coordinators' map of a tier, if any of them names one. */
+  public static Optional<RangeMap> map(ClusterFile file, Tier tier) {
     Node node =
         Node.bind(
             new NodeSettings("map", Envelopes.reader(CoordinatorMessages.READER))
@@ -76,7 +77,7 @@ public record LiveGroups(ClusterFile file, List<Group> all) {
     try {
       Asker asker = new Asker(node.env(), file.coordinators());
       node.start(asker);
-      node.env().execute(asker::ask);
+      node.env().execute(() -> asker.ask(tier));
       return asker
           .newest
           .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
@@ -99,9 +100,9 @@ public record LiveGroups(ClusterFile file, List<Group> all) {
       this.coordinators = coordinators;
     }
 
-    void ask() {
+    void ask(Tier tier) {
       for (Address coordinator : coordinators) {
-        env.send(coordinator, new Request(0, new AskMap(Tier.PARTITIONS)));
+        env.send(coordinator, new Request(0, new AskMap(tier)));
         env.send(coordinator, new Probe(0));
       }
     }

@@ -23,6 +23,7 @@ import dev.leasehold.server.coordinator.PendingChanges.Change;
 import dev.leasehold.server.coordinator.Waiters.Waiter;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.store.Key;
 import java.util.List;
@@ -78,13 +79,14 @@ final class DirectoryLeader {
       Layout layout,
       Generation generation,
       DirectoryTable table,
-      DirectoryMemory memory) {
+      DirectoryMemory memory,
+      MapMemory maps) {
     this.env = env;
     this.log = log;
     this.coordinators = layout.coordinators();
     this.generation = generation;
     this.table = table;
-    this.moves = new PartitionMoves(env, log, layout, table);
+    this.moves = new PartitionMoves(env, log, layout, table, maps);
     int partitions = table.holdings().map().owners().size();
     long requestBytes = memory.requestBytes() / partitions;
     this.waiters = new Waiters(table, 2 * requestBytes);
@@ -94,7 +96,11 @@ final class DirectoryLeader {
   }
 
   void serve(Caller caller, Message body) {
-    if (body instanceof Acquire acquire) {
+    if (body instanceof Reshaping request) {
+      moves.handovers.serve(caller.address(), caller.call(), request);
+    } else if (moves.handovers.awaitsMap()) {
+      caller.busy(env);
+    } else if (body instanceof Acquire acquire) {
       acquire(caller, acquire);
     } else if (body instanceof Release release) {
       release(caller, release);
@@ -105,8 +111,6 @@ final class DirectoryLeader {
     } else if (body instanceof StopWaiting stop) {
       waiters.withdraw(stop, env.clock().nanos());
       caller.reply(env, DONE);
-    } else if (body instanceof Reshaping request) {
-      moves.handovers.serve(caller.address(), caller.call(), request);
     } else if (body instanceof CountKeys) {
       caller.reply(env, new KeyCounts(table.ownedKeys(), waiters.size(), grants, lookups, recalls));
     }

@@ -16,6 +16,7 @@ import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.Holdings;
+import dev.leasehold.server.reshape.MapMemory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class DirectoryRole implements Role<Runnable> {
   private final Generation generation;
   private final Audit audit;
   private final DirectoryMemory memory;
+  private MapMemory maps = MapMemory.NONE;
   private DirectoryTable table;
   private @Nullable DirectoryLeader leader;
   private long nextSweepNanos;
@@ -70,6 +72,12 @@ public final class DirectoryRole implements Role<Runnable> {
     this.table =
         new DirectoryTable(
             memory, new Holdings(partition, layout.partitionMap()), env.random().nextLong());
+  }
+
+  /** Has the partition check its map against what its server remembers. */
+  public DirectoryRole remembering(MapMemory remembered) {
+    maps = remembered;
+    return this;
   }
 
   @Override
@@ -137,7 +145,7 @@ public final class DirectoryRole implements Role<Runnable> {
 
   @Override
   public void startedLeading() {
-    leader = new DirectoryLeader(env, log, layout, generation, table, memory);
+    leader = new DirectoryLeader(env, log, layout, generation, table, memory, maps);
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.reshape.Handovers;
 import dev.leasehold.server.reshape.Leadership;
+import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.store.Key;
@@ -30,7 +31,8 @@ final class PartitionMoves implements Leadership {
   final Handovers handovers;
   private final ReplicatedLog<Runnable> log;
 
-  PartitionMoves(Env env, ReplicatedLog<Runnable> log, Layout layout, DirectoryTable table) {
+  PartitionMoves(
+      Env env, ReplicatedLog<Runnable> log, Layout layout, DirectoryTable table, MapMemory maps) {
     this.log = log;
     this.rpc = new Rpc(env);
     // Partitions call each other only for moves, and none is made with a group that was removed.
@@ -43,6 +45,7 @@ final class PartitionMoves implements Leadership {
             table.holdings(),
             new DirectoryCargo(table, env),
             this,
+            maps,
             new Done());
   }
 

@@ -17,6 +17,8 @@ import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.replication.StartedGroups;
+import dev.leasehold.server.reshape.PlanMessages;
 import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.time.Duration;
@@ -78,7 +80,11 @@ final class Calls implements AutoCloseable {
   Calls(ClusterFile cluster) {
     Message.Reader reader =
         Envelopes.reader(
-            CoordinatorMessages.READER.or(ShardMessages.READER).or(InspectMessages.READER));
+            CoordinatorMessages.READER
+                .or(ShardMessages.READER)
+                .or(InspectMessages.READER)
+                .or(PlanMessages.READER)
+                .or(StartedGroups.READER));
     node =
         Node.bind(
             new NodeSettings("inspect", reader)

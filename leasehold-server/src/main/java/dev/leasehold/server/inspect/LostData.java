@@ -1,9 +1,15 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.replication.ReplicaStatus;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /** Tells from its replicas' answers that a group refuses to serve because data is missing. */
 public final class LostData {
@@ -27,7 +33,7 @@ public final class LostData {
           "The replicas of %s hold different histories, since it has begun again without some of their folders. None will be overwritten.";
     } else if (answers.size() == size && answers.stream().allMatch(LostData::isCatchingUp)) {
       problem =
-          "Every replica of %s answers, but none serves. Unless they have only just started, their disks are older than what the group had committed.";
+          "Every replica of %s answers, but none serves. Unless they have only just started or wait for the coordinators, their disks are older than what the group had committed.";
     } else {
       return Optional.empty();
     }
@@ -42,6 +48,33 @@ public final class LostData {
             .distinct()
             .count()
         > 1;
+  }
+
+  /**
+   * Refuses to go on while a member runs, since it would go on showing the lost values that it
+   * owns. The lease of one that was killed a moment ago is waited out.
+   */
+  public static void requireNoMembers(ClusterFile cluster) throws IOException {
+    List<Member> members;
+    try (Calls calls = new Calls(cluster)) {
+      Inquiry inquiry = new Inquiry(cluster, calls);
+      long endNanos = Clock.SYSTEM.nanos() + 2 * Timing.LEASE_NANOS;
+      members = inquiry.members();
+      while (!members.isEmpty() && Clock.SYSTEM.nanos() < endNanos) {
+        LockSupport.parkNanos(100 * Timing.MILLISECOND_NANOS);
+        members = inquiry.members();
+      }
+    } catch (IOException e) {
+      throw new IOException(
+          "Nothing was changed. A shard waits for the coordinators after a restart, so start or rebuild them first. "
+              + e.getMessage(),
+          e);
+    }
+    if (!members.isEmpty()) {
+      throw new IOException(
+          "Nothing was changed. Stop every member first, or they would go on showing lost values. %d still run, one at %s"
+              .formatted(members.size(), members.get(0).address()));
+    }
   }
 
   private static boolean isCatchingUp(ReplicaStatus status) {

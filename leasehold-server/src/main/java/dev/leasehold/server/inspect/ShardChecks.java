@@ -2,6 +2,8 @@ package dev.leasehold.server.inspect;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.store.Key;
@@ -12,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Finds shards that have a leader and still cannot serve. */
+/** Finds groups that have a leader and still cannot serve. */
 final class ShardChecks {
   private ShardChecks() {}
 
@@ -29,12 +31,19 @@ final class ShardChecks {
         }
       }
     }
-    int shards = problems.isEmpty() ? inquiry.cluster.shards().size() : 0;
-    for (int shard = 0; shard < shards; shard++) {
+    if (!problems.isEmpty()) {
+      return problems;
+    }
+    List<Group> partitions = inquiry.liveGroups().of(Group.Kind.DIRECTORY);
+    List<Group> shards = inquiry.liveGroups().of(Group.Kind.SHARD);
+    MapCheck shardMaps = MapCheck.of(inquiry, Tier.SHARDS, shards);
+    problems.addAll(shardMaps.problems(shards));
+    problems.addAll(MapCheck.of(inquiry, Tier.PARTITIONS, partitions).problems(partitions));
+    for (int shard : problems.isEmpty() ? shardMaps.map.owners() : List.<Integer>of()) {
       Instant now = Instant.now();
       long horizonMillis =
           inquiry
-              .findReceipts(keyOf(shard, shards), List.of(RequestId.of("status", now)))
+              .findReceipts(keyOf(shard, shardMaps.map), List.of(RequestId.of("status", now)))
               .get(0)
               .horizonMillis();
       if (horizonMillis >= now.toEpochMilli()) {
@@ -46,10 +55,10 @@ final class ShardChecks {
     return problems;
   }
 
-  private static Key keyOf(int shard, int shards) {
+  private static Key keyOf(int shard, RangeMap map) {
     return IntStream.iterate(0, i -> i + 1)
         .mapToObj(i -> new Key("leasehold status", Integer.toString(i)))
-        .filter(key -> key.slot(shards) == shard)
+        .filter(key -> map.groupOf(key) == shard)
         .findFirst()
         .orElseThrow();
   }

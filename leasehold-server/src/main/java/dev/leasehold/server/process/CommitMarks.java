@@ -82,6 +82,10 @@ final class CommitMarks {
         .toList();
   }
 
+  void saveSoon() {
+    saveNanos = 0;
+  }
+
   /** Writes the file if that is due. One thread calls this. */
   void save(long nowNanos) throws IOException {
     if (nowNanos < saveNanos || lines().equals(saved)) {

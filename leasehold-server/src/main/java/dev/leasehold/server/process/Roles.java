@@ -2,6 +2,7 @@ package dev.leasehold.server.process;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.PreferredLeaders;
@@ -32,6 +33,9 @@ final class Roles {
   private final Consumer<Closeable> opened;
   private final Consumer<Throwable> onFailure;
   private volatile @Nullable Partitions partitions;
+
+  /** The last map of the partitions that the lease group's replica here has applied. */
+  private volatile @Nullable RangeMap partitionMap;
 
   /** Passes each file that it opens to {@code opened}, to be closed after the replicas. */
   Roles(
@@ -73,7 +77,8 @@ final class Roles {
                     settings(partition(partition, logged, server), server, data),
                     (env, log) ->
                         new DirectoryRole(
-                            env, log, layout, partition, cluster.generation(), audit, memory)),
+                                env, log, layout, partition, cluster.generation(), audit, memory)
+                            .remembering(() -> partitionMap)),
             replicas,
             onFailure);
     partitions = hosted;
@@ -81,7 +86,16 @@ final class Roles {
         startInCoordinator(
             settings(first, server, data),
             (env, log) ->
-                new LeaseRole(env, log, layout, cluster.generation(), audit, hosted::follow)
+                new LeaseRole(
+                        env,
+                        log,
+                        layout,
+                        cluster.generation(),
+                        audit,
+                        map -> {
+                          partitionMap = map;
+                          hosted.follow(map);
+                        })
                     .expectingGateways(!cluster.gateways().isEmpty()));
     replicas.add(0, leases);
     return CompletableFuture.allOf(leases.ready(), hosted.start());
@@ -125,13 +139,14 @@ final class Roles {
     Replica.RoleFactory<ShardRole.Batch> role =
         (env, log) ->
             new ShardRole(
-                env,
-                log,
-                cluster.layout().shardMap(),
-                shard,
-                cluster.receiptRetention(),
-                new RocksStorage(settings.folder().resolve("work")),
-                audit);
+                    env,
+                    log,
+                    cluster.layout().shardMap(),
+                    shard,
+                    cluster.receiptRetention(),
+                    new RocksStorage(settings.folder().resolve("work")),
+                    audit)
+                .remembering(memory.shardMap);
     return Replica.start(settings, network, memory, ShardRole.READER, role, onFailure);
   }
 

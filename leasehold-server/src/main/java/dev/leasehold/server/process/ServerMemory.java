@@ -5,8 +5,11 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Message;
@@ -22,7 +25,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,9 +41,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the names of the groups that have started, and their {@link CommitMarks}, in a server's
- * folder. It trades them with the other servers, so that the loss of a group's disks does not take
- * the memory of it along.
+ * Keeps the names of the groups that have started, their {@link CommitMarks} and the {@link
+ * KnownShardMap} in a server's folder. It trades them with the other servers, so that the loss of a
+ * group's disks does not take the memory of it along.
  */
 final class ServerMemory implements GroupMemory, Actor, Closeable {
   private static final String FILE = "started-groups";
@@ -55,6 +60,8 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   /** Completes with the reason if this server's cluster file has the wrong number of shards. */
   final CompletableFuture<IOException> refusal = new CompletableFuture<>();
 
+  final KnownShardMap shardMap;
+
   private final ClusterFile cluster;
   private final ShardCount shardCount;
   private final Address self;
@@ -65,6 +72,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   private final List<String> own;
   private final Set<String> started = new ConcurrentSkipListSet<>();
   private final Set<Address> answered = ConcurrentHashMap.newKeySet();
+  private final Set<Address> connected = new HashSet<>();
   private volatile long waitEndNanos = Long.MAX_VALUE;
   private final AtomicBoolean progressed = new AtomicBoolean();
   private final AtomicBoolean warned = new AtomicBoolean();
@@ -87,6 +95,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     this.own = cluster.groupsOf(self).stream().map(Group::name).filter(this::remembers).toList();
     load();
     this.marks = new CommitMarks(data);
+    this.shardMap = new KnownShardMap(data, this::heardMostCoordinators, this::tradeNow);
     this.node =
         Node.bind(
             new NodeSettings("memory", Envelopes.reader(StartedGroups.READER))
@@ -119,8 +128,17 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
 
   void sawStart(String group) {
     if (remembers(group) && started.add(group)) {
-      node.env().execute(() -> sendNanos = 0);
+      tradeNow();
     }
+  }
+
+  private void tradeNow() {
+    node.env().execute(() -> sendNanos = 0);
+  }
+
+  @Override
+  public void acceptLoss() {
+    shardMap.acceptLoss();
   }
 
   @Override
@@ -135,14 +153,23 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     return started.contains(group) ? Past.STARTED : heardAll ? Past.NEW : Past.UNKNOWN;
   }
 
-  /** A group can restart while other servers are down, so it waits only a second for them. */
+  /**
+   * Every leader tells the coordinators how far it has committed, so a group waits for most of
+   * them. It can restart while other servers are down, and waits only a second for those.
+   */
   @Override
   public @Nullable LogPosition committedBy(String group) {
     return isAskingForMarks() ? null : marks.of(group);
   }
 
   private boolean isAskingForMarks() {
-    return Clock.SYSTEM.nanos() < marksWaitEndNanos && !answered.containsAll(cluster.servers());
+    return !heardMostCoordinators()
+        || (Clock.SYSTEM.nanos() < marksWaitEndNanos && !answered.containsAll(cluster.servers()));
+  }
+
+  private boolean heardMostCoordinators() {
+    List<Address> coordinators = cluster.coordinators();
+    return coordinators.stream().filter(answered::contains).count() > coordinators.size() / 2;
   }
 
   @Override
@@ -161,7 +188,9 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
 
   private StartedGroups known() {
     return new StartedGroups(
-        Stream.concat(shardCount.addedTo(started).stream(), marks.lines().stream()).toList());
+        Stream.of(shardCount.addedTo(started), marks.lines(), shardMap.lines())
+            .flatMap(List::stream)
+            .toList());
   }
 
   @Override
@@ -174,9 +203,10 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
 
   /** Returns whether the names came from a server with the same number of shards. */
   private boolean takeIn(List<String> lines) {
-    List<String> names = marks.takeFrom(lines);
+    List<String> names = KnownShardMap.without(marks.takeFrom(lines));
     if (!ShardCount.differs(cluster.foundingShards(), names)) {
       names.forEach(this::sawStart);
+      Optional.ofNullable(KnownShardMap.in(lines)).ifPresent(shardMap::saw);
       return true;
     }
     String difference =
@@ -197,7 +227,8 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     if (message instanceof Reply reply
         && reply.body() instanceof StartedGroups heard
         && takeIn(heard.names())) {
-      shardCount.answered(from, CommitMarks.without(heard.names()));
+      shardCount.answered(from, KnownShardMap.without(CommitMarks.without(heard.names())));
+      connected.add(from);
       if (answered.add(from) && answered.containsAll(cluster.coordinators())) {
         waitEndNanos = Math.min(waitEndNanos, Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS);
       }
@@ -206,6 +237,10 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
 
   @Override
   public void disconnected(Address peer) {
+    if (connected.remove(peer)) {
+      // Its disk may come back older, and this server may be the next to stop.
+      marks.saveSoon();
+    }
     // A coordinator that comes back empty, or with another file, must hear from this one at once.
     sendNanos = Math.min(sendNanos, Clock.SYSTEM.nanos() + ASK_NANOS);
   }
@@ -215,6 +250,9 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     long now = Clock.SYSTEM.nanos();
     try {
       marks.save(now);
+      if (now >= sendNanos) {
+        shardMap.save();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -225,6 +263,11 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
       boolean asking = !started.containsAll(own) || isAskingForMarks();
       for (Address server : asking || newTerm ? cluster.servers() : cluster.coordinators()) {
         node.env().send(server, new Request(0, known));
+      }
+      RangeMap map = shardMap.newest();
+      if (map != null) {
+        // A coordinator that was rebuilt with an old cluster file has no other way to hear of it.
+        cluster.coordinators().forEach(to -> node.env().send(to, new MapIs(Tier.SHARDS, map)));
       }
       newTerm = false;
       sendNanos = now + (asking ? ASK_NANOS : TRADE_NANOS);

@@ -22,6 +22,9 @@ public interface GroupMemory {
   /** Takes a leader's word that its group has committed this far. */
   void sawCommit(String group, LogPosition position);
 
+  /** Hears that an operator has given this server trust-disk. */
+  default void acceptLoss() {}
+
   /** Takes in what another server knows, and returns all that this one does. */
   StartedGroups exchange(StartedGroups heard);
 }

@@ -89,6 +89,7 @@ final class Reception implements Actor {
     switch (order.kind()) {
       case STATUS -> answer.run();
       case TRUST_DISK -> {
+        memory.acceptLoss();
         if (!host.hasCaughtUp()) {
           LOG.warn(
               "{} trusts its disk by an operator's order; writes may be lost",

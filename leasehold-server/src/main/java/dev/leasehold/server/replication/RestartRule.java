@@ -261,6 +261,9 @@ final class RestartRule {
     if (!polled) {
       return "an answer from " + peers().stream().filter(p -> !reports.containsKey(p)).toList();
     }
+    if (leader == null && committed == null) {
+      return "a leader, or for most coordinators to say how far the group had committed";
+    }
     return leader == null || leader.term() < floorTerm
         ? "a leader, whose election may need every replica"
         : "the leader's entries up to " + leader.lastIndex();

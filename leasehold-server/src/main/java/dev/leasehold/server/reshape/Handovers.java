@@ -13,6 +13,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.MoveMessages.Learn;
 import dev.leasehold.server.reshape.MoveMessages.Order;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
+import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import java.util.Collection;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A leader's part in moves, as their source and as their target, and its redirects. */
 public final class Handovers {
@@ -34,11 +37,14 @@ public final class Handovers {
    */
   private static final long SWEEP_DELAY_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Handovers.class);
+
   private final Env env;
   private final Tier tier;
   private final Holdings holdings;
   private final Cargo cargo;
   private final Leadership leader;
+  private final MapMemory memory;
   private final PeerGroups peers;
   private final Message removedGroupsAnswer;
   private Map<Asker, Runnable> held = new LinkedHashMap<>();
@@ -48,6 +54,14 @@ public final class Handovers {
   private long seenVersion;
   private long sweepNanos;
   private boolean heardMap;
+
+  /** The newest map that this leader has heard of. It may not be in the log yet. */
+  private RangeMap newest;
+
+  /** The version of the last map that was offered to the log as it is. */
+  private long offeredVersion;
+
+  private boolean stepInLog;
 
   private record Asker(Address address, long call) {}
 
@@ -65,12 +79,15 @@ public final class Handovers {
       Holdings holdings,
       Cargo cargo,
       Leadership leader,
+      MapMemory memory,
       Message removedGroupsAnswer) {
     this.env = env;
     this.tier = tier;
     this.holdings = holdings;
     this.cargo = cargo;
     this.leader = leader;
+    this.memory = memory;
+    this.newest = holdings.map();
     this.peers = new PeerGroups(rpc, listed);
     this.removedGroupsAnswer = removedGroupsAnswer;
     peers.retire(holdings.map(), removedGroupsAnswer);
@@ -78,18 +95,31 @@ public final class Handovers {
 
   /** Returns the way to call another group of this tier. */
   public Rpc.Group peer(int group) {
-    return peers.get(group, holdings.map());
+    return peers.get(group, newest());
   }
 
   /**
-   * Whether the group may be one that was started again empty after the shape had changed. Its
-   * founding map would then give it keys that are elsewhere, so it waits for the coordinator's.
+   * Whether the group's own map may give it keys that are elsewhere, so that it must answer for no
+   * key. A blank group may be one that has lost its disks, and has only its cluster file's map.
    */
   public boolean awaitsMap() {
-    return !heardMap
-        && holdings.map().version() == 0
-        && cargo.isBlank()
-        && holdings.founding().isAmended();
+    return isOutdated()
+        || (holdings.map().version() == 0
+            && cargo.isBlank()
+            && (!memory.isInformed() || (!heardMap && holdings.founding().isAmended())));
+  }
+
+  private boolean isOutdated() {
+    return holdings.isOutdatedBy(newest());
+  }
+
+  private RangeMap newest() {
+    learn(holdings.map());
+    RangeMap remembered = memory.newest();
+    if (remembered != null) {
+      learn(remembered);
+    }
+    return newest;
   }
 
   /** Deals with a request for a key that is not served here: {@code retry} may handle it again. */
@@ -113,6 +143,7 @@ public final class Handovers {
     } else if (request instanceof Order order) {
       leader.propose(order, () -> env.send(from, new Reply(call, holdings.session())));
     } else if (request instanceof Survey survey && survey.group() == holdings.group()) {
+      learn(survey.map());
       // Through the log, so that a leader which has been deposed reports nothing.
       leader.propose(
           new Learn(survey.map()),
@@ -136,8 +167,44 @@ public final class Handovers {
   }
 
   public void learn(RangeMap map) {
-    if (map.version() > holdings.map().version() && leader.mayReshape()) {
-      leader.propose(new Learn(map), () -> {});
+    if (map.version() > newest.version()) {
+      newest = map;
+    }
+  }
+
+  /** Logs the newest map, or the steps that lead to it, one at a time. */
+  private void followNewest() {
+    RangeMap map = newest();
+    if (stepInLog || map.version() == holdings.map().version() || !leader.mayReshape()) {
+      return;
+    }
+    Step step;
+    // The offer also shows that all that was proposed while the group still served has been
+    // applied.
+    if (offeredVersion < map.version() || !isOutdated()) {
+      offeredVersion = map.version();
+      peers.retire(map, removedGroupsAnswer);
+      step = new Learn(map);
+    } else {
+      step = memory.mayDiscard() ? holdings.stepTowards(map, cargo) : null;
+    }
+    if (step != null) {
+      stepInLog = true;
+      leader.propose(step, () -> stepApplied(step));
+    }
+  }
+
+  private void stepApplied(Step step) {
+    stepInLog = false;
+    if (step instanceof Learn && isOutdated()) {
+      LOG.error(
+          "Group {} has lost the record of a move: its map is {}, and the cluster's is {}. It serves no key until {}",
+          holdings.group(),
+          holdings.map(),
+          newest,
+          memory.mayDiscard()
+              ? "it has given up those that are elsewhere"
+              : "it is started on the right folders, or given trust-disk --accept-loss");
     }
   }
 
@@ -165,8 +232,10 @@ public final class Handovers {
 
   /** Call it in each turn, before the turn's proposals are sent. Returns when it needs the next. */
   public long run(long now) {
+    followNewest();
     if (seenVersion != holdings.map().version()) {
       seenVersion = holdings.map().version();
+      memory.saw(holdings.map());
       peers.retire(holdings.map(), removedGroupsAnswer);
       sweepNanos = now + SWEEP_DELAY_NANOS;
     }
@@ -187,7 +256,7 @@ public final class Handovers {
       export = null;
     }
     Seal seal = holdings.seal();
-    if (export == null && seal != null) {
+    if (export == null && seal != null && newest.version() == holdings.map().version()) {
       export = export(seal.move());
       export.resolve(seal);
     }

@@ -19,13 +19,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The replicated state that says which keys a group serves, and how far a move has come. */
 public final class Holdings {
-  private static final Logger LOG = LoggerFactory.getLogger(Holdings.class);
   private static final int VERSION = 1;
+  private static final long NO_SESSION = Long.MAX_VALUE;
 
   private final int group;
   private final RangeMap founding;
@@ -125,18 +123,42 @@ public final class Holdings {
   }
 
   /**
-   * Only its own moves change a group's keys, so a map that says otherwise is wrong. The exception
-   * is a group that has lost all its disks and was started again empty.
+   * Whether a map shows that the group has missed a move of its own keys. Its own log records every
+   * such move, so it has lost some of that log.
    */
+  boolean isOutdatedBy(RangeMap other) {
+    return other.version() > map.version() && !map.agrees(other, group) && !isSealedFor(other);
+  }
+
+  private boolean isSealedFor(RangeMap other) {
+    return seal != null && seal.move().next().agrees(other, group);
+  }
+
+  /**
+   * Returns the next step by which an outdated group comes to a newer map, or null if it must wait.
+   * The steps are those of a move whose target has the keys already, so any replica can apply them.
+   */
+  @Nullable Step stepTowards(RangeMap newer, Cargo cargo) {
+    if (open) {
+      return new Abandon(sessions);
+    } else if (seal != null) {
+      return new Unseal(seal.session());
+    } else if (littered || cargo.isUnsettled(key -> true)) {
+      // Half-deleted records must not become the group's own, nor a locked row be deleted.
+      return null;
+    }
+    RangeMap next = newer.with(map.version() + 1, newer.groups());
+    return new Seal(NO_SESSION, new Move(group, group, next));
+  }
+
+  /** An outdated group takes a map at once only if it is blank. See {@link #stepTowards}. */
   private void learn(RangeMap newer, Cargo cargo) {
-    if (newer.version() <= map.version()) {
+    if (newer.version() <= map.version()
+        || (isOutdatedBy(newer) && !(map.version() == 0 && cargo.isBlank()))) {
       return;
     }
-    if (seal != null && seal.move().next().agrees(newer, group)) {
+    if (isSealedFor(newer)) {
       litter();
-    } else if (!map.agrees(newer, group) && !(map.version() == 0 && cargo.isBlank())) {
-      LOG.error("Group {} ignores the map of {}, which does not follow from {}", group, newer, map);
-      return;
     }
     seal = null;
     close();

@@ -20,6 +20,7 @@ import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.reshape.Handovers;
 import dev.leasehold.server.reshape.Leadership;
+import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.server.store.BackupMessages.Load;
@@ -70,7 +71,12 @@ final class Leader implements Leadership {
   private long claims;
   private long turnedAway;
 
-  Leader(Env env, ReplicatedLog<ShardRole.Batch> log, ShardState state, Duration retention) {
+  Leader(
+      Env env,
+      ReplicatedLog<ShardRole.Batch> log,
+      ShardState state,
+      Duration retention,
+      MapMemory maps) {
 
     this.env = env;
     this.log = log;
@@ -87,6 +93,7 @@ final class Leader implements Leadership {
             state.holdings,
             state.cargo,
             this,
+            maps,
             new Verdict(false));
     this.proposals = new Proposals(log);
     this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());
@@ -114,10 +121,10 @@ final class Leader implements Leadership {
   void handle(Caller caller, Message request) {
     if (request instanceof Reshaping reshaping) {
       reshape(caller, reshaping);
-    } else if (handovers.awaitsMap()) {
-      caller.busy();
     } else if (request instanceof Resolve resolve) {
       attempts.resolve(caller, resolve.attempt());
+    } else if (handovers.awaitsMap()) {
+      caller.busy();
     } else if (request instanceof ReadKey read) {
       Key key = read.key();
       queries.add(

@@ -7,11 +7,14 @@ import dev.leasehold.server.reshape.Handovers;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Resolve;
 import dev.leasehold.store.Call;
+import dev.leasehold.store.Commit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A leader's side of the attempts that have locked its keys: it parks what meets a lock, and asks
@@ -22,6 +25,10 @@ final class LockWaits {
   /** Readers let an attempt run for this long. Claims and commits conflict with it, and do not. */
   private static final long READER_PATIENCE_NANOS = 100 * Timing.MILLISECOND_NANOS;
 
+  /** A home that is running has answered well before this. */
+  private static final long OUTAGE_NANOS = Attempts.PATIENCE_NANOS + Timing.SECOND_NANOS;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LockWaits.class);
   private static final int MOST_PARKED = 8192;
   private static final long MOST_PARKED_BYTES = 128 << 20;
 
@@ -61,8 +68,20 @@ final class LockWaits {
               .peer(attempt.home())
               .call(
                   new Resolve(attempt),
-                  answer -> finish(new Finish(attempt, ((Verdict) answer).accepted()), () -> {}));
+                  answer -> resolved(attempt, wait, ((Verdict) answer).accepted()));
     }
+  }
+
+  /** A home that has lost its log aborts what it may have committed, so those keys are named. */
+  private void resolved(Attempt attempt, Wait wait, boolean committed) {
+    Commit part = state.summary.prepared.get(attempt);
+    if (!committed && part != null && clock.nanos() - wait.sinceNanos >= OUTAGE_NANOS) {
+      LOG.warn(
+          "A transaction on {} waited for shard {}, and is aborted. If that shard has lost data, it may have been acknowledged",
+          part.writes().stream().map(Commit.Write::key).toList(),
+          attempt.home());
+    }
+    finish(new Finish(attempt, committed), () -> {});
   }
 
   void finish(Finish finish, Runnable then) {

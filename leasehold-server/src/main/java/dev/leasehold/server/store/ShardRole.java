@@ -14,6 +14,7 @@ import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.Holdings;
+import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.reshape.PlanMessages;
 import io.netty.buffer.ByteBuf;
@@ -46,6 +47,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   private final Duration retention;
   private final Storage storage;
   private final Audit audit;
+  private MapMemory maps = MapMemory.NONE;
   private ShardState state;
   private @Nullable Leader leader;
 
@@ -84,6 +86,12 @@ public final class ShardRole implements Role<ShardRole.Batch> {
     this.audit = audit;
     this.state = new ShardState(storage, founding, env, audit, TABLE_BYTES);
     state.heads.startEmpty();
+  }
+
+  /** Has the shard check its map against what its server remembers. */
+  public ShardRole remembering(MapMemory memory) {
+    maps = memory;
+    return this;
   }
 
   @Override
@@ -136,7 +144,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
 
   @Override
   public void startedLeading() {
-    leader = new Leader(env, log, state, retention);
+    leader = new Leader(env, log, state, retention, maps);
   }
 
   @Override

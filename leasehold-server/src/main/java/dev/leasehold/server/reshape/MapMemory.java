@@ -1,0 +1,31 @@
+package dev.leasehold.server.reshape;
+
+import dev.leasehold.internal.protocol.RangeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a server knows of a tier's map apart from its group's log. A group that has lost its disks,
+ * or had them rolled back, cannot tell from its own state that keys have moved since. Any thread
+ * may call.
+ */
+@FunctionalInterface
+public interface MapMemory {
+  /** Knows nothing, for a group whose log cannot be lost. */
+  MapMemory NONE = () -> null;
+
+  /** Returns the newest map that is known, or null if none is newer than the cluster file's. */
+  @Nullable RangeMap newest();
+
+  /** Takes a map that the group has logged. */
+  default void saw(RangeMap map) {}
+
+  /** Whether the servers that would know of a newer map have been heard from. */
+  default boolean isInformed() {
+    return true;
+  }
+
+  /** Whether the group may delete what it holds of keys that a newer map gives to others. */
+  default boolean mayDiscard() {
+    return true;
+  }
+}
