@@ -21,9 +21,6 @@ public final class Puts {
 
   public static final Value NO = Value.of(new byte[] {0});
 
-  /** A mismatch is stored as a refusal, since an erasure keeps outcomes and drops results. */
-  private static final RefusedException MISMATCH = new RefusedException("Not the expected value");
-
   /** Null if the codec's model cannot be told. */
   public final @Nullable Signature put;
 
@@ -79,7 +76,8 @@ public final class Puts {
     return cells -> {
       ByteBuf in = Wire.reader(Objects.requireNonNull(pair.bytes()));
       if (!cells.value(0).matches(codec, Value.get(in))) {
-        throw MISMATCH;
+        // A mismatch is stored as a refusal, since an erasure keeps outcomes and drops results.
+        throw new RefusedException("Not the expected value");
       }
       cells.put(0, Value.get(in));
       return YES;
