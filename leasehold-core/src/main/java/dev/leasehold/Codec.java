@@ -1,5 +1,8 @@
 package dev.leasehold;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Turns values into bytes and back. A codec is used from many threads, and never sees null.
  *
@@ -33,6 +36,17 @@ public interface Codec<V> {
   default boolean hasUnknownFields(V decoded) {
     return false;
   }
+
+  /**
+   * Throws {@link CodecException} if a procedure may have taken an object from one key to another,
+   * or to its result, without its unknown fields. It is called if the procedure has replaced a
+   * value that {@link #hasUnknownFields has some}. The other values may be of any codec.
+   *
+   * @param before each key's value, or null if it was absent or not read
+   * @param after each key's value as the procedure has left it
+   */
+  default void checkUnknownFields(
+      List<@Nullable Object> before, List<@Nullable Object> after, @Nullable Object result) {}
 
   /**
    * Whether a value that {@link #decode} returned is deeply immutable. Such a value is decoded once

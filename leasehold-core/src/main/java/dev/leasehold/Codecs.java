@@ -47,7 +47,8 @@ public final class Codecs {
    *
    * <p>Stored fields that this class does not have stay with the object that held them, wherever a
    * write moves it, so an old build does not erase what a newer one wrote. A write that leaves them
-   * no sure place fails. See {@link Identity} and {@link Retired}.
+   * no sure place fails, and so does reading a value whose other fields this class would change.
+   * See {@link Identity} and {@link Retired}.
    *
    * @throws IllegalArgumentException if the JSON would have to name a class to load, if it would
    *     not say which subclass it holds, or if another JSON library's annotation would be ignored
@@ -63,7 +64,8 @@ public final class Codecs {
 
   /**
    * Like {@link #json(Class)}, with the same checks and the same care of unknown fields, through
-   * the application's own mapper. The mapper is not changed, and must not be from now on.
+   * the application's own mapper. The codec works on a copy of the mapper, and is slow to make, so
+   * keep it.
    */
   public static <V> Codec<V> json(ObjectMapper mapper, Class<V> type) {
     return JsonCodec.of(Objects.requireNonNull(mapper, "mapper"), type);

@@ -52,6 +52,7 @@ class CodecsTest {
 
   record Annotated(@JsonDeserialize(as = ArrayList.class) List<String> names) {}
 
+  @Retired("rows")
   record Capped(List<List<Integer>> rows) {
     Capped {
       rows = rows.size() > 2 ? List.of(new ArrayList<>(rows.get(0))) : rows;

@@ -9,6 +9,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A message carries the fields that this build does not know, also through {@code toBuilder()}.
  * A key's value keeps them when it is built anew. A write fails if it drops a nested message that
- * has some, and adds another of its type that has none. Fields whose numbers are {@code reserved}
- * are dropped.
+ * has some, and adds another of its type that has none to any key. Fields whose numbers are {@code
+ * reserved} are dropped.
  */
 public final class ProtobufCodec<M extends Message> implements Codec<M> {
   private final M prototype;
@@ -58,15 +59,26 @@ public final class ProtobufCodec<M extends Message> implements Codec<M> {
 
   @SuppressWarnings("unchecked") // A builder makes messages of its own type.
   private M withUnknown(byte[] bytes) {
-    return (M) UnknownFields.screened(parse(parser, bytes));
+    M message = (M) UnknownFields.screened(parse(parser, bytes));
+    try {
+      StoredFields.requireGivenBack(message.getDescriptorForType(), bytes, encode(message));
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
+    return message;
   }
 
   private M parse(Parser<M> with, byte[] bytes) {
     try {
       return with.parseFrom(bytes);
     } catch (InvalidProtocolBufferException e) {
-      throw new CodecException(name() + " cannot be read from these bytes: " + e.getMessage(), e);
+      throw unreadable(e);
     }
+  }
+
+  private CodecException unreadable(IOException cause) {
+    return new CodecException(
+        name() + " cannot be read from these bytes: " + cause.getMessage(), cause);
   }
 
   @Override
@@ -85,6 +97,12 @@ public final class ProtobufCodec<M extends Message> implements Codec<M> {
   @Override
   public boolean hasUnknownFields(M decoded) {
     return UnknownFields.anyIn(decoded);
+  }
+
+  @Override
+  public void checkUnknownFields(
+      List<@Nullable Object> before, List<@Nullable Object> after, @Nullable Object result) {
+    UnknownFields.checkAcrossKeys(before, after, result);
   }
 
   @Override

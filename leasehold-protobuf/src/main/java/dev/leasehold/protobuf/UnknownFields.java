@@ -5,17 +5,23 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import dev.leasehold.CodecException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Guards the fields of a message that this build does not know, at every depth. */
 final class UnknownFields {
   /** What a message of one type holds that this build does not know. */
-  private record Unknown(Descriptor type, UnknownFieldSet fields) {}
+  private record Unknown(Descriptor type, UnknownFieldSet fields) {
+    static Unknown of(Message message) {
+      return new Unknown(message.getDescriptorForType(), message.getUnknownFields());
+    }
+  }
 
   private UnknownFields() {}
 
@@ -30,9 +36,7 @@ final class UnknownFields {
     for (int number : message.getUnknownFields().asMap().keySet()) {
       FieldDescriptor known = type.findFieldByNumber(number);
       if (known != null) {
-        throw new CodecException(
-            known.getFullName() + " is stored with a type or a constant that this build lacks",
-            null);
+        throw StoredFields.changed(known);
       }
       if (type.isReservedNumber(number)) {
         kept.clearField(number);
@@ -65,10 +69,39 @@ final class UnknownFields {
    * @throws CodecException if a nested message may have been rebuilt without its unknown fields
    */
   static Message carry(Message stored, Message next) {
+    refuseDoubt(nested(stored).toList(), nested(next).toList(), List.of());
+    return withOwnOf(stored, next);
+  }
+
+  private static Message withOwnOf(Message stored, Message next) {
+    return hasOwn(next) || next.getDescriptorForType() != stored.getDescriptorForType()
+        ? next
+        : next.toBuilder().setUnknownFields(stored.getUnknownFields()).buildPartial();
+  }
+
+  /** Applies the check of {@link #carry} to all keys of a write at once, and to its result. */
+  static void checkAcrossKeys(
+      List<@Nullable Object> before, List<@Nullable Object> after, @Nullable Object result) {
+    List<Message> inputs = new ArrayList<>();
+    List<Message> outputs = new ArrayList<>();
+    for (int i = 0; i < before.size(); i++) {
+      Object next = after.get(i);
+      if (before.get(i) instanceof Message stored) {
+        all(stored).forEach(inputs::add);
+        next = next instanceof Message message ? withOwnOf(stored, message) : next;
+      }
+      all(next).forEach(outputs::add);
+    }
+    refuseDoubt(inputs, outputs, all(result).filter(shown -> !hasOwn(shown)).toList());
+  }
+
+  /** Fails if a message with unknown fields is gone, and a new one of its type may be it. */
+  private static void refuseDoubt(List<Message> inputs, List<Message> kept, List<Message> shown) {
     Map<Unknown, Integer> gone = new HashMap<>();
     Map<Message, Integer> plain = new HashMap<>();
-    nested(stored).forEach(message -> count(message, 1, gone, plain));
-    nested(next).forEach(message -> count(message, -1, gone, plain));
+    inputs.forEach(message -> count(message, 1, gone, plain));
+    kept.forEach(message -> count(message, -1, gone, plain));
+    shown.forEach(message -> plain.putIfAbsent(message, -1));
     Set<Descriptor> added = new HashSet<>();
     plain.forEach(
         (message, left) -> {
@@ -76,32 +109,38 @@ final class UnknownFields {
             added.add(message.getDescriptorForType());
           }
         });
-    gone.forEach(
-        (unknown, left) -> {
-          if (left > 0 && added.contains(unknown.type)) {
-            throw new CodecException(
-                "A newer build gave a stored "
-                    + unknown.type.getFullName()
-                    + " the fields "
-                    + unknown.fields.asMap().keySet()
-                    + ", and this write leaves no sure place for them. Change messages with"
-                    + " toBuilder(), which keeps them",
-                null);
-          }
-        });
-    return hasOwn(next)
-        ? next
-        : next.toBuilder().setUnknownFields(stored.getUnknownFields()).buildPartial();
+    for (Message input : inputs) {
+      if (gone.getOrDefault(Unknown.of(input), 0) > 0
+          && added.contains(input.getDescriptorForType())) {
+        throw doubt(input);
+      }
+    }
+  }
+
+  private static CodecException doubt(Message input) {
+    return new CodecException(
+        "A newer build gave a stored "
+            + input.getDescriptorForType().getFullName()
+            + " the fields "
+            + input.getUnknownFields().asMap().keySet()
+            + ", and this write leaves no sure place for them. Change messages with toBuilder(),"
+            + " which keeps them",
+        null);
   }
 
   private static void count(
       Message message, int each, Map<Unknown, Integer> unknown, Map<Message, Integer> plain) {
     if (hasOwn(message)) {
-      Unknown key = new Unknown(message.getDescriptorForType(), message.getUnknownFields());
-      unknown.merge(key, each, Integer::sum);
+      unknown.merge(Unknown.of(message), each, Integer::sum);
     } else {
       plain.merge(message, each, Integer::sum);
     }
+  }
+
+  private static Stream<Message> all(@Nullable Object value) {
+    return value instanceof Message message
+        ? Stream.concat(Stream.of(message), nested(message))
+        : Stream.empty();
   }
 
   private static boolean hasOwn(Message message) {
@@ -111,8 +150,6 @@ final class UnknownFields {
   private static Stream<Message> nested(Message message) {
     return message.getAllFields().values().stream()
         .flatMap(value -> value instanceof List<?> list ? list.stream() : Stream.of(value))
-        .filter(Message.class::isInstance)
-        .map(Message.class::cast)
-        .flatMap(child -> Stream.concat(Stream.of(child), nested(child)));
+        .flatMap(UnknownFields::all);
   }
 }

@@ -19,6 +19,7 @@ import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +141,56 @@ class ProtobufCodecTest {
         .isInstanceOf(UpdateFailedException.class)
         .hasMessageContaining("toBuilder()");
     assertThat(newer.get("ada")).isEqualTo(NEW.player(ADA));
+  }
+
+  @Test
+  void soDoesOneThatIsRebuiltInAnotherKey() {
+    Table<DynamicMessage> newer = players(NEW);
+    newer.put("ada", NEW.player(ADA));
+    Leasehold member = cluster.member();
+    Table<DynamicMessage> older = member.table("players", OLD.codec("Player"));
+    Table<DynamicMessage> mail = member.table("mail", OLD.codec("Item"));
+    Transfer<DynamicMessage, DynamicMessage, Void, Void> send =
+        new Transfer<>(
+            "send",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (from, to, unused) -> {
+              from.set(OLD.withBag(from.get(), List.of()));
+              to.set(OLD.make("Item", "name: 'sword'"));
+              return null;
+            });
+    assertThatThrownBy(() -> member.transact(send, older.key("ada"), mail.key("bob"), null))
+        .isInstanceOf(UpdateFailedException.class)
+        .hasMessageContaining("toBuilder()");
+    assertThat(newer.get("ada")).isEqualTo(NEW.player(ADA));
+  }
+
+  private static DynamicMessage read(String storedAs, String text, String readAs) {
+    Build writer = Build.of("", "field { name: 'gold' number: 1 " + storedAs + " }");
+    return Build.of("", "field { name: 'gold' number: 1 " + readAs + " }")
+        .codec("Player")
+        .decode(writer.codec("Player").encode(writer.player(text)));
+  }
+
+  @Test
+  void aKnownFieldThatParsingWouldChangeIsAnError() {
+    String many = "label: LABEL_REPEATED type: ";
+    for (List<String> change :
+        List.of(
+            List.of("type: TYPE_INT64", "gold: 5000000000", "type: TYPE_INT32"),
+            List.of("type: TYPE_INT32", "gold: 2", "type: TYPE_BOOL"),
+            List.of(many + "TYPE_INT64", "gold: [1, 5000000000]", many + "TYPE_INT32"),
+            List.of(many + "TYPE_STRING", "gold: ['a', 'a']", "type: TYPE_STRING"))) {
+      assertThatThrownBy(() -> read(change.get(0), change.get(1), change.get(2)))
+          .as("%s", change)
+          .isInstanceOf(CodecException.class)
+          .hasMessageContaining("Player.gold");
+    }
+    String unpacked = many + "TYPE_INT32 options { packed: false }";
+    assertThat(read(unpacked, "gold: [0, -1]", many + "TYPE_INT64").getAllFields().values())
+        .containsExactly(List.of(0L, -1L));
   }
 
   @Test

@@ -99,12 +99,14 @@ class TwoBuildsTest {
   @Test
   void anOldBuildsPutsKeepTheFieldWhereverTheKeyIs() {
     Table<OldPlayer> anotherOld = open(OldPlayer.class);
-    anotherOld.put("ada", new OldPlayer(2, new OldItem(7, 0)));
+    anotherOld.put("ada", new OldPlayer(2, anotherOld.get("ada").hand()));
     anotherOld.put("bob", anotherOld.get("ada"));
     newer.prefer("ada");
     OldPlayer read = older.get("ada");
     assertThat(older.compareAndSet("ada", read, new OldPlayer(3, read.hand()))).isTrue();
-    older.put("ada", new OldPlayer(4, new OldItem(7, 0)));
+    older.put("ada", new OldPlayer(4, read.hand()));
+    assertThatThrownBy(() -> older.put("ada", new OldPlayer(5, new OldItem(7, 0))))
+        .isInstanceOf(UpdateFailedException.class);
     assertThat(newer.get("ada")).isEqualTo(new NewPlayer(4, new NewItem(7, 0, 9)));
     assertThat(newer.get("bob")).isEqualTo(new NewPlayer(2, new NewItem(7, 0, 9)));
   }

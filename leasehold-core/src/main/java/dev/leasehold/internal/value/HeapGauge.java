@@ -59,7 +59,7 @@ public final class HeapGauge {
       Object twin = value.size() <= MAX_TWIN_BYTES ? Value.of(value.bytes()).decode(codec) : null;
       long attached =
           codec instanceof JsonCodec<?> json && value.hasUnknownFields(codec)
-              ? json.read(Objects.requireNonNull(value.bytes())).attachedBytes()
+              ? json.read(Objects.requireNonNull(value.bytes()), false).attachedBytes()
               : 0;
       return HeapSize.of(decoded, twin) + attached;
     } catch (RuntimeException | LinkageError | StackOverflowError undecodable) {

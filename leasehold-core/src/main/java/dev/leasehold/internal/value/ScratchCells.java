@@ -9,6 +9,7 @@ import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.Inheritance;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Output;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,7 @@ public final class ScratchCells implements Cells {
     for (int i = 0; i < cells.length; i++) {
       cells[i].requireSetIfChanged(i);
     }
+    checkAcrossKeys(result);
     boolean unknownArgument = argument.hasUnknownFields(procedure.argument());
     if (!unknownArgument && !meetsUnknownFields()) {
       return Value.encode(procedure.result(), result);
@@ -84,6 +86,21 @@ public final class ScratchCells implements Cells {
     return shown == null
         ? Value.encode(procedure.result(), result)
         : Value.checked(procedure.result(), result, shown.bytes());
+  }
+
+  /** Shows the whole write to each codec that looks after its own unknown fields. */
+  private void checkAcrossKeys(@Nullable Object result) {
+    for (Scratch<?> cell : cells) {
+      if (cell.replaced && cell.readUnknownFields()) {
+        List<@Nullable Object> before = new ArrayList<>();
+        List<@Nullable Object> after = new ArrayList<>();
+        for (Scratch<?> other : cells) {
+          before.add(other.read);
+          after.add(other.replaced ? other.replacement : other.read);
+        }
+        cell.codec.checkUnknownFields(before, after, result);
+      }
+    }
   }
 
   private boolean meetsUnknownFields() {
@@ -141,7 +158,7 @@ public final class ScratchCells implements Cells {
         return Inheritance.Origin.MIXED;
       }
     }
-    return cell.read == null ? Inheritance.Origin.BLIND : Inheritance.Origin.COMPUTED;
+    return Inheritance.Origin.OWN;
   }
 
   private static final class Scratch<V> implements Cell<V> {
@@ -212,6 +229,10 @@ public final class ScratchCells implements Cells {
     public void set(@Nullable V value) {
       replacement = value;
       replaced = true;
+    }
+
+    boolean readUnknownFields() {
+      return read != null && codec.hasUnknownFields(read);
     }
 
     /** Whether the stored value matters to the write. One that is deleted unread does not. */

@@ -182,7 +182,7 @@ public final class Value {
     V value;
     try {
       if (codec instanceof JsonCodec<V> json) {
-        JsonCodec.Reading<V> reading = json.read(bytes);
+        JsonCodec.Reading<V> reading = json.read(bytes, knowledge == ALL_KNOWN);
         knowledge = reading.hasUnknown() ? HAS_UNKNOWN : ALL_KNOWN;
         value = reading.value();
       } else {

@@ -67,7 +67,7 @@ class ReadsBackTest {
   }
 
   @Test
-  void aComputedGetterIsWrittenAndNotRead() {
+  void aComputedGetterIsNotRead() {
     Bag bag = new Bag(List.of("rare sword"));
     assertThat(copy(Codecs.json(Bag.class), bag)).isEqualTo(bag);
     Chest chest = new Chest();

@@ -84,9 +84,31 @@ class UnknownFieldsTest {
   }
 
   @Test
-  void anObjectThatIsRebuiltFromItsOwnTextKeepsItsFields() {
-    assertThat(stored(update(player(SWORD), p -> p.withHand(new Item(p.hand().name(), 2)))))
-        .containsExactly(player("{'name':'sword','count':2,'x':9}"));
+  void anObjectThatIsRebuiltFromItsOwnTextIsInDoubt() {
+    assertInDoubt(update(player(SWORD), p -> p.withHand(new Item(p.hand().name(), 2))));
+  }
+
+  @Test
+  void soIsOneThatIsRebuiltFromAnObjectOfAnEarlierCall() {
+    Item mailed = json(player(SWORD)).decode(PLAYER).hand();
+    Player next = new Player(0, new Item(mailed.name(), 2), List.of(), Map.of());
+    assertInDoubt(Writes.update(PLAYER, Value.ABSENT, absent -> next));
+    assertInDoubt(update(player("null"), p -> next));
+    assertThatThrownBy(() -> Value.encode(ITEM, next.hand())).hasMessageContaining("newer build");
+  }
+
+  @Test
+  void aTwinWithoutTheFieldsDoesNotExplainARebuiltObject() {
+    String bag = player("null", SWORD, "{'name':'sword','count':1}");
+    assertInDoubt(update(bag, p -> p.withBag(new Item("sword", 1))));
+  }
+
+  @Test
+  void aValuesOwnFieldsStayWithItsKeyWhateverElseChanges() {
+    assertThat(updated(Item.class, SWORD, item -> new Item("stick", 2)))
+        .isEqualTo("{'name':'stick','count':2,'x':9}");
+    assertThat(updated(Item.class, SWORD, item -> new Item(item.name(), 2)))
+        .isEqualTo("{'name':'sword','count':2,'x':9}");
   }
 
   @Test
@@ -185,13 +207,14 @@ class UnknownFieldsTest {
   }
 
   @Test
-  void aPutKeepsThemForObjectsThatAreUnchangedAndInPlace() {
-    String before = player(SWORD, STICK, SWORD);
-    assertThat(stored(put(before, player(SWORD, SWORD, STICK))))
-        .containsExactly(player(SWORD, SWORD, STICK));
-    assertThat(stored(put(before, player("null", STICK)))).containsExactly(player("null", STICK));
-    assertInDoubt(put(player(SWORD, STICK), player(STICK, SWORD)));
-    assertInDoubt(put(player("null", SWORD, PLAIN_SWORD), player("null", SWORD)));
+  void aPutKeepsThoseOfItsKeyAndOfTheObjectsThatWereRead() {
+    Value before = json(player(SWORD, STICK));
+    Player read = before.decode(PLAYER);
+    Value next = Value.encode(PLAYER, read.withBag(read.bag().get(0), new Item("rock", 1)));
+    assertThat(stored(Writes.put(PLAYER, before, next)))
+        .containsExactly(player(SWORD, STICK, "{'name':'rock','count':1}"));
+    assertThat(stored(put(player(SWORD), player("null")))).containsExactly(player("null"));
+    assertInDoubt(put(player(SWORD, STICK), player(SWORD, STICK)));
   }
 
   @Test
@@ -209,6 +232,7 @@ class UnknownFieldsTest {
   @Identity
   record Position(int at) {}
 
+  @Identity
   record Rack(List<Gun> guns) {}
 
   record Soldier(Position position, Rack rack) {}
@@ -224,6 +248,24 @@ class UnknownFieldsTest {
         .isEqualTo(
             "{'position':{'at':2,'x':1},'rack':{'guns':[{'serial':3,'ammo':5},"
                 + "{'serial':1,'ammo':4,'x':2}],'x':4}}");
+  }
+
+  record Squad(List<Position> posts, Map<String, Position> camps) {}
+
+  @Test
+  void aPartIsKnownByItsNameAndNotByItsPositionInAList() {
+    String squad = "{'posts':[{'at':1,'x':1}],'camps':{'a':{'at':%d,'x':2}}}";
+    assertThat(
+            updated(
+                Squad.class,
+                squad.formatted(1),
+                s -> new Squad(s.posts(), Map.of("a", new Position(2)))))
+        .isEqualTo(squad.formatted(2));
+    assertInDoubt(
+        Writes.update(
+            Codecs.json(Squad.class),
+            json(squad.formatted(1)),
+            s -> new Squad(List.of(new Position(2)), s.camps())));
   }
 
   static final class Pet {
@@ -313,8 +355,10 @@ class UnknownFieldsTest {
 
   @Test
   void anObjectThatManyValuesShareCarriesNothingToTheOthers() {
-    assertThat(updated(Jar.class, "{'coin':{'worth':1,'x':1}}", jar -> jar))
-        .isEqualTo("{'coin':{'worth':1,'x':1}}");
+    assertInDoubt(
+        Writes.update(Codecs.json(Jar.class), json("{'coin':{'worth':1,'x':1}}"), jar -> jar));
+    assertThat(updated(Jar.class, "{'coin':{'worth':2,'x':1}}", jar -> jar))
+        .isEqualTo("{'coin':{'worth':2,'x':1}}");
     assertThat(updated(Jar.class, "{'coin':{'worth':1}}", jar -> jar))
         .isEqualTo("{'coin':{'worth':1}}");
   }

@@ -61,6 +61,6 @@ final class Writes {
   static void assertInDoubt(Effect effect) {
     assertThat(effect.cause())
         .isInstanceOf(CodecException.class)
-        .hasMessageContaining("newer build");
+        .hasMessageContaining("A newer build");
   }
 }

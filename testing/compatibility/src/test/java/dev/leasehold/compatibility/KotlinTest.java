@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.Identity;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import java.io.ByteArrayOutputStream;
@@ -45,7 +46,11 @@ class KotlinTest {
                 "-jvm-target",
                 "17",
                 "-cp",
-                jarOf(Unit.class) + File.pathSeparator + jarOf(JsonAlias.class),
+                jarOf(Unit.class)
+                    + File.pathSeparator
+                    + jarOf(JsonAlias.class)
+                    + File.pathSeparator
+                    + jarOf(Identity.class),
                 "-d",
                 classes.toString(),
                 Path.of(KotlinTest.class.getResource("/models.kt").toURI()).toString());
@@ -113,7 +118,7 @@ class KotlinTest {
   }
 
   @Test
-  void aCopyKeepsTheFieldsThatANewerBuildStored() {
+  void aCopyWithTheSameIdentityKeepsTheFieldsThatANewerBuildStored() {
     String item = "{'name':'sword','count':%d,'enchant':9}";
     String player = "{'name':'ada','bag':[%s],'hand':%s,'slots':{},'banned':true,'title':'Dr'}";
     Effect effect =

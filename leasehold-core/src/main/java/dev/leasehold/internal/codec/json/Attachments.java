@@ -2,52 +2,48 @@ package dev.leasehold.internal.codec.json;
 
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unknown fields of every decoded object that has some, for as long as the object lives. It is
- * empty unless another build's values have been read. There is one for the process, so that fields
- * follow an object from one table, argument or result to another.
+ * Ties unknown fields to decoded objects, for as long as those live. It is empty unless another
+ * build's values have been read. It serves the whole process, so that fields follow an object from
+ * one table, argument or result to another.
  */
 final class Attachments {
-  /**
-   * The unknown fields of one object.
-   *
-   * @param stored the bytes that it was decoded from
-   * @param index its number among the objects of those bytes that have unknown fields
-   * @param unset the class's fields that the stored object lacked, and that an unknown one could be
-   *     under another name
-   */
-  record Attachment(byte[] stored, int index, List<Node> fields, List<String> unset) {}
+  /** By the object that has the fields. */
+  static final Attachments OBJECTS = new Attachments();
 
-  private static final Map<Key, Attachment> BY_OBJECT = new ConcurrentHashMap<>();
-  private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
+  /** By each string and UUID of that object. */
+  static final Attachments TEXTS = new Attachments();
+
+  private final Map<Key, UnknownFields> byObject = new ConcurrentHashMap<>();
+  private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
   private Attachments() {}
 
-  static boolean isEmpty() {
-    if (BY_OBJECT.isEmpty()) {
-      return true;
-    }
+  static boolean areEmpty() {
+    return OBJECTS.isEmpty() && TEXTS.isEmpty();
+  }
+
+  private boolean isEmpty() {
     forgetCollected();
-    return false;
+    return byObject.isEmpty();
   }
 
-  static void put(Object holder, Attachment attachment) {
+  void put(Object holder, UnknownFields fields) {
     forgetCollected();
-    BY_OBJECT.put(new Key(holder, COLLECTED), attachment);
+    byObject.put(new Key(holder, collected), fields);
   }
 
-  static @Nullable Attachment of(@Nullable Object holder) {
-    return holder == null ? null : BY_OBJECT.get(new Key(holder, null));
+  @Nullable UnknownFields of(@Nullable Object holder) {
+    return holder == null ? null : byObject.get(new Key(holder, null));
   }
 
-  private static void forgetCollected() {
-    for (Object key = COLLECTED.poll(); key != null; key = COLLECTED.poll()) {
-      BY_OBJECT.remove(key);
+  private void forgetCollected() {
+    for (Object key = collected.poll(); key != null; key = collected.poll()) {
+      byObject.remove(key);
     }
   }
 

@@ -8,9 +8,9 @@ interface Binding {
   /**
    * A decoded value.
    *
-   * @param allKnown it is sure that decoding passed over no field
+   * @param exact it is sure that decoding has neither passed over nor changed anything
    */
-  record Parsed(@Nullable Object value, boolean allKnown) {}
+  record Parsed(@Nullable Object value, boolean exact) {}
 
   byte[] write(Object value) throws IOException;
 
@@ -22,6 +22,11 @@ interface Binding {
   @Nullable Object copy(Object value) throws IOException;
 
   Members members(Class<?> type);
+
+  /** Whether annotations make the two texts names of one enum constant, or of one subtype. */
+  default boolean areSynonyms(String one, String other) {
+    return false;
+  }
 
   /** Returns a digest of every name and type, or 0 if code that cannot be seen into takes part. */
   long model();

@@ -52,7 +52,9 @@ final class Containers {
       for (JsonToken next; (next = in.parser.nextToken()) != JsonToken.END_ARRAY; ) {
         elements.add(element.readOrNull(in, next));
       }
-      return frozen(elements.toArray());
+      Collection<?> read = frozen(elements.toArray());
+      in.exact &= read.size() == elements.size();
+      return read;
     }
 
     /** A list that a write has passed on untouched is not copied again. */
@@ -69,7 +71,7 @@ final class Containers {
       return frozen(elements);
     }
 
-    private Object frozen(@Nullable Object[] elements) {
+    private Collection<?> frozen(@Nullable Object[] elements) {
       FrozenList<?> list = new FrozenList<>(elements);
       return set ? Collections.unmodifiableSet(new LinkedHashSet<>(list)) : list;
     }
@@ -102,7 +104,8 @@ final class Containers {
       expect(token == JsonToken.START_OBJECT);
       Map<Object, @Nullable Object> map = new LinkedHashMap<>();
       while (in.parser.nextToken() != JsonToken.END_OBJECT) {
-        map.put(key.parse(in.parser.currentName()), content.readOrNull(in, in.parser.nextToken()));
+        map.put(
+            key.parse(in, in.parser.currentName()), content.readOrNull(in, in.parser.nextToken()));
       }
       return Collections.unmodifiableMap(map);
     }

@@ -1,20 +1,44 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import dev.leasehold.internal.codec.Structure;
+import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps Jackson from filling the collection that a computed getter returns. It does that for a
- * getter with no setter, which is right only if the class has a field that nothing else fills.
+ * Keeps computed getters out of what is stored, so that a class can gain and lose them freely. It
+ * also keeps Jackson from filling the collection that one returns. Jackson does that for a getter
+ * with no setter, which is right only if the class has a field that nothing else fills.
  */
 final class DerivedGetters extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
@@ -27,32 +51,130 @@ final class DerivedGetters extends BeanDeserializerModifier {
     return property.hasConstructorParameter() || property.hasField() || property.hasSetter();
   }
 
+  static void addTo(ObjectMapper mapper) {
+    BeanSerializerModifier unwritten =
+        new BeanSerializerModifier() {
+          private static final long serialVersionUID = 1;
+
+          @Override
+          public List<BeanPropertyWriter> changeProperties(
+              SerializationConfig config, BeanDescription bean, List<BeanPropertyWriter> writers) {
+            List<BeanPropertyDefinition> getters = computed(mapper, bean);
+            getters.stream()
+                .filter(getter -> !getter.isExplicitlyIncluded())
+                .forEach(getter -> writers.removeIf(w -> w.getName().equals(getter.getName())));
+            return writers;
+          }
+        };
+    mapper.registerModule(
+        new SimpleModule(DerivedGetters.class.getName())
+            .setDeserializerModifier(new DerivedGetters())
+            .setSerializerModifier(unwritten));
+  }
+
+  /** Returns the getters that have no field behind them, and that nothing reads. */
+  static List<BeanPropertyDefinition> computed(ObjectMapper mapper, BeanDescription written) {
+    List<BeanPropertyDefinition> getters = new ArrayList<>();
+    Structure structure = Structure.of(written.getBeanClass());
+    List<String> fields = structure.state().stream().map(ModelIntrospector::beanName).toList();
+    DeserializationConfig config = mapper.getDeserializationConfig();
+    AnnotationIntrospector annotations = config.getAnnotationIntrospector();
+    JsonTypeInfo.Value typed = annotations.findPolymorphicTypeInfo(config, written.getClassInfo());
+    JsonFormat.Value format = annotations.findFormat(written.getClassInfo());
+    if (structure.kind == Structure.Kind.OBJECT
+        && (format == null || format.getShape() != JsonFormat.Shape.ARRAY)
+        && readerOf(mapper, written) instanceof BeanDeserializerBase reader
+        && !reader.getValueInstantiator().canCreateUsingDelegate()) {
+      for (BeanPropertyDefinition property : written.findProperties()) {
+        if (!isFilled(property)
+            && !fields.contains(property.getInternalName())
+            && reader.findProperty(property.getName()) == null
+            && (typed == null || !property.getName().equals(typed.getPropertyName()))) {
+          getters.add(property);
+        }
+      }
+    }
+    return getters;
+  }
+
+  private static @Nullable Object readerOf(ObjectMapper mapper, BeanDescription bean) {
+    try {
+      return ((DefaultDeserializationContext) mapper.getDeserializationContext())
+          .createDummyInstance(mapper.getDeserializationConfig())
+          .findNonContextualValueDeserializer(bean.getType());
+    } catch (JsonMappingException unreadable) {
+      // Reading the value back reports it.
+      return null;
+    }
+  }
+
   @Override
   public List<BeanPropertyDefinition> updateProperties(
       DeserializationConfig config, BeanDescription bean, List<BeanPropertyDefinition> properties) {
+    List<Field> unfilled = new ArrayList<>(Structure.of(bean.getBeanClass()).state());
     Set<String> filled = new HashSet<>();
     for (BeanPropertyDefinition property : properties) {
-      if (isFilled(property)) {
+      if (isFilled(property)
+          && config.getAnnotationIntrospector().findPropertyAccess(property.getPrimaryMember())
+              != JsonProperty.Access.WRITE_ONLY) {
         filled.add(property.getInternalName());
       }
     }
-    for (Field field : Structure.of(bean.getBeanClass()).state()) {
-      Structure.Kind kind = Structure.of(field.getType()).kind;
-      if (kind != Structure.Kind.SCALAR && !filled.contains(ModelIntrospector.beanName(field))) {
-        return properties;
-      }
-    }
-    return new ArrayList<>(properties.stream().filter(DerivedGetters::isFilled).toList());
+    unfilled.removeIf(
+        field ->
+            Structure.of(field.getType()).kind == Structure.Kind.SCALAR
+                || filled.contains(ModelIntrospector.beanName(field)));
+    List<BeanPropertyDefinition> read = new ArrayList<>(properties);
+    read.removeIf(p -> !isFilled(p) && unfilled.isEmpty() && !mayReturnTransient(bean, p));
+    return read;
+  }
+
+  private static boolean mayReturnTransient(BeanDescription bean, BeanPropertyDefinition getter) {
+    return Stream.<Class<?>>iterate(bean.getBeanClass(), Objects::nonNull, Class::getSuperclass)
+        .flatMap(type -> Stream.of(type.getDeclaredFields()))
+        .filter(field -> Modifier.isTransient(field.getModifiers()))
+        .anyMatch(field -> getter.getRawPrimaryType().isAssignableFrom(field.getType()));
   }
 
   @Override
   public BeanDeserializerBuilder updateBuilder(
       DeserializationConfig config, BeanDescription bean, BeanDeserializerBuilder builder) {
     for (BeanPropertyDefinition property : bean.findProperties()) {
-      if (!isFilled(property) && !builder.hasProperty(property.getFullName())) {
+      SettableBeanProperty reader = builder.findProperty(property.getFullName());
+      if (reader instanceof SetterlessProperty) {
+        builder.addOrReplaceProperty(new FilledIfEmpty(reader), true);
+      } else if (reader == null && !isFilled(property)) {
         builder.addIgnorable(property.getName());
       }
     }
     return builder;
+  }
+
+  /**
+   * A collection that a getter has computed, and perhaps cached, must not get its elements twice.
+   */
+  private static final class FilledIfEmpty extends SettableBeanProperty.Delegating {
+    private static final long serialVersionUID = 1;
+
+    FilledIfEmpty(SettableBeanProperty plain) {
+      super(plain);
+    }
+
+    @Override
+    protected SettableBeanProperty withDelegate(SettableBeanProperty plain) {
+      return new FilledIfEmpty(plain);
+    }
+
+    @Override
+    public void deserializeAndSet(JsonParser in, DeserializationContext context, Object bean)
+        throws IOException {
+      Object held = getMember().getValue(bean);
+      if ((held instanceof Collection<?> all && !all.isEmpty())
+          || (held instanceof Map<?, ?> map && !map.isEmpty())) {
+        in.skipChildren();
+      } else {
+        delegate.deserializeAndSet(in, context, bean);
+      }
+    }
   }
 }

@@ -11,7 +11,9 @@ abstract class Form {
   /** One decoding. */
   static final class Input {
     final JsonParser parser;
-    boolean allKnown = true;
+
+    /** Cleared as soon as the value may not give back all that is stored. */
+    boolean exact = true;
 
     Input(JsonParser parser) {
       this.parser = parser;

@@ -47,6 +47,12 @@ final class Forms {
     abstract String print(Object value);
 
     abstract Object parse(String text) throws IOException;
+
+    final Object parse(Input in, String text) throws IOException {
+      Object value = parse(text);
+      in.exact &= value instanceof String || print(value).equals(text);
+      return value;
+    }
   }
 
   private static final class Textual extends Key {
@@ -101,7 +107,7 @@ final class Forms {
     @Override
     Object read(Input in, JsonToken token) throws IOException {
       expect(token == JsonToken.VALUE_STRING);
-      return parse(in.parser.getText());
+      return parse(in, in.parser.getText());
     }
   }
 
@@ -154,7 +160,12 @@ final class Forms {
     @Override
     Object read(Input in, JsonToken token) throws IOException {
       if (token.isNumeric()) {
-        return in.parser.getDoubleValue();
+        double number = in.parser.getDoubleValue();
+        // A double holds any fifteen digits, unless their exponent is out of its range.
+        in.exact &=
+            (in.parser.getTextLength() <= 15 && Math.abs(Math.getExponent(number)) < 1000)
+                || Double.toString(number).equals(in.parser.getText());
+        return number;
       }
       String text = in.parser.getText();
       expect(text.equals("NaN") || text.equals("Infinity") || text.equals("-Infinity"));

@@ -1,53 +1,58 @@
 package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.CodecException;
-import dev.leasehold.internal.codec.Digest;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Places the unknown fields of one write's inputs in its outputs, or fails the write.
  *
- * <p>An output object that is an input object has its fields attached already. For any other, the
- * question is whether it is an input that has been rebuilt, or a new thing. The steps of {@link
- * #resolve} each recognise one sure case. If afterwards an input with unknown fields is gone and an
- * object of its class is unexplained, either answer might be wrong, and so there is none.
+ * <p>They follow the very object that had them, its key if it was a whole value, or its {@code
+ * Identity}. Any other output object is a new thing, unless it may be an input that has been
+ * rebuilt. Then either answer might be wrong, and so there is none.
  */
 public final class Inheritance {
-  static final int ARGUMENT = -1;
+  private static final int ARGUMENT = -1;
   private static final int RESULT = -2;
 
   /** Where the value that replaces a key's came from. */
   public enum Origin {
-    /** The writer did not read the key, so it cannot have kept the stored objects. */
-    BLIND,
-    /** The writer read the key. */
-    COMPUTED,
+    /** It is a new value for its own key. */
+    OWN,
     /** It is the very value that was read from another key. */
     MOVED,
     /** It is built more from another key's value than from its own, and so may be either. */
     MIXED
   }
 
-  private final Inputs inputs = new Inputs();
+  /** The inputs that have unknown fields. */
+  private final Map<UnknownFields.Source, Spot> holders = new LinkedHashMap<>();
+
+  private final List<Spot> plainInputs = new ArrayList<>();
   private final Map<Integer, Origin> origins = new HashMap<>();
   private final List<Spot> outputs = new ArrayList<>();
-  private final List<Spot> ofResult = new ArrayList<>();
   private boolean argumentMustSurvive;
 
   /** Adds the value that a key held. One that is not replaced keeps all of its objects. */
   public void stored(int cell, JsonCodec<?> codec, byte[] bytes, boolean replaced) {
-    inputs.add(cell, codec, bytes, replaced);
+    Reproduction stored = codec.inspect(bytes);
+    IdentityHashMap<Node, UnknownFields> unknown = stored.unknownFields(bytes);
+    for (Spot input : Spot.allOf(codec, stored.seen, cell)) {
+      input.unknown = unknown.get(input.node);
+      input.survives = !replaced;
+      if (input.unknown == null) {
+        plainInputs.add(input);
+      } else {
+        holders.put(input.unknown.source(), input);
+      }
+    }
   }
 
   /**
@@ -70,9 +75,7 @@ public final class Inheritance {
 
   /** Adds the result. It may show an object that a key keeps too. */
   public Output result(JsonCodec<?> codec, Object value) {
-    Output output = new Output(codec, value, RESULT);
-    ofResult.addAll(output.spots);
-    return output;
+    return replacement(RESULT, codec, value, Origin.MOVED);
   }
 
   /**
@@ -81,213 +84,141 @@ public final class Inheritance {
    * @throws CodecException if some unknown field has no sure place
    */
   public void resolve() {
-    outputs.forEach(this::follow);
-    followCopies();
-    outputs.stream().filter(spot -> spot.root).forEach(this::keepWithKey);
-    matchIdentities();
-    outputs.stream().filter(spot -> !spot.root).forEach(this::followText);
-    matchUnchanged();
-    matchParts();
-    resolveResult();
+    followObjects();
+    outputs.stream().filter(output -> output.root).forEach(this::keepWithKey);
+    followIdentities();
+    IdentityHashMap<@Nullable Object, UnknownFields> placed = new IdentityHashMap<>();
+    outputs.stream()
+        .filter(output -> output.unknown != null && output.node.source != null)
+        .forEach(output -> placed.put(output.node.source, output.unknown));
+    for (Spot output : outputs) {
+      if (output.unknown == null && output.cell == RESULT) {
+        output.unknown = placed.get(output.node.source);
+      }
+      if (output.unknown == null) {
+        checkText(output);
+      }
+    }
     refuseDoubt();
   }
 
-  private void follow(Spot output) {
-    output.unknown = Attachments.of(output.node.source);
-    Spot input = inputs.inputOf(output.unknown);
-    if (input != null) {
-      output.predecessor = input;
-      input.survives |= output.cell != RESULT;
-    }
-  }
-
   /** An object from an earlier read, such as the one before a put, stands for its stored twin. */
-  private void followCopies() {
-    Map<Spot.Contents, List<Spot>> gone = inputs.goneBy(Inputs::withUnknown);
+  private void followObjects() {
+    List<Spot> copies = new ArrayList<>();
     for (Spot output : outputs) {
-      if (output.unknown != null && output.predecessor == null) {
-        List<Spot> twins = gone.getOrDefault(Inputs.withUnknown(output), List.of());
-        if (!twins.isEmpty()) {
-          output.predecessor = twins.remove(twins.size() - 1);
-          output.predecessor.survives = true;
-        }
+      output.unknown = Attachments.OBJECTS.of(output.node.source);
+      Spot input = output.unknown == null ? null : holders.get(output.unknown.source());
+      if (input != null) {
+        succeed(input, output);
+      } else if (output.unknown != null) {
+        copies.add(output);
+      }
+    }
+    Map<Spot.@Nullable Mark, List<Spot>> gone =
+        copies.isEmpty() ? Map.of() : goneBy(Spot::allContents);
+    for (Spot copy : copies) {
+      List<Spot> twins = gone.getOrDefault(copy.allContents(), List.of());
+      if (!twins.isEmpty()) {
+        succeed(twins.remove(twins.size() - 1), copy);
       }
     }
   }
 
-  /** A key names its value, so a new value succeeds the old unless something says otherwise. */
   private void keepWithKey(Spot output) {
-    if (output.unknown != null || origins.get(output.cell) == Origin.MOVED) {
+    Origin origin = origins.get(output.cell);
+    if (output.unknown != null || origin == Origin.MOVED || output.members.hasNamedIdentity()) {
       return;
     }
-    Spot own = inputs.roots.get(output.cell);
-    Spot model = builtFrom(output);
-    if (model != null && (own == null || !own.isNamedLike(output))) {
-      if (model.survives || (own != null && own.unknown != null)) {
-        throw Inputs.doubt(model);
-      }
-      succeed(model, output);
-    } else if (origins.get(output.cell) == Origin.MIXED && output.identity() == null) {
-      for (Spot root : inputs.roots.values()) {
-        if (root.unknown != null && root.type() == output.type()) {
-          throw Inputs.doubt(root);
+    for (Spot input : holders.values()) {
+      if (input.root && input.type() == output.type()) {
+        if (origin == Origin.MIXED || (input.cell == output.cell && input.survives)) {
+          throw doubt(input);
         }
-      }
-    } else if (own != null
-        && own.type() == output.type()
-        && Objects.equals(own.identity(), output.identity())) {
-      if (own.survives && model != own) {
-        throw Inputs.doubt(own);
-      }
-      succeed(own, output);
-    }
-  }
-
-  private void matchIdentities() {
-    Map<Spot.Contents, List<Spot>> gone = inputs.goneBy(Spot::identity);
-    for (Spot output : outputs) {
-      List<Spot> same = output.unknown == null ? gone.get(output.identity()) : null;
-      if (same != null) {
-        Inputs.requireAlike(same);
-        succeed(same.get(0), output);
-      }
-    }
-  }
-
-  /** A second object built from one input is either a share of it or a new thing like it. */
-  private void followText(Spot output) {
-    Spot model = output.unknown == null ? builtFrom(output) : null;
-    if (model != null) {
-      if (model.survives) {
-        throw Inputs.doubt(model);
-      }
-      succeed(model, output);
-    }
-  }
-
-  /** Returns the input whose own text an output holds, if they are named alike. */
-  private @Nullable Spot builtFrom(Spot output) {
-    Object source = output.node.source;
-    if (source == null || output.identity() != null) {
-      return null;
-    }
-    Spot input = inputs.inputOf(Attachments.of(output.members().firstText(source)));
-    return input != null && input.isNamedLike(output) ? input : null;
-  }
-
-  /**
-   * A writer that could not keep the stored objects means an equal one in the same place to be the
-   * same. One that could have kept it, and made another, may mean a new one.
-   */
-  private void matchUnchanged() {
-    Function<Spot, Spot.Contents> placed =
-        spot -> new Spot.Contents(spot.type(), Digest.mix(spot.place, spot.node.digest()));
-    Map<Spot.Contents, List<Spot>> candidates =
-        outputs.stream()
-            .filter(spot -> spot.unknown == null)
-            .collect(Collectors.groupingBy(placed));
-    inputs
-        .goneBy(placed)
-        .forEach(
-            (key, twins) -> {
-              Spot first = twins.get(0);
-              List<Spot> heirs = candidates.getOrDefault(key, List.of());
-              if (heirs.isEmpty()
-                  || (origins.get(first.cell) != Origin.BLIND && first.codec.follows(first.node))) {
-                return;
-              }
-              if (inputs.plainInputs.containsKey(first.contents()) && first.holder == null) {
-                throw Inputs.doubt(first);
-              }
-              if (heirs.size() != twins.size()) {
-                Inputs.requireAlike(twins);
-              }
-              for (int i = 0; i < Math.min(heirs.size(), twins.size()); i++) {
-                succeed(twins.get(i), heirs.get(i));
-              }
-            });
-  }
-
-  private void matchParts() {
-    Map<Spot.Contents, List<Spot>> gone = inputs.goneBy(Inheritance::asPart);
-    for (Spot output : outputs) {
-      for (Spot input : gone.getOrDefault(asPart(output), List.of())) {
-        if (output.unknown == null && !input.survives && continues(input, output)) {
+        if (input.cell == output.cell) {
           succeed(input, output);
         }
       }
     }
   }
 
-  private static Spot.@Nullable Contents asPart(Spot spot) {
-    return spot.isPart() ? new Spot.Contents(spot.type(), Digest.ofText(spot.node.name)) : null;
-  }
-
-  private static boolean continues(@Nullable Spot input, @Nullable Spot output) {
-    if (input == null || output == null || input.type() != output.type()) {
-      return false;
+  private void followIdentities() {
+    Map<Spot.@Nullable Mark, List<Spot>> gone = goneBy(input -> input.identity);
+    gone.remove(null);
+    for (Spot plain : plainInputs) {
+      gone.getOrDefault(plain.identity, new ArrayList<>()).add(plain);
     }
-    if (output.predecessor != null) {
-      return output.predecessor == input;
-    }
-    if (output.identity() != null) {
-      return Objects.equals(output.identity(), input.identity());
-    }
-    return output.isPart()
-        && output.node.name.equals(input.node.name)
-        && continues(input.holder, output.holder);
-  }
-
-  private void resolveResult() {
-    IdentityHashMap<Object, Spot> stored = new IdentityHashMap<>();
-    outputs.stream().filter(s -> s.node.source != null).forEach(s -> stored.put(s.node.source, s));
-    for (Spot shown : ofResult) {
-      follow(shown);
-      Spot same = stored.get(shown.node.source);
-      Spot model = same != null ? same : builtFrom(shown);
-      if (shown.unknown == null && model != null) {
-        shown.unknown = model.unknown;
-        shown.predecessor = model;
+    for (Spot output : outputs) {
+      List<Spot> same = output.unknown == null ? gone.get(output.identity) : null;
+      if (same != null) {
+        if (same.stream().map(Spot::allContents).distinct().count() > 1) {
+          throw doubt(same.get(0));
+        }
+        succeed(same.get(0), output);
       }
     }
   }
 
-  private void refuseDoubt() {
-    Map<Class<?>, Spot> gone = new HashMap<>();
-    Set<Spot.Contents> goneUnseen = new HashSet<>();
-    Set<@Nullable Spot> shown = new HashSet<>();
-    ofResult.forEach(spot -> shown.add(spot.predecessor));
-    for (Spot input : inputs.holders.values()) {
-      if (input.survives) {
+  /**
+   * An object that holds the very text of one with unknown fields was built from it, perhaps in an
+   * earlier call. That does not say whether it is the same thing.
+   */
+  private void checkText(Spot output) {
+    for (Object text : output.members.texts(output.node.source)) {
+      UnknownFields model = Attachments.TEXTS.of(text);
+      if (model == null || !model.type().equals(output.type().getName())) {
         continue;
       }
-      if (input.cell == ARGUMENT && argumentMustSurvive && !shown.contains(input)) {
-        throw Inputs.doubt(input);
+      if (output.members.hasNamedIdentity()) {
+        if (model.identity() == output.members.identityOf(output.node)) {
+          output.unknown = model;
+        }
+      } else if (output.identity == null && !(output.root && model.root())) {
+        throw model.doubt();
       }
-      if (input.identity() == null) {
+    }
+  }
+
+  /** Fails if an input with unknown fields is gone, and an output of its class may be it. */
+  private void refuseDoubt() {
+    Map<Class<?>, Spot> gone = new HashMap<>();
+    Map<Spot.Mark, Integer> explained = new HashMap<>();
+    plainInputs.forEach(plain -> explained.merge(plain.contents(), 1, Integer::sum));
+    for (Spot input : holders.values()) {
+      if (!input.survives && input.cell == ARGUMENT && argumentMustSurvive) {
+        throw doubt(input);
+      }
+      if (!input.survives && !input.members.hasNamedIdentity()) {
         gone.put(input.type(), input);
-      }
-      if (origins.get(input.cell) == Origin.BLIND) {
-        goneUnseen.add(input.contents());
+        explained.remove(input.contents());
       }
     }
-    for (Spot output : Stream.concat(outputs.stream(), ofResult.stream()).toList()) {
+    for (Spot output : outputs) {
       Spot input = gone.get(output.type());
-      if (input != null && output.predecessor == null && isUnexplained(output, goneUnseen)) {
-        throw Inputs.doubt(input);
+      if (input != null
+          && output.unknown == null
+          && explained.merge(output.contents(), -1, Integer::sum) < 0) {
+        throw doubt(input);
       }
     }
   }
 
-  private boolean isUnexplained(Spot output, Set<Spot.Contents> goneUnseen) {
-    return output.unknown == null
-        && (goneUnseen.contains(output.contents())
-            || inputs.plainInputs.merge(output.contents(), -1, Integer::sum) < 0);
+  private Map<Spot.@Nullable Mark, List<Spot>> goneBy(Function<Spot, Spot.@Nullable Mark> mark) {
+    Map<Spot.@Nullable Mark, List<Spot>> gone = new HashMap<>();
+    for (Spot input : holders.values()) {
+      if (!input.survives) {
+        gone.computeIfAbsent(mark.apply(input), unused -> new ArrayList<>()).add(input);
+      }
+    }
+    return gone;
   }
 
+  /** To be shown in the result keeps an argument's fields, but not those of a key's object. */
   private static void succeed(Spot input, Spot output) {
-    input.survives = true;
-    output.predecessor = input;
+    input.survives |= output.cell != RESULT || input.cell == ARGUMENT;
     output.unknown = input.unknown;
+  }
+
+  private static CodecException doubt(Spot input) {
+    return Objects.requireNonNull(input.unknown).doubt();
   }
 }

@@ -14,7 +14,11 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class JsonCodec<V> implements Codec<V> {
   private static final PerClass<JsonCodec<?>> BY_CLASS =
       new PerClass<>(type -> new JsonCodec<>(null, type));
-
-  private static final int OLDEST_JACKSON_MINOR = 16;
 
   /** What the heap holds for each object that has unknown fields, at a guess. */
   private static final int ATTACHMENT_BYTES = 400;
@@ -41,19 +43,15 @@ public final class JsonCodec<V> implements Codec<V> {
   private final Binding binding;
 
   private final Map<Class<?>, Members> members = new ConcurrentHashMap<>();
-  private final Map<Class<?>, Freshness> freshness = new ConcurrentHashMap<>();
   private final Comparison.Rules rules = new JsonRules(this);
-
-  /** Whether each decoding makes new objects of a class, and new text in them. */
-  private record Freshness(boolean object, boolean text) {}
 
   private JsonCodec(@Nullable ObjectMapper given, Type type) {
     Version jackson = PackageVersion.VERSION;
-    if (jackson.getMinorVersion() < OLDEST_JACKSON_MINOR) {
+    int minor = jackson.getMinorVersion();
+    if (minor < 16 || (minor == 21 && jackson.getPatchLevel() < 2)) {
       throw new IllegalStateException(
-          "JSON values need Jackson 2."
-              + OLDEST_JACKSON_MINOR
-              + " or later, but this service has "
+          "JSON values need Jackson 2.16 or later, but not 2.21.0 or 2.21.1, which cannot read an"
+              + " emoji in a map's key. This service has jackson-core "
               + jackson);
     }
     this.given = given;
@@ -73,41 +71,52 @@ public final class JsonCodec<V> implements Codec<V> {
   @Override
   public byte[] encode(V value) {
     try {
-      if (Attachments.isEmpty()) {
+      if (Attachments.areEmpty()) {
         return binding.write(value);
       }
       Trace trace = trace(value);
-      if (trace.sourcesByEnd().values().stream().allMatch(source -> Attachments.of(source) == null)
-          && Attachments.of(value) == null) {
+      if (!isAttached(value)
+          && trace.sourcesByEnd().values().stream().noneMatch(this::isAttached)) {
         return trace.json();
       }
-      return trace.tree().withUnknownFields(node -> Attachments.of(node.source)).toBytes();
+      Inheritance write = new Inheritance();
+      Output output = write.result(this, value);
+      write.resolve();
+      return output.bytes();
     } catch (IOException | IllegalArgumentException | ClassCastException e) {
       throw failure("cannot be written as JSON", e);
     }
   }
 
-  @Override
-  public V decode(byte[] bytes) {
-    return read(bytes).value();
+  private boolean isAttached(Object source) {
+    return Attachments.OBJECTS.of(source) != null
+        || members(source.getClass()).texts(source).stream()
+            .anyMatch(text -> Attachments.TEXTS.of(text) != null);
   }
 
-  /** Decodes a value, and ties its unknown fields to the objects that hold them. */
-  public Reading<V> read(byte[] bytes) {
+  @Override
+  public V decode(byte[] bytes) {
+    return read(bytes, false).value();
+  }
+
+  /**
+   * Decodes a value, and ties its unknown fields to the objects that hold them.
+   *
+   * @param checked an earlier reading has found that these bytes hold nothing unknown
+   * @throws CodecException if encoding it again would not give back every other stored field
+   */
+  public Reading<V> read(byte[] bytes, boolean checked) {
     try {
       Binding.Parsed parsed = binding.read(bytes);
       V value = present(parsed);
-      if (parsed.allKnown()) {
+      if (checked || parsed.exact() || Arrays.equals(binding.write(value), bytes)) {
         return new Reading<>(value, false, 0);
       }
-      Trace seen = trace(value);
-      if (Arrays.equals(seen.json(), bytes)) {
-        return new Reading<>(value, false, 0);
+      IdentityHashMap<Node, UnknownFields> unknown = reproduce(bytes, value).unknownFields(bytes);
+      if (!unknown.isEmpty()) {
+        attach(unknown, traceAnew(bytes));
       }
-      UnknownFields unknown = new UnknownFields(this, bytes, seen.tree());
-      attach(unknown, bytes);
-      return new Reading<>(
-          value, !unknown.isEmpty(), (long) ATTACHMENT_BYTES * unknown.holders.size());
+      return new Reading<>(value, !unknown.isEmpty(), (long) ATTACHMENT_BYTES * unknown.size());
     } catch (IOException | IllegalArgumentException e) {
       throw failure("cannot be read from these bytes", e);
     }
@@ -129,57 +138,70 @@ public final class JsonCodec<V> implements Codec<V> {
   public @Nullable V readBack(V value) {
     try {
       // A copy would not have the unknown fields that the bytes may.
-      return Attachments.isEmpty() ? (V) binding.copy(value) : null;
+      return Attachments.areEmpty() ? (V) binding.copy(value) : null;
     } catch (IOException e) {
       throw failure("cannot be built again", e);
     }
   }
 
-  private void attach(UnknownFields unknown, byte[] bytes) {
-    for (int i = 0; i < unknown.holders.size(); i++) {
-      Object holder = unknown.holders.get(i).source;
-      if (holder == null || holder instanceof Map) {
-        continue;
-      }
-      Freshness fresh = freshness.get(holder.getClass());
-      if (fresh == null) {
-        fresh = compareDecodings(holder, inspect(bytes).holders.get(i).source);
-        freshness.put(holder.getClass(), fresh);
-      }
-      Object text = members(holder.getClass()).firstText(holder);
-      if (fresh.object) {
-        Attachments.put(holder, unknown.attachments.get(i));
-      }
-      if (fresh.text && text != null) {
-        Attachments.put(text, unknown.attachments.get(i));
-      }
+  private Reproduction reproduce(byte[] bytes, V value) throws IOException {
+    Node stored = Node.parse(bytes);
+    Node seen = trace(value).tree();
+    Reproduction found = new Reproduction(this, stored, seen, List.of());
+    if (!found.changed.isEmpty()) {
+      // A field whose form differs each time, as an encrypted one does, cannot be compared.
+      List<String> varying =
+          new Reproduction(this, seen, traceAnew(bytes).tree(), List.of()).changed;
+      found = new Reproduction(this, stored, seen, varying);
     }
-  }
-
-  /** A singleton, or text from a catalogue, is in many values, and so can stand for none. */
-  @SuppressWarnings("ReferenceEquality")
-  private Freshness compareDecodings(Object holder, @Nullable Object twin) {
-    if (twin == null || twin == holder || twin.getClass() != holder.getClass()) {
-      return new Freshness(false, false);
+    if (!found.changed.isEmpty()) {
+      throw new CodecException(
+          name()
+              + " cannot be read from these bytes: this build would change what is stored in "
+              + found.changed.get(0)
+              + ". A newer build may have given it another type, constant or subtype. If the change"
+              + " is meant, list the field in its class's @Retired",
+          null);
     }
-    Members of = members(holder.getClass());
-    Object text = of.firstText(holder);
-    return new Freshness(true, text == null || text != of.firstText(twin));
+    return found;
   }
 
-  /** Whether a decoded object of this kind keeps its unknown fields wherever it is put. */
-  boolean follows(Node holder) {
-    Freshness fresh = freshness.get(holder.type());
-    return fresh != null && fresh.object;
+  private Trace traceAnew(byte[] bytes) throws IOException {
+    return trace(present(binding.read(bytes)));
   }
 
-  /** Finds the unknown fields in some bytes, and attaches them to nothing. */
-  UnknownFields inspect(byte[] bytes) {
+  /**
+   * What a second decoding holds too is a singleton or from a catalogue, and stands for nothing.
+   */
+  private void attach(IdentityHashMap<Node, UnknownFields> unknown, Trace twin) {
+    Set<Object> shared = Collections.newSetFromMap(new IdentityHashMap<>());
+    shared.add(twin.value());
+    for (Object source : twin.sourcesByEnd().values()) {
+      shared.add(source);
+      shared.addAll(members(source.getClass()).texts(source));
+    }
+    unknown.forEach(
+        (holder, fields) -> {
+          if (holder.source != null && !shared.contains(holder.source)) {
+            Attachments.OBJECTS.put(holder.source, fields);
+            members(holder.type()).texts(holder.source).stream()
+                .filter(text -> !shared.contains(text))
+                .forEach(text -> Attachments.TEXTS.put(text, fields));
+          }
+        });
+  }
+
+  /** Compares some bytes with their decoding, and attaches nothing. */
+  Reproduction inspect(byte[] bytes) {
     try {
-      return new UnknownFields(this, bytes, trace(present(binding.read(bytes))).tree());
+      return reproduce(bytes, present(binding.read(bytes)));
     } catch (IOException | IllegalArgumentException e) {
       throw failure("cannot be read from these bytes", e);
     }
+  }
+
+  boolean areSynonyms(String one, String other) {
+    return binding.areSynonyms(one, other);
   }
 
   Trace trace(Object value) throws IOException {
@@ -205,7 +227,7 @@ public final class JsonCodec<V> implements Codec<V> {
   public byte[] encodeOver(V value, byte[] previous) {
     Inheritance write = new Inheritance();
     write.stored(0, this, previous, true);
-    Output output = write.replacement(0, this, value, Inheritance.Origin.BLIND);
+    Output output = write.replacement(0, this, value, Inheritance.Origin.OWN);
     write.resolve();
     return output.bytes();
   }

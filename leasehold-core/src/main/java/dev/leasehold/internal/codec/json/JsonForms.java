@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,12 +15,8 @@ public final class JsonForms {
 
   /** Returns the same bytes for equal values. They are the given ones, if order cannot vary. */
   public static byte[] canonical(JsonCodec<?> codec, byte[] bytes) {
-    UnknownFields unknown = codec.inspect(bytes);
-    IdentityHashMap<Node, Attachments.Attachment> attached = new IdentityHashMap<>();
-    for (int i = 0; i < unknown.holders.size(); i++) {
-      attached.put(unknown.holders.get(i), unknown.attachments.get(i));
-    }
-    Node tree = unknown.seen.withUnknownFields(attached::get);
+    Reproduction stored = codec.inspect(bytes);
+    Node tree = stored.seen.withUnknownFields(stored.unknownFields(bytes)::get);
     return sort(codec, tree) ? toBytes(codec, tree) : bytes;
   }
 
@@ -31,16 +26,21 @@ public final class JsonForms {
    */
   public static boolean keepsUnknownFieldsOf(JsonCodec<?> codec, byte[] stored, byte[] expected) {
     Map<Long, Integer> left = new HashMap<>();
-    count(codec.inspect(stored), 1, left);
-    count(codec.inspect(expected), -1, left);
+    count(codec, stored, 1, left);
+    count(codec, expected, -1, left);
     return left.values().stream().allMatch(count -> count >= 0);
   }
 
-  private static void count(UnknownFields unknown, int each, Map<Long, Integer> counts) {
-    for (int i = 0; i < unknown.holders.size(); i++) {
-      long fields = Node.digestOf(unknown.attachments.get(i).fields());
-      counts.merge(Digest.mix(unknown.holders.get(i).digest(), fields), each, Integer::sum);
-    }
+  private static void count(JsonCodec<?> codec, byte[] bytes, int each, Map<Long, Integer> counts) {
+    codec
+        .inspect(bytes)
+        .unknownFields(bytes)
+        .forEach(
+            (holder, unknown) ->
+                counts.merge(
+                    Digest.mix(holder.digest(), Node.digestOf(unknown.fields())),
+                    each,
+                    Integer::sum));
   }
 
   /** Sorts whatever has no order of its own, and returns whether there was any such thing. */

@@ -43,18 +43,17 @@ final class KeptCollections extends BeanDeserializerModifier {
     return orderedSets ? module.addAbstractTypeMapping(Set.class, LinkedHashSet.class) : module;
   }
 
-  /** Returns a copy of an application's mapper with this module. Its own choice of set stands. */
-  static ObjectMapper addedTo(ObjectMapper given) {
+  /** Adds this module to the copy of an application's mapper. Its own choice of set stands. */
+  static void addTo(ObjectMapper given) {
     try {
       JavaType set =
           given
               .getDeserializationContext()
               .getFactory()
               .mapAbstractType(given.getDeserializationConfig(), given.constructType(Set.class));
-      return given.copy().registerModule(module(set.hasRawClass(Set.class)));
-    } catch (IllegalStateException | JsonMappingException subclassThatCannotBeCopied) {
-      // A write is then refused if its collection would come back as another kind.
-      return given;
+      given.registerModule(module(set.hasRawClass(Set.class)));
+    } catch (JsonMappingException e) {
+      throw new IllegalArgumentException("The mapper cannot read a Set", e);
     }
   }
 

@@ -9,13 +9,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyName;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,22 +25,17 @@ final class MapperBinding implements Binding {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final long model;
-
-  /** Fails at an unknown field, or is null if it might miss one. */
-  private final @Nullable ObjectReader strictReader;
+  private final Collection<Set<String>> synonyms;
 
   /** Uses the library's own mapper unless one is given. */
   MapperBinding(@Nullable ObjectMapper given, Type declared) {
-    mapper = given == null ? Mappers.create() : Mappers.checked(given);
+    mapper = given == null ? Mappers.create() : Mappers.copyOf(given);
     JavaType type = mapper.constructType(declared);
     TypeSurvey survey = new TypeSurvey(mapper, given == null, type);
     model = survey.custom ? 0 : survey.digest | 1;
     writer = mapper.writerFor(type);
     reader = mapper.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
-    strictReader =
-        survey.custom || survey.skipsNames
-            ? null
-            : reader.with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    synonyms = survey.synonyms.values();
   }
 
   @Override
@@ -56,13 +50,6 @@ final class MapperBinding implements Binding {
 
   @Override
   public Parsed read(byte[] bytes) throws IOException {
-    if (strictReader != null) {
-      try {
-        return new Parsed(strictReader.readValue(bytes), true);
-      } catch (UnrecognizedPropertyException expectedDuringADeploy) {
-        // The lenient reader follows.
-      }
-    }
     return new Parsed(reader.readValue(bytes), false);
   }
 
@@ -77,6 +64,11 @@ final class MapperBinding implements Binding {
   }
 
   @Override
+  public boolean areSynonyms(String one, String other) {
+    return synonyms.stream().anyMatch(names -> names.contains(one) && names.contains(other));
+  }
+
+  @Override
   public Members members(Class<?> type) {
     Structure structure = Structure.of(type);
     DeserializationConfig config = mapper.getDeserializationConfig();
@@ -86,14 +78,30 @@ final class MapperBinding implements Binding {
     BeanDescription bean = config.introspect(mapper.constructType(type));
     JsonIgnoreProperties.Value listed =
         config.getDefaultPropertyIgnorals(type, bean.getClassInfo());
-    Set<String> ignored = new HashSet<>(listed == null ? Set.of() : listed.getIgnored());
+    Set<String> ignored = listed == null ? Set.of() : listed.findIgnoredForDeserialization();
     List<Members.Property> readable = new ArrayList<>();
     for (BeanPropertyDefinition property : bean.findProperties()) {
       if (DerivedGetters.isFilled(property) && !ignored.contains(property.getName())) {
         readable.add(describe(config, property));
       }
     }
-    return new Members(type, readable, ExcusedFields.allBut(config, type));
+    BeanDescription written = mapper.getSerializationConfig().introspect(bean.getType());
+    Members members = new Members(type, readable, ExcusedFields.allBut(config, type));
+    for (BeanPropertyDefinition getter : DerivedGetters.computed(mapper, written)) {
+      members.computed.put(getter.getName(), holder -> resultOf(getter, holder));
+    }
+    return members;
+  }
+
+  private @Nullable Node resultOf(BeanPropertyDefinition getter, Object holder) {
+    try {
+      getter.getAccessor().fixAccess(true);
+      Object result = getter.getAccessor().getValue(holder);
+      ObjectWriter typed = mapper.writerFor(getter.getPrimaryType());
+      return Trace.of(result, typed::createGenerator, out -> typed.writeValue(out, result)).tree();
+    } catch (IOException | IllegalArgumentException getterFailed) {
+      return null;
+    }
   }
 
   private static Members.Property describe(

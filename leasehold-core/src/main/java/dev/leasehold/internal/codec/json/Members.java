@@ -4,6 +4,7 @@ import dev.leasehold.Identity;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one binding makes of one class: the names under which it reads and writes its fields. */
@@ -25,13 +27,21 @@ final class Members {
   /** The fields that must read back, which are all but those that annotations leave out. */
   final Field[] kept;
 
-  /** The JSON fields that tell its objects apart, or null if the class does not say. */
-  final @Nullable List<String> identity;
-
   final Map<String, Property> readable = new LinkedHashMap<>();
 
+  /** For each computed getter, what gives an object's result of it as JSON, or null on failure. */
+  final Map<String, Function<Object, @Nullable Node>> computed = new HashMap<>();
+
+  /** The stored fields that need not be given back. */
+  final List<String> retired;
+
+  /** False if a getter may make a list from a set or a map, in an order that can vary. */
+  final boolean ordered;
+
+  /** The JSON fields that tell its objects apart, or null if the class does not say. */
+  private final @Nullable List<String> identity;
+
   private final Map<String, String> namesByAlias = new HashMap<>();
-  private final List<String> retired;
 
   Members(Class<?> type, List<Property> properties, List<Field> kept) {
     Identity declared = type.getAnnotation(Identity.class);
@@ -39,6 +49,11 @@ final class Members {
     this.identity = declared == null ? null : List.of(declared.value());
     this.retired = dropped == null ? List.of() : List.of(dropped.value());
     this.kept = kept.toArray(new Field[0]);
+    ordered =
+        type.isRecord()
+            || kept.stream()
+                .map(field -> Structure.of(field.getType()).kind)
+                .noneMatch(kind -> kind == Structure.Kind.SET || kind == Structure.Kind.MAP);
     for (Property property : properties) {
       readable.put(property.name, property);
       for (String alias : property.aliases) {
@@ -71,22 +86,37 @@ final class Members {
     return property != null && property.fixedPlace;
   }
 
-  /** Whether this build has a use for a stored field, or has said that it may go. */
-  boolean knows(String name) {
-    return readable.containsKey(name) || retired.contains(name);
+  boolean isTime(String name) {
+    Property property = readable.get(name);
+    return property != null && property.type.getPackageName().equals("java.time");
   }
 
-  /**
-   * Returns the first text that an object holds. Decoding makes a new string for each, so an object
-   * that holds the very same one was built from this one.
-   */
-  @Nullable Object firstText(Object holder) {
+  boolean isPart() {
+    return identity != null && identity.isEmpty();
+  }
+
+  boolean hasNamedIdentity() {
+    return identity != null && !identity.isEmpty();
+  }
+
+  /** Returns a digest of the fields that its {@link Identity} names, or 0 if that names none. */
+  long identityOf(Node object) {
+    List<String> names = identity;
+    return names == null || names.isEmpty()
+        ? 0
+        : Node.digestOf(object.children.stream().filter(f -> names.contains(f.name)).toList()) | 1;
+  }
+
+  /** Returns the strings and UUIDs in an object's own fields. */
+  List<Object> texts(@Nullable Object holder) {
+    List<Object> texts = new ArrayList<>();
     for (Field field : kept) {
-      Object value = field.getType().isPrimitive() ? null : Structure.read(field, holder);
-      if (value instanceof UUID || (value instanceof String text && !text.isEmpty())) {
-        return value;
+      Object value =
+          holder == null || field.getType().isPrimitive() ? null : Structure.read(field, holder);
+      if (value instanceof UUID || value instanceof String) {
+        texts.add(value);
       }
     }
-    return null;
+    return texts;
   }
 }

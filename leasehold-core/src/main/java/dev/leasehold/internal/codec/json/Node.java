@@ -122,6 +122,12 @@ final class Node {
     return kind != Kind.OBJECT && kind != Kind.ARRAY;
   }
 
+  /** Whether it is null, false, zero, or text or a container with nothing in it. */
+  boolean isEmpty() {
+    return children.isEmpty()
+        && (kind == Kind.TEXT ? text.isEmpty() : text.matches("|null|false|0|0\\.0"));
+  }
+
   /** Returns the class that wrote it, or {@code Object} if its serializer did not say. */
   Class<?> type() {
     return source == null ? Object.class : source.getClass();
@@ -171,11 +177,11 @@ final class Node {
   }
 
   /** Adds to each object in the tree the unknown fields that belong to it, and returns the tree. */
-  Node withUnknownFields(Function<Node, Attachments.@Nullable Attachment> unknownOf) {
+  Node withUnknownFields(Function<Node, @Nullable UnknownFields> unknownOf) {
     for (Node child : children) {
       child.withUnknownFields(unknownOf);
     }
-    Attachments.Attachment unknown = kind == Kind.OBJECT ? unknownOf.apply(this) : null;
+    UnknownFields unknown = kind == Kind.OBJECT ? unknownOf.apply(this) : null;
     if (unknown != null) {
       for (String unset : unknown.unset()) {
         if (field(unset) != null) {

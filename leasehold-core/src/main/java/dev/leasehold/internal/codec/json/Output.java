@@ -26,7 +26,7 @@ public final class Output {
 
   /** Returns its JSON. Call it once, after {@link Inheritance#resolve}. */
   public byte[] bytes() {
-    IdentityHashMap<Node, Attachments.@Nullable Attachment> unknown = new IdentityHashMap<>();
+    IdentityHashMap<Node, @Nullable UnknownFields> unknown = new IdentityHashMap<>();
     spots.forEach(spot -> unknown.put(spot.node, spot.unknown));
     try {
       return tree.withUnknownFields(unknown::get).toBytes();

@@ -191,7 +191,7 @@ final class RecordBinding implements Binding {
       if (parser.nextToken() != null) {
         throw new IOException("more follows the value");
       }
-      return new Parsed(value, in.allKnown);
+      return new Parsed(value, in.exact);
     } catch (Form.NeedsConversion e) {
       Binding mapper = converter;
       if (mapper == null) {

@@ -9,7 +9,9 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The form of one plain record. A copy runs its constructor, as decoding would. */
@@ -42,9 +44,12 @@ final class RecordForm extends Form {
     }
   }
 
-  /** Returns null if the record cannot be reached. */
+  /** Returns null if the record cannot be reached, or has no components. */
   static @Nullable RecordForm of(
       Class<?> record, RecordComponent[] components, List<Field> fields, int number) {
+    if (components.length == 0) {
+      return null;
+    }
     Class<?>[] types = new Class<?>[components.length];
     for (int i = 0; i < types.length; i++) {
       types[i] = components[i].getType();
@@ -75,30 +80,37 @@ final class RecordForm extends Form {
     expect(token == JsonToken.START_OBJECT);
     @Nullable Object[] arguments = defaults.clone();
     int expected = 0;
-    while (in.parser.nextToken() != JsonToken.END_OBJECT) {
-      int index = indexOf(in.parser.currentName(), expected);
+    for (int index; (index = nextField(in, expected)) >= 0; expected = index + 1) {
       JsonToken next = in.parser.nextToken();
-      if (index < 0) {
-        in.allKnown = false;
-        in.parser.skipChildren();
-        continue;
-      }
       if (next != JsonToken.VALUE_NULL) {
         arguments[index] = parts[index].read(in, next);
+      } else if (defaults[index] != null) {
+        in.exact = false;
       }
-      expected = index + 1;
     }
-    return create(arguments);
+    Object record = create(arguments);
+    for (int i = 0; i < fields.length && in.exact; i++) {
+      in.exact = Objects.equals(arguments[i], Structure.read(fields[i], record));
+    }
+    return record;
   }
 
-  private int indexOf(String name, int expected) {
-    for (int i = 0; i < names.length; i++) {
-      int index = expected + i < names.length ? expected + i : expected + i - names.length;
-      if (names[index].equals(name)) {
+  /** Moves to the next field that the record has, and returns its number, or -1 at the end. */
+  private int nextField(Input in, int expected) throws IOException {
+    int likely = expected < names.length ? expected : 0;
+    while (!in.parser.nextFieldName(quotedNames[likely])) {
+      if (in.parser.currentToken() == JsonToken.END_OBJECT) {
+        return -1;
+      }
+      int index = Arrays.asList(names).indexOf(in.parser.currentName());
+      if (index >= 0) {
         return index;
       }
+      in.exact = false;
+      in.parser.nextToken();
+      in.parser.skipChildren();
     }
-    return -1;
+    return likely;
   }
 
   @Override

@@ -1,9 +1,9 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
@@ -21,11 +21,14 @@ import com.fasterxml.jackson.databind.jsontype.NamedType;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.annotation.Annotation;
+import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +46,8 @@ final class TypeSurvey {
   /** Whether code that the survey cannot see into takes part in reading or writing. */
   boolean custom;
 
-  /** Whether Jackson skips some stored name without reporting it as unknown. */
-  boolean skipsNames;
+  /** For each enum constant and subtype, the texts that may stand for it. */
+  final Map<Object, Set<String>> synonyms = new HashMap<>();
 
   /** A digest of every name and type. Builds that differ in any of them differ in this. */
   long digest;
@@ -78,8 +81,8 @@ final class TypeSurvey {
       visit(type.getContentType(), explained);
     } else if (raw.isEnum()) {
       ForeignAnnotations.refuse(raw, ownMapper);
-      note(
-          Arrays.stream(raw.getEnumConstants()).map(c -> ((Enum<?>) c).name()).toList().toString());
+      note(Forms.names(raw).toString());
+      Arrays.stream(raw.getFields()).forEach(this::addAliases);
     } else if (Structure.isOfJdk(raw) || raw.getName().startsWith("com.fasterxml.")) {
       note(raw.getName());
       if (raw == Optional.class || raw == Map.Entry.class) {
@@ -109,10 +112,8 @@ final class TypeSurvey {
               + " name its classes with @JsonTypeInfo(use = NAME) and @JsonSubTypes");
     }
     custom |= isCustom(annotated) || bean.findJsonValueAccessor() != null || delegates(bean);
-    skipsNames |= listsIgnored(annotated);
     Map<String, BeanPropertyDefinition> properties = new TreeMap<>();
     bean.findProperties().forEach(property -> properties.put(property.getName(), property));
-    skipsNames |= !bean.getIgnoredPropertyNames().isEmpty();
     properties.values().forEach(property -> visitProperty(config, property));
     note("}");
     note(Members.declarations(raw, properties.keySet()));
@@ -129,14 +130,15 @@ final class TypeSurvey {
     // This also refuses a class name as a type's id now, and not at the first write.
     boolean typed = introspector.findPolymorphicTypeInfo(config, member) != null;
     custom |= isCustom(member);
-    skipsNames |= listsIgnored(member);
     visit(property.getPrimaryType(), typed || isCustom(member));
     visitSubtypes(property.getPrimaryType(), introspector.findSubtypes(member));
   }
 
   private void visitSubtypes(JavaType base, @Nullable List<NamedType> subtypes) {
     for (NamedType subtype : subtypes == null ? List.<NamedType>of() : subtypes) {
-      note(subtype.hasName() ? subtype.getName() : subtype.getType().getSimpleName());
+      String name = subtype.hasName() ? subtype.getName() : subtype.getType().getSimpleName();
+      note(name);
+      synonyms.computeIfAbsent(subtype.getType(), unused -> new HashSet<>()).add(name);
       visit(
           base.getRawClass().isAssignableFrom(subtype.getType())
               ? mapper.getTypeFactory().constructSpecializedType(base, subtype.getType())
@@ -155,10 +157,14 @@ final class TypeSurvey {
         .anyMatch(c -> c.getParameterCount() == 1 && c.hasAnnotation(JsonCreator.class));
   }
 
-  private static boolean listsIgnored(Annotated annotated) {
-    JsonIgnoreProperties listed = annotated.getAnnotation(JsonIgnoreProperties.class);
-    return (listed != null && listed.value().length > 0)
-        || annotated.hasAnnotation(JsonIncludeProperties.class);
+  private void addAliases(Field constant) {
+    JsonAlias aliases = constant.getAnnotation(JsonAlias.class);
+    JsonProperty renamed = constant.getAnnotation(JsonProperty.class);
+    if (aliases != null) {
+      Set<String> names = new HashSet<>(List.of(aliases.value()));
+      names.add(renamed == null ? constant.getName() : renamed.value());
+      synonyms.put(constant, names);
+    }
   }
 
   private void note(String fact) {

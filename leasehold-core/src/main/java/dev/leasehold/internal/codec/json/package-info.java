@@ -5,16 +5,17 @@
  * records, and otherwise {@code MapperBinding}, for which {@code Mappers} sets Jackson up and
  * {@code TypeSurvey} decides what can be decided once for a type.
  *
- * <p>Fields that this build does not know follow the object that held them, in three steps:
+ * <p>Three rules keep one build from damaging what another has stored:
  *
  * <ol>
- *   <li>On decoding, {@code UnknownFields} compares the stored JSON with what this build would
- *       write for it, and {@code Attachments} ties the difference to the decoded objects, weakly.
- *   <li>On encoding, every such object is written with its fields, wherever it has been put.
- *   <li>Objects that a write has rebuilt have no attachment. {@code Inheritance} gives them the
- *       fields of the objects that they replace where that is sure, and otherwise fails the write.
+ *   <li>Decoding must give every stored field back, or find it unknown. {@code Reproduction}
+ *       compares the stored JSON with what this build would write for it.
+ *   <li>{@code Attachments} ties unknown fields to the decoded objects, weakly, and each such
+ *       object is written with its fields, wherever it has been put.
+ *   <li>An object that a write has rebuilt has no attachment. {@code Inheritance} gives it the
+ *       fields of its key or of its {@code Identity}, and fails the write if it may need others.
  * </ol>
  *
- * <p>A value with no unknown field needs none of this, and no tree is built for it.
+ * <p>No tree is built for a value that this build would write exactly as it is stored.
  */
 package dev.leasehold.internal.codec.json;

@@ -61,7 +61,7 @@ class RecordBindingTest {
   private static String rewritten(Binding binding, String json) {
     try {
       Binding.Parsed parsed = binding.read(json.replace('\'', '"').getBytes(UTF_8));
-      return parsed.allKnown() + new String(binding.write(parsed.value()), UTF_8);
+      return new String(binding.write(parsed.value()), UTF_8);
     } catch (IOException | IllegalArgumentException e) {
       return "refused";
     }

@@ -1,0 +1,177 @@
+package dev.leasehold.internal.codec.json;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares two trees: what is <i>stored</i>, and what is <i>seen</i>, which is the stored value
+ * decoded and encoded again. Each stored field is given back, unknown, or changed. Custom
+ * serializers, constructors and a mapper's settings therefore need no special case.
+ */
+final class Reproduction {
+  private record Holder(Node stored, Node seen, List<Node> unknown) {}
+
+  final Node seen;
+
+  /** The fields that decoding has changed, each as its class's name and its own. */
+  final List<String> changed = new ArrayList<>();
+
+  private final JsonCodec<?> codec;
+  private final List<String> excused;
+  private final List<Holder> holders = new ArrayList<>();
+
+  /** Compares all but the excused fields. */
+  Reproduction(JsonCodec<?> codec, Node stored, Node seen, List<String> excused) {
+    this.codec = codec;
+    this.seen = seen;
+    this.excused = excused;
+    if (!givesBack(stored, seen, true) && !excused.contains("the value")) {
+      changed.add("the value");
+    }
+  }
+
+  /** Returns the seen objects that have unknown fields, given the stored tree's bytes. */
+  IdentityHashMap<Node, UnknownFields> unknownFields(byte[] bytes) {
+    IdentityHashMap<Node, UnknownFields> found = new IdentityHashMap<>();
+    for (Holder holder : holders) {
+      Members members = codec.members(holder.seen.type());
+      found.put(
+          holder.seen,
+          new UnknownFields(
+              new UnknownFields.Source(bytes, found.size()),
+              holder.seen.type().getName(),
+              holder.seen == seen,
+              members.identityOf(holder.seen),
+              holder.unknown,
+              UnknownFields.unset(members, holder.stored, holder.seen, holder.unknown)));
+    }
+    return found;
+  }
+
+  /** A difference inside an object is listed in {@link #changed}, and is not returned. */
+  private boolean givesBack(Node stored, Node seen, boolean ordered) {
+    if (stored.isScalar() || stored.kind != seen.kind) {
+      return Scalars.same(stored, seen) || codec.areSynonyms(stored.text, seen.text);
+    }
+    if (stored.kind == Node.Kind.ARRAY) {
+      return givesBackElements(stored, seen, ordered);
+    }
+    if (seen.source instanceof Map) {
+      for (Node entry : stored.children) {
+        Node counterpart = seen.field(entry.name);
+        if (counterpart == null || !givesBack(entry, counterpart, ordered)) {
+          return false;
+        }
+      }
+    } else {
+      compareFields(stored, seen);
+    }
+    return true;
+  }
+
+  private void compareFields(Node stored, Node seen) {
+    Members members = codec.members(seen.type());
+    List<Node> unknown = new ArrayList<>(0);
+    for (Node field : stored.children) {
+      String name = members.currentName(field.name);
+      Node counterpart = seen.field(name);
+      Function<Object, @Nullable Node> getter = members.computed.get(name);
+      if (getter != null && (counterpart != null || isResultOf(getter, field, seen))) {
+        continue;
+      }
+      if (counterpart == null && !members.readable.containsKey(name)) {
+        if (!members.retired.contains(name)) {
+          unknown.add(field);
+        }
+        continue;
+      }
+      // A class may leave out its empty fields.
+      boolean back =
+          counterpart == null ? field.isEmpty() : givesBack(field, counterpart, members.ordered);
+      if (counterpart != null && field.kind == Node.Kind.NUMBER && members.isTime(name)) {
+        // A time that was not written as one may be in any unit.
+        back &= field.text.equals(counterpart.text);
+      }
+      if (!back && !members.retired.contains(field.name)) {
+        String place = seen.type().getName() + "." + field.name;
+        if (!excused.contains(place)) {
+          changed.add(place);
+        }
+      }
+    }
+    if (!unknown.isEmpty()) {
+      holders.add(new Holder(stored, seen, unknown));
+    }
+  }
+
+  /**
+   * Earlier releases stored what computed getters return. Anything else under such a name may be a
+   * newer build's field.
+   */
+  private boolean isResultOf(Function<Object, @Nullable Node> getter, Node field, Node holder) {
+    Node result = getter.apply(Objects.requireNonNull(holder.source));
+    return result != null && new Reproduction(codec, field, result, excused).changed.isEmpty();
+  }
+
+  private boolean givesBackElements(Node stored, Node seen, boolean ordered) {
+    int size = stored.children.size();
+    if (size > seen.children.size()) {
+      return false;
+    }
+    if (ordered && (seen.source instanceof List || seen.source instanceof Object[])) {
+      boolean all = true;
+      for (int i = 0; i < size; i++) {
+        all &= givesBack(stored.children.get(i), seen.children.get(i), true);
+      }
+      return all;
+    }
+    // A hash set reorders its elements. Each is tried first against those that look like it.
+    Set<Node> left = new LinkedHashSet<>(seen.children);
+    Map<Long, Set<Node>> alike = new HashMap<>();
+    for (Node element : seen.children) {
+      alike.computeIfAbsent(look(element, seen), unused -> new LinkedHashSet<>()).add(element);
+    }
+    for (Node element : stored.children) {
+      if (!pair(element, alike.getOrDefault(look(element, seen), Set.of()), left)
+          && !pair(element, left, left)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns a digest of an element's text, or of the scalars that the seen elements have. */
+  private static long look(Node element, Node seenArray) {
+    Node first = seenArray.children.get(0);
+    return element.text.hashCode()
+        + Node.digestOf(
+            element.children.stream()
+                .filter(field -> field.isScalar() && first.field(field.name) != null)
+                .toList());
+  }
+
+  private boolean pair(Node stored, Set<Node> candidates, Set<Node> left) {
+    int changedBefore = changed.size();
+    int holdersBefore = holders.size();
+    for (Node candidate : candidates) {
+      if (left.contains(candidate)
+          && givesBack(stored, candidate, true)
+          && changed.size() == changedBefore) {
+        candidates.remove(candidate);
+        left.remove(candidate);
+        return true;
+      }
+      changed.subList(changedBefore, changed.size()).clear();
+      holders.subList(holdersBefore, holders.size()).clear();
+    }
+    return false;
+  }
+}

@@ -1,0 +1,283 @@
+package dev.leasehold.internal.value;
+
+import static dev.leasehold.internal.value.Writes.json;
+import static dev.leasehold.internal.value.Writes.stored;
+import static dev.leasehold.internal.value.Writes.text;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Retired;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A build uses a stored value only if it can give every stored field back. */
+class ReproductionTest {
+  enum Rarity {
+    @JsonAlias("PLAIN")
+    COMMON,
+    RARE
+  }
+
+  enum Lenient {
+    UNKNOWN;
+
+    @JsonCreator
+    static Lenient of(String unused) {
+      return UNKNOWN;
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, defaultImpl = Junk.class)
+  @JsonSubTypes(
+      @JsonSubTypes.Type(
+          value = Junk.class,
+          names = {"junk", "rubbish"}))
+  interface Thing {}
+
+  record Junk() implements Thing {}
+
+  record Tags(Set<String> v) {}
+
+  record Count(long v) {}
+
+  record Ratio(double v) {}
+
+  record Score(float v) {}
+
+  record Ban(Instant v) {}
+
+  record Slots(Map<Integer, String> v) {}
+
+  record Sword(Lenient v) {}
+
+  record Gem(Rarity v) {}
+
+  record Hand(Thing v) {}
+
+  record Level(int v) {
+    Level {
+      v = Math.min(v, 50);
+    }
+  }
+
+  record Levels(List<Level> v) {}
+
+  record Sorted(List<String> v) {
+    Sorted {
+      v = v == null ? List.of() : v.stream().sorted().toList();
+    }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Motto(String v) {
+    Motto {
+      v = v.length() > 3 ? "" : v;
+    }
+  }
+
+  static final class Scattered {
+    public HashSet<String> v = new HashSet<>();
+  }
+
+  static final class Roster {
+    private final Set<String> names = new HashSet<>();
+
+    public List<String> getV() {
+      return new ArrayList<>(names);
+    }
+
+    public void setV(List<String> all) {
+      names.addAll(all);
+    }
+  }
+
+  static Stream<Arguments> changed() {
+    return Stream.of(
+        Arguments.of(Tags.class, "['sword','sword']"),
+        Arguments.of(Count.class, "null"),
+        Arguments.of(Count.class, "'007'"),
+        Arguments.of(Ratio.class, "9007199254740993"),
+        Arguments.of(Ratio.class, "0.1234567890123456789"),
+        Arguments.of(Ratio.class, "1e-400"),
+        Arguments.of(Score.class, "1.23456789E8"),
+        Arguments.of(Score.class, "1.6777217E7"),
+        Arguments.of(Ban.class, "1801440000000"),
+        Arguments.of(Ban.class, "'2027-01-05T12:00:00+01:00'"),
+        Arguments.of(Slots.class, "{'1':'a','01':'b'}"),
+        Arguments.of(Sword.class, "'MYTHIC'"),
+        Arguments.of(Hand.class, "{'@type':'bow','range':30}"),
+        Arguments.of(Level.class, "60"),
+        Arguments.of(Levels.class, "[{'v':1},{'v':60}]"),
+        Arguments.of(Sorted.class, "['b','a']"),
+        Arguments.of(Motto.class, "'onward'"),
+        Arguments.of(Scattered.class, "['a','b','a']"));
+  }
+
+  static Stream<Arguments> givenBack() {
+    return Stream.of(
+        Arguments.of(Count.class, "'5'", "5"),
+        Arguments.of(Ratio.class, "5", "5.0"),
+        Arguments.of(Ban.class, "'2027-01-05T12:00:10.000Z'", "'2027-01-05T12:00:10Z'"),
+        Arguments.of(Gem.class, "'PLAIN'", "'COMMON'"),
+        Arguments.of(Hand.class, "{'@type':'rubbish'}", "{'@type':'junk'}"),
+        Arguments.of(Sorted.class, "null", "[]"),
+        Arguments.of(Scattered.class, "['b','a']", "['a','b']"),
+        Arguments.of(Roster.class, "['b','a']", "['a','b']"),
+        // What JDK 17 prints for a float, and what later ones print.
+        Arguments.of(Score.class, "1.23456792E8", Float.toString(123456792f)),
+        Arguments.of(Score.class, "1.2345679E8", Float.toString(123456792f)));
+  }
+
+  private static <V> String rewritten(Codec<V> codec, String stored) {
+    return stored(Writes.update(codec, json(stored), value -> value)).get(0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("changed")
+  void whatDecodingWouldChangeIsNeitherReadNorOverwritten(Class<?> type, String field) {
+    String stored = "{'v':" + field + "}";
+    assertThatThrownBy(() -> json(stored).decode(Codecs.json(type)))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("would change what is stored in");
+    assertThat(Writes.put(Codecs.json(type), json(stored), json("{}")).cause())
+        .isInstanceOf(CodecException.class);
+    ObjectMapper mapper = new ObjectMapper().registerModule(new JavaTimeModule());
+    assertThatThrownBy(() -> json(stored).decode(Codecs.json(mapper, type)))
+        .isInstanceOf(CodecException.class);
+  }
+
+  @ParameterizedTest
+  @MethodSource("givenBack")
+  void anotherSpellingIsTheSameValue(Class<?> type, String field, String written) {
+    assertThat(rewritten(Codecs.json(type), "{'v':" + field + "}"))
+        .isEqualTo("{'v':" + written + "}");
+  }
+
+  @Retired("v")
+  record Capped(int v) {
+    Capped {
+      v = Math.min(v, 50);
+    }
+  }
+
+  @Test
+  void aClassCanSayThatAChangeIsMeant() {
+    assertThat(rewritten(Codecs.json(Capped.class), "{'v':60}")).isEqualTo("{'v':50}");
+  }
+
+  record Secret(String plain) {
+    private static final AtomicInteger NONCE = new AtomicInteger();
+
+    @JsonValue
+    String sealed() {
+      return NONCE.incrementAndGet() + ":" + plain;
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Secret open(String sealed) {
+      return new Secret(sealed.substring(sealed.indexOf(':') + 1));
+    }
+  }
+
+  record Account(Secret mail, float score) {}
+
+  @Test
+  void aFieldWhoseFormDiffersEachTimeExcusesOnlyItself() {
+    Codec<Account> codec = Codecs.json(Account.class);
+    assertThat(rewritten(codec, "{'mail':'0:ada','score':1.0}")).contains(":ada'");
+    assertThatThrownBy(() -> rewritten(codec, "{'mail':'0:ada','score':1.6777217E7}"))
+        .hasMessageContaining("Account.score");
+  }
+
+  record Tool(int wear) {
+    public boolean isBroken() {
+      return wear > 99;
+    }
+
+    @JsonProperty
+    public int getLife() {
+      return 100 - wear;
+    }
+  }
+
+  record Shed(List<Tool> tools) {}
+
+  @Test
+  void aComputedGetterIsStoredOnlyIfItAsksToBe() {
+    for (Codec<Tool> codec :
+        List.of(Codecs.json(Tool.class), Codecs.json(new ObjectMapper() {}, Tool.class))) {
+      assertThat(text(Value.encode(codec, new Tool(1)))).isEqualTo("{'wear':1,'life':99}");
+    }
+  }
+
+  @Test
+  void aGettersStoredResultIsDroppedAndAnythingElseUnderItsNameIsKept() {
+    Codec<Shed> codec = Codecs.json(Shed.class);
+    Value earlier = json("{'tools':[{'wear':1,'broken':false,'life':7}]}");
+    assertThat(stored(Writes.update(codec, earlier, shed -> new Shed(List.of(new Tool(2))))))
+        .containsExactly("{'tools':[{'wear':2,'life':98}]}");
+    assertThat(rewritten(codec, "{'tools':[{'wear':1,'broken':true}]}"))
+        .isEqualTo("{'tools':[{'wear':1,'life':99,'broken':true}]}");
+  }
+
+  static final class Library {
+    public List<String> books = new ArrayList<>();
+    private transient List<String> sorted;
+    private final transient List<String> lent = new ArrayList<>();
+
+    public List<String> getSorted() {
+      if (sorted == null) {
+        sorted = new ArrayList<>(books.stream().sorted().toList());
+      }
+      return sorted;
+    }
+
+    public List<String> getLent() {
+      return lent;
+    }
+  }
+
+  @Test
+  void aGetterIsFilledOnlyIfItHasNotFilledItself() {
+    Library read =
+        json("{'books':['b','a'],'sorted':['a','b'],'lent':['c']}")
+            .decode(Codecs.json(Library.class));
+    assertThat(read.getSorted()).containsExactly("a", "b");
+    assertThat(read.getLent()).containsExactly("c");
+  }
+
+  record Bank(Map<String, Long> deposits) {}
+
+  @Test
+  void aMapsKeyIsWrittenOnlyIfEveryProcessCanParseIt() {
+    Bank emoji = new Bank(Map.of("ada🗡", 5L));
+    for (Codec<Bank> codec :
+        List.of(Codecs.json(Bank.class), Codecs.json(new ObjectMapper(), Bank.class))) {
+      assertThat(codec.decode(Value.encode(codec, emoji).bytes())).isEqualTo(emoji);
+      assertThatThrownBy(() -> codec.encode(new Bank(Map.of("ada\uD83D", 5L))))
+          .isInstanceOf(CodecException.class);
+    }
+  }
+}
