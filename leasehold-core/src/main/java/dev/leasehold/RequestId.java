@@ -6,12 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Names a write, so that it takes effect at most once however often, and through whichever process,
- * it is retried. An id is scoped to the keys of its call. <b>The time is part of the id</b>: store
- * it with the order and pass the same one on every retry.
+ * it is retried. An id is scoped to the keys of its call, and <b>its name runs once on them</b>.
+ * Store the time with the order, and pass it on every retry. It may come back rounded or cut, up to
+ * whole seconds. With any other time the call throws {@link RequestIdReusedException}.
  *
  * <p>An id is remembered for 24 hours from that time, by default, and so is the library's own,
  * which {@link OutcomeUnknownException} carries. A later retry ends in that exception, and does not
- * run.
+ * run. After that time the name is free for a new request.
  *
  * @param name the caller's name for the request; empty in the library's own ids
  * @param member the member that made one of the library's ids; otherwise 0

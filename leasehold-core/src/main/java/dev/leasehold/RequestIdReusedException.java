@@ -1,8 +1,9 @@
 package dev.leasehold;
 
 /**
- * An <b>earlier request under this id has run</b>, with other arguments. This call did not run, and
- * no retry of it will. Do not take it for "nothing happened": see {@link #firstOutcome()}.
+ * An <b>earlier request under this id's name has run</b>, with other arguments or another time.
+ * This call did not run, and no retry of it will. Do not take it for "nothing happened": see {@link
+ * #firstOutcome()}.
  */
 public final class RequestIdReusedException extends LeaseholdException {
   private static final long serialVersionUID = 1;
@@ -14,7 +15,7 @@ public final class RequestIdReusedException extends LeaseholdException {
     super(
         "Request id "
             + id
-            + " was used before with other arguments, and that request "
+            + " was used before with other arguments or another time, and that request "
             + switch (firstOutcome) {
               case APPLIED -> "took effect";
               case REFUSED -> "was refused";

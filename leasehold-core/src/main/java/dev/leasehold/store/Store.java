@@ -39,7 +39,11 @@ public interface Store extends AutoCloseable {
    */
   Call read(Key key, Consumer<Reading> reply);
 
-  /** Looks for an archived receipt. It sees every commit that anyone could see before this call. */
+  /**
+   * Looks for an archived receipt. If a caller's id has none, it finds the newest one past the
+   * horizon that has the id's name, whatever its time. It sees every commit that anyone could see
+   * before this call.
+   */
   Call findReceipt(Key key, RequestId id, Consumer<Lookup> reply);
 
   /**

@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -274,7 +275,29 @@ public abstract class StoreContract {
       assertThat(found.horizonMillis()).isLessThan(now.toEpochMilli());
     }
     assertThat(store.findReceipt(key("bo"), named.id()).receipt()).isNull();
-    assertThat(store.findReceipt(ada, RequestId.of("order", now.plusMillis(1))).receipt()).isNull();
+    assertThat(store.findReceipt(ada, RequestId.of("orde", now)).receipt()).isNull();
+  }
+
+  @Test
+  void aCallersReceiptIsFoundByItsNameWhateverTheTime() throws Exception {
+    StoreClient store = connect(LONG);
+    Instant now = Instant.now();
+    List<Receipt> receipts =
+        Stream.of(now, now.plusSeconds(60), now.plus(Duration.ofDays(400)))
+            .map(time -> new Receipt(RequestId.of("order", time), 7, Receipt.Outcome.APPLIED, null))
+            .toList();
+    Write write = firstWrite(store, ada, "sword");
+    for (Receipt receipt : receipts) {
+      assertThat(store.commit(commit(archiving(write, receipt)))).isTrue();
+      write = next(write, null);
+      for (Instant time : List.of(now.minusMillis(1), now.plus(Duration.ofDays(3)))) {
+        assertThat(store.findReceipt(ada, RequestId.of("order", time)).receipt())
+            .isEqualTo(receipt);
+      }
+    }
+    for (Receipt receipt : receipts) {
+      assertThat(store.findReceipt(ada, receipt.id()).receipt()).isEqualTo(receipt);
+    }
   }
 
   @Test

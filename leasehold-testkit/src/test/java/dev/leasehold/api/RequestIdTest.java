@@ -15,11 +15,13 @@ import dev.leasehold.RequestOutcome;
 import dev.leasehold.Transfer;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class RequestIdTest extends ClusterTest {
@@ -66,6 +68,57 @@ class RequestIdTest extends ClusterTest {
         .hasMessageContaining("other arguments");
     assertThat(a.banks().get("k")).isEqualTo(5);
     assertThat(a.banks().apply("another key", ADD, 6L, order)).isEqualTo(6);
+  }
+
+  @Test
+  void aRetryWhoseTimeWasRoundedGetsTheFirstOutcome() {
+    Instant second = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    RequestId placed = RequestId.of(17, second.plusNanos(673_999_902));
+    for (long millis : new long[] {674, 670, 700, 600, 0, 1000}) {
+      RequestId stored = RequestId.of(17, second.plusMillis(millis));
+      for (List<RequestId> tries : List.of(List.of(placed, stored), List.of(stored, placed))) {
+        String key = tries.toString();
+        assertThat(a.banks().apply(key, ADD, 5L, tries.get(0))).isEqualTo(5);
+        assertThat(a.banks().apply(key, ADD, 5L, tries.get(1))).isEqualTo(5);
+        b.banks().prefer(key);
+        assertThat(b.banks().apply(key, ADD, 5L, tries.get(1))).isEqualTo(5);
+        assertThat(b.leasehold().outcomeOf(tries.get(1), b.banks().key(key)))
+            .isEqualTo(RequestOutcome.APPLIED);
+        assertThat(b.banks().get(key)).isEqualTo(5);
+      }
+    }
+  }
+
+  @Test
+  void aNameRunsOnceOnAnyOfItsKeysWhateverTheTime() {
+    Instant placed =
+        Instant.now().truncatedTo(ChronoUnit.SECONDS).minusSeconds(600).plusMillis(123);
+    a.banks().put("k", 10L);
+    a.leasehold()
+        .transact(PAY, a.banks().key("k"), a.banks().key("other"), 3L, RequestId.of(17, placed));
+    a.banks().delete("other");
+    a.leasehold().close();
+    for (Instant time : List.of(placed.plusMillis(2), placed.minusSeconds(3600), Instant.now())) {
+      RequestId again = RequestId.of(17, time);
+      List<ThrowingCallable> retries =
+          List.of(
+              () ->
+                  b.leasehold()
+                      .transact(PAY, b.banks().key("k"), b.banks().key("other"), 3L, again),
+              () ->
+                  b.leasehold()
+                      .transact(PAY, b.banks().key("new"), b.banks().key("other"), 0L, again),
+              () -> b.banks().update("other", n -> 1L, again));
+      for (ThrowingCallable retry : retries) {
+        assertThatThrownBy(retry)
+            .isInstanceOfSatisfying(
+                RequestIdReusedException.class,
+                e -> assertThat(e.firstOutcome()).isEqualTo(RequestOutcome.APPLIED));
+      }
+      assertThat(b.leasehold().outcomeOf(again, b.banks().key("k")))
+          .isEqualTo(RequestOutcome.APPLIED);
+    }
+    assertThat(b.banks().getAll(List.of("k", "other"))).containsExactly(Map.entry("k", 7L));
   }
 
   @Test

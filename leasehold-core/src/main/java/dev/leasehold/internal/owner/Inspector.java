@@ -88,7 +88,9 @@ public final class Inspector {
               context
                   .store()
                   .findReceipt(
-                      find.key(), find.id(), found -> done.accept(new ReceiptFound(found))));
+                      find.key(),
+                      find.id(),
+                      found -> done.accept(ReceiptFound.answering(find, found))));
     }
   }
 

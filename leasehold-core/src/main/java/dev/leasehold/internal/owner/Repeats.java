@@ -11,10 +11,11 @@ import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.receipt.ArchiveCache;
 import dev.leasehold.internal.receipt.Receipts;
+import dev.leasehold.store.Call;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,26 +42,33 @@ final class Repeats {
       committer.add(job, Receipts.replay(stamp, job.archived, drafts.get(0).value), 0, state);
       return false;
     }
+    long wallMillis = context.env.clock().wallMillis();
     for (int i = 0; i < drafts.size(); i++) {
-      Receipt receipt = drafts.get(i).ledger.find(stamp.id());
+      Receipt receipt =
+          drafts.get(i).ledger.find(stamp.id(), wallMillis, context.retentionMillis());
       if (receipt != null) {
         replay(job, Receipts.replay(stamp, receipt, drafts.get(i).value), state);
         return false;
       }
     }
-    return !startsLookUp(job, stamp, drafts, state);
+    return !startsLookUp(job, stamp, drafts, state, wallMillis);
   }
 
   /** Returns whether the job has gone away to look for its receipt in the archive. */
-  boolean startsLookUp(Job job, Stamp stamp, List<Draft> drafts, @Nullable KeyState state) {
-    long wallMillis = context.env.clock().wallMillis();
+  boolean startsLookUp(
+      Job job, Stamp stamp, List<Draft> drafts, @Nullable KeyState state, long wallMillis) {
+    LookUps lookUps = null;
     for (int i = 0; i < drafts.size(); i++) {
       if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
-        lookUp(job, stamp, drafts.get(i), state);
-        return true;
+        lookUps = lookUps == null ? new LookUps(job, stamp) : lookUps;
+        lookUps.start(drafts.get(i));
       }
     }
-    return false;
+    if (lookUps != null && state != null) {
+      // A loan or a rest would replace the ledger, and void the look-up.
+      jobs.hold(job, state);
+    }
+    return lookUps != null;
   }
 
   /** The receipt may be as uncommitted as the state that it came with. */
@@ -73,30 +81,57 @@ final class Repeats {
     }
   }
 
-  private void lookUp(Job job, Stamp stamp, Draft draft, @Nullable KeyState state) {
-    if (state != null) {
-      // A loan or a rest would replace the ledger, and void the look-up.
-      jobs.hold(job, state);
+  /** One job's look-ups, on all of its keys at once. Other writes to those keys go on meanwhile. */
+  private final class LookUps {
+    private final Job job;
+    private final Stamp stamp;
+    private final List<Call> calls = new ArrayList<>(1);
+    private int answers;
+    private boolean tooLate;
+
+    LookUps(Job job, Stamp stamp) {
+      this.job = job;
+      this.stamp = stamp;
+      job.onAnswer = this::cancel;
     }
-    ArchiveCache archive = draft.ledger.archive();
-    long mark = archive.mark();
-    Consumer<Store.Lookup> then =
-        found -> {
-          if (context.isAbandoned()) {
-            return;
-          }
-          job.onAnswer = null;
-          job.archived = found.receipt();
-          long wallMillis = context.env.clock().wallMillis();
-          if (job.archived != null) {
-            jobs.resume(job);
-          } else if (Receipts.isTooLate(stamp, found, wallMillis, context.retentionMillis())) {
-            jobs.answer(job, Result.Plain.FORGOTTEN);
-          } else {
-            archive.noteAbsent(stamp.id(), mark);
-            jobs.resume(job);
-          }
-        };
-    job.onAnswer = context.store().findReceipt(draft.key, stamp.id(), then)::cancel;
+
+    void start(Draft draft) {
+      ArchiveCache archive = draft.ledger.archive();
+      long mark = archive.mark();
+      calls.add(
+          context.store().findReceipt(draft.key, stamp.id(), found -> heard(found, archive, mark)));
+    }
+
+    private void heard(Store.Lookup found, ArchiveCache archive, long mark) {
+      if (context.isAbandoned()) {
+        return;
+      }
+      long wallMillis = context.env.clock().wallMillis();
+      job.archived = found.receipt();
+      if (job.archived != null) {
+        cancel();
+        jobs.resume(job);
+        return;
+      }
+      if (Receipts.isTooLate(stamp, found, wallMillis, context.retentionMillis())) {
+        tooLate = true;
+      } else {
+        archive.noteAbsent(stamp.id(), mark);
+      }
+      if (++answers < calls.size()) {
+        return;
+      }
+      job.onAnswer = null;
+      if (tooLate) {
+        jobs.answer(job, Result.Plain.FORGOTTEN);
+      } else {
+        jobs.resume(job);
+      }
+    }
+
+    private void cancel() {
+      job.onAnswer = null;
+      calls.forEach(Call::cancel);
+    }
   }
 }

@@ -77,7 +77,8 @@ final class Writer {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
     return job.waitsForEarlier()
         && job.archived == null
-        && repeats.startsLookUp(job, stamp, drafts(job, state), state);
+        && repeats.startsLookUp(
+            job, stamp, drafts(job, state), state, context.env.clock().wallMillis());
   }
 
   /** Runs a job that has all of its loans. {@code state} is null if it has borrowed every key. */

@@ -3,6 +3,7 @@ package dev.leasehold.internal.receipt;
 import dev.leasehold.RequestId;
 import dev.leasehold.store.Receipt;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ public final class ArchiveCache {
 
   private final Map<RequestId, Receipt> receipts = new LinkedHashMap<>();
 
+  /** The last of those that each caller's name has. */
+  private final Map<String, RequestId> names = new HashMap<>();
+
   /** For each id, the {@link #mark()} from when its look-up began. */
   private final Map<RequestId, Long> absent = new LinkedHashMap<>();
 
@@ -34,12 +38,25 @@ public final class ArchiveCache {
   void add(Receipt receipt) {
     receipts.put(receipt.id(), receipt);
     unsent.add(receipt);
-    hasLibraryIds |= receipt.id().generated();
+    if (receipt.id().generated()) {
+      hasLibraryIds = true;
+    } else {
+      names.put(receipt.id().name(), receipt.id());
+    }
     bytes += weight(receipt);
   }
 
-  @Nullable Receipt find(RequestId id) {
-    return lacksAllLike(id) ? null : receipts.get(id);
+  /**
+   * Returns the id's receipt, or one under its name that was issued at {@code fromMillis} or later.
+   */
+  @Nullable Receipt find(RequestId id, long fromMillis) {
+    if (id.generated()) {
+      return hasLibraryIds ? receipts.get(id) : null;
+    }
+    RequestId namesake = names.get(id.name());
+    return namesake != null && namesake.issuedAtMillis() >= fromMillis
+        ? receipts.get(namesake)
+        : null;
   }
 
   /** Keeps only the ids and outcomes, as the store will. */
@@ -64,19 +81,16 @@ public final class ArchiveCache {
         dropped++) {
       Receipt receipt = oldest.next();
       droppedIds.add(receipt.id());
+      names.remove(receipt.id().name(), receipt.id());
       bytes -= weight(receipt);
       oldest.remove();
     }
   }
 
-  /** Whether it may have had this request's receipt, and dropped it. */
-  boolean mayHaveDropped(RequestId id) {
-    return !lacksAllLike(id) && droppedIds.mayHave(id);
-  }
-
-  /** Most writes have the library's ids, which seldom get here, and the tables are large. */
-  private boolean lacksAllLike(RequestId id) {
-    return id.generated() && !hasLibraryIds;
+  /** Whether it has dropped a receipt that {@link #find} may have been after. */
+  boolean mayHaveDropped(RequestId id, long fromMillis) {
+    // Most writes have the library's ids, which seldom get here, and the tables are large.
+    return (hasLibraryIds || !id.generated()) && droppedIds.mayHave(id, fromMillis);
   }
 
   /** Returns how many of this cache's receipts a look-up that begins now is sure to see. */

@@ -35,11 +35,15 @@ final class IdFilter {
     }
   }
 
-  /** Returns true for every id that it was ever given, and for few others of the same age. */
-  boolean mayHave(RequestId id) {
-    long issuedAtMillis = id.issuedAtMillis();
-    return issuedAtMillis <= forgottenUpToMillis
-        || (issuedAtMillis <= newestMillis && (has(newer, hash(id)) || has(older, hash(id))));
+  /**
+   * Returns true for every id that it was ever given, and for few others of the same age. Callers'
+   * ids are told apart by their names alone.
+   *
+   * @param fromMillis ids that were issued before this do not count
+   */
+  boolean mayHave(RequestId id, long fromMillis) {
+    return fromMillis <= forgottenUpToMillis
+        || (fromMillis <= newestMillis && (has(newer, hash(id)) || has(older, hash(id))));
   }
 
   private static boolean has(BitSet bits, long hash) {
@@ -56,7 +60,7 @@ final class IdFilter {
   }
 
   private static long hash(RequestId id) {
-    return mix(mix(mix(id.name().hashCode() + id.member()) + id.sequence()) + id.issuedAtMillis());
+    return mix(mix(mix(id.name().hashCode() + id.member()) + id.sequence()));
   }
 
   private static long mix(long value) {

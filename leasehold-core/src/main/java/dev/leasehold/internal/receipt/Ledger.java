@@ -5,6 +5,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A receipt starts in the row and is dropped when its caller has the answer. One that may be
  * asked for later goes to the store's archive instead. A mark says when to look there. It is the
- * issue time of a request, so no clock decides whether a request runs twice.
+ * issue time of a request, so no clock decides whether a retry runs twice. A caller's name is
+ * looked for there whenever the key has archived anything within the retention.
  *
  * <p>An update returns the key's whole value. If that is large, the archive gets only its digest.
  * In the row it stays whole, since an owner of release 0.3.0 may read it there; the positions of
@@ -91,9 +93,27 @@ public final class Ledger {
     return ledger.encode(Value.ABSENT);
   }
 
-  public @Nullable Receipt find(RequestId id) {
+  /** Returns a receipt that is in the row. None of a caller's id ever is. */
+  @Nullable Receipt inRow(RequestId id) {
+    return inRow.get(id);
+  }
+
+  /** Returns the receipt that keeps a request from running, if no look-up is needed to find it. */
+  public @Nullable Receipt find(RequestId id, long wallMillis, long retentionMillis) {
     Receipt receipt = inRow.get(id);
-    return receipt != null || archive == null ? receipt : archive.find(id);
+    return receipt != null || archive == null
+        ? receipt
+        : archive.find(id, bindsFrom(id, wallMillis, retentionMillis));
+  }
+
+  /** Returns the earliest issue time of a receipt that would keep this request from running. */
+  private static long bindsFrom(RequestId id, long wallMillis, long retentionMillis) {
+    if (id.generated()) {
+      return id.issuedAtMillis();
+    }
+    // An owner's clock that is far ahead must not free a name.
+    long nowMillis = Math.min(wallMillis, id.issuedAtMillis() + FRESH_MILLIS);
+    return Math.min(IssueTimes.earliest(id), nowMillis - retentionMillis + 1);
   }
 
   /** Whether a request that {@link #find} lacks could have a receipt in the store's archive. */
@@ -102,9 +122,10 @@ public final class Ledger {
       return true;
     }
     RequestId id = stamp.id();
+    long fromMillis = bindsFrom(id, wallMillis, retentionMillis);
     boolean possible =
-        id.issuedAtMillis() <= archivedEarlierMillis
-            || (archive != null && archive.mayHaveDropped(id))
+        fromMillis <= archivedEarlierMillis
+            || (archive != null && archive.mayHaveDropped(id, fromMillis))
             || (stamp.supplied() && id.issuedAtMillis() < wallMillis - FRESH_MILLIS);
     return possible && (archive == null || !archive.knownAbsent(id));
   }

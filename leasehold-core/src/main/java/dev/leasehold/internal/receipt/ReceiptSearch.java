@@ -66,7 +66,7 @@ public final class ReceiptSearch implements Call {
       calls.add(store.read(key, reading -> found(receipt, reading)));
       return;
     }
-    pastHorizon |= id.issuedAtMillis() <= lookup.horizonMillis();
+    pastHorizon |= Receipts.mayBeForgotten(id, lookup);
     if (--keysLeft == 0) {
       listener.found(pastHorizon ? RequestOutcome.UNKNOWN : RequestOutcome.NOT_SO_FAR, 0);
     }

@@ -5,6 +5,7 @@ import dev.leasehold.RequestOutcome;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
@@ -27,7 +28,7 @@ public final class Receipts {
   public static @Nullable Receipt inRow(Row row, RequestId id) {
     return row.ledger().length == 0
         ? null
-        : Ledger.decode(row.ledger(), Value.of(row.value())).find(id);
+        : Ledger.decode(row.ledger(), Value.of(row.value())).inRow(id);
   }
 
   /**
@@ -36,7 +37,8 @@ public final class Receipts {
    * @param present the key's newest value, which may still be what an update returned
    */
   public static Result replay(Stamp stamp, Receipt receipt, Value present) {
-    if (!Fingerprints.match(stamp.fingerprint(), receipt.fingerprint())) {
+    if (!IssueTimes.match(stamp.id(), receipt.id())
+        || !Fingerprints.match(stamp.fingerprint(), receipt.fingerprint())) {
       return new Result.Reused(receipt.outcome());
     }
     Value kept = Value.of(receipt.result());
@@ -54,8 +56,15 @@ public final class Receipts {
   /** Whether a request for which the look-up found nothing is too old to be run. */
   public static boolean isTooLate(
       Stamp stamp, Store.Lookup lookup, long wallMillis, long retentionMillis) {
-    return stamp.id().issuedAtMillis() <= lookup.horizonMillis()
+    return mayBeForgotten(stamp.id(), lookup)
         || isPastRetention(stamp, wallMillis, retentionMillis);
+  }
+
+  /**
+   * Whether the store may have dropped the request's receipt, so that finding none proves nothing.
+   */
+  public static boolean mayBeForgotten(RequestId id, Store.Lookup lookup) {
+    return IssueTimes.earliest(id) <= lookup.horizonMillis();
   }
 
   /** The store's horizon lags after an outage, so the owner's clock can also rule a retry out. */

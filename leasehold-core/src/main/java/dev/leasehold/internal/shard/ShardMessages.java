@@ -3,6 +3,7 @@ package dev.leasehold.internal.shard;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
@@ -182,8 +183,22 @@ public final class ShardMessages {
     }
   }
 
-  /** Answers a {@link FindReceipt}. */
-  public record ReceiptFound(Store.Lookup lookup) implements Message {
+  /**
+   * Answers a {@link FindReceipt}.
+   *
+   * @param otherTime whether the receipt is of another request under the same name. It is not sent.
+   */
+  public record ReceiptFound(Store.Lookup lookup, boolean otherTime) implements Message {
+    public ReceiptFound(Store.Lookup lookup) {
+      this(lookup, false);
+    }
+
+    public static ReceiptFound answering(FindReceipt find, Store.Lookup lookup) {
+      Receipt receipt = lookup.receipt();
+      return new ReceiptFound(
+          lookup, receipt != null && !IssueTimes.match(find.id(), receipt.id()));
+    }
+
     @Override
     public int tag() {
       return RECEIPT_FOUND;
@@ -191,6 +206,10 @@ public final class ShardMessages {
 
     @Override
     public Message at(Level level) {
+      if (otherTime && !level.has(Level.V0_4_1)) {
+        // An earlier release compares no times, and would take the receipt for its own request's.
+        return new ReceiptFound(new Store.Lookup(null, lookup.horizonMillis()));
+      }
       return level.has(Level.V0_4) ? this : new ReceiptFound(Fingerprints.plain(lookup));
     }
 

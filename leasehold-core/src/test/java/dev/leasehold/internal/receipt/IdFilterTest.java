@@ -20,15 +20,19 @@ class IdFilterTest {
     return new RequestId("", member, sequence, 1_800_000_000_000L + sequence / 100 - sequence % 7);
   }
 
+  private boolean mayHave(RequestId id) {
+    return filter.mayHave(id, id.issuedAtMillis());
+  }
+
   @Test
   void itNeverDeniesAnIdThatItWasGiven() {
-    assertThat(IntStream.range(0, IDS).filter(i -> !filter.mayHave(id(1, i)))).isEmpty();
+    assertThat(IntStream.range(0, IDS).filter(i -> !mayHave(id(1, i)))).isEmpty();
   }
 
   @Test
   void itDeniesNearlyAllOtherIdsOfItsLastGenerations() {
     int recent = IdFilter.GENERATION_IDS * 3 / 2;
-    assertThat(IntStream.range(IDS - recent, IDS).filter(i -> filter.mayHave(id(2, i))).count())
+    assertThat(IntStream.range(IDS - recent, IDS).filter(i -> mayHave(id(2, i))).count())
         .isLessThan(recent / 50);
   }
 }

@@ -114,11 +114,11 @@ class LedgerTest {
   void aReceiptFollowsTheRowUntilItIsSettled() {
     Receipt receipt = generated(1, NOW);
     ledger.add(receipt, false, VALUE);
-    assertThat(reload(commit(NOW)).find(receipt.id()))
+    assertThat(reload(commit(NOW)).find(receipt.id(), NOW, DAY))
         .usingRecursiveComparison()
         .isEqualTo(receipt);
     ledger.settle(receipt.id());
-    assertThat(reload(commit(NOW)).find(receipt.id())).isNull();
+    assertThat(reload(commit(NOW)).find(receipt.id(), NOW, DAY)).isNull();
   }
 
   @Test
@@ -127,18 +127,39 @@ class LedgerTest {
     ledger.add(new Receipt(id, 0, Receipt.Outcome.APPLIED, VALUE.bytes()), false, VALUE);
     Commit.Write write = commit(NOW);
     assertThat(write.row().ledger()).hasSizeLessThan(50);
-    assertThat(reload(write).find(id).result()).isEqualTo(VALUE.bytes());
+    assertThat(reload(write).find(id, NOW, DAY).result()).isEqualTo(VALUE.bytes());
   }
 
   @Test
-  void aCallersIdIsLookedUpOnlyIfItCouldBeInTheArchive() {
+  void aCallersIdIsLookedUpOnlyIfItsNameCouldBeInTheArchive() {
     Receipt receipt = supplied("order-1", NOW, 1);
     ledger.add(receipt, true, VALUE);
     Commit.Write write = commit(NOW);
     assertThat(write.archive()).containsExactly(receipt);
     assertThat(needsLookup(ledger, supplied("order-2", NOW - 1, 1).id(), NOW)).isFalse();
     assertThat(needsLookup(reload(write), receipt.id(), NOW)).isTrue();
-    assertThat(needsLookup(reload(write), supplied("order-3", NOW + 1, 1).id(), NOW)).isFalse();
+    for (long later : new long[] {NOW + 1, NOW + DAY - 1, NOW + DAY}) {
+      RequestId again = supplied("order-1", later, 1).id();
+      assertThat(needsLookup(reload(write), again, later)).isEqualTo(later < NOW + DAY);
+      assertThat(ledger.find(again, later, DAY)).isEqualTo(later < NOW + DAY ? receipt : null);
+    }
+  }
+
+  @Test
+  void aBusyKeyLooksUpEveryNameThatItHasDropped() {
+    int names = 3 * IdFilter.GENERATION_IDS;
+    for (int i = 0; i < names; i++) {
+      ledger.add(supplied("order-" + i, NOW + i / 100, 1), true, VALUE);
+      if (i % 1000 == 0) {
+        commit(NOW);
+      }
+    }
+    long later = NOW + 10_000;
+    for (int i = 0; i < names; i++) {
+      RequestId again = supplied("order-" + i, later, 1).id();
+      assertThat(ledger.find(again, later, DAY) != null || needsLookup(ledger, again, later))
+          .isTrue();
+    }
   }
 
   @Test
@@ -148,7 +169,7 @@ class LedgerTest {
     ledger.add(twin, true, VALUE);
     ledger.add(supplied("order-2", NOW, 2 << 20), true, VALUE);
     commit(NOW);
-    assertThat(ledger.find(twin.id())).isNull();
+    assertThat(ledger.find(twin.id(), NOW, DAY)).isNull();
     assertThat(needsLookup(ledger, twin.id(), NOW)).isTrue();
   }
 
@@ -161,7 +182,7 @@ class LedgerTest {
     Commit.Write write = commit(later);
     assertThat(write.archive()).containsExactly(old);
     Ledger reloaded = reload(write);
-    assertThat(reloaded.find(old.id())).isNull();
+    assertThat(reloaded.find(old.id(), NOW, DAY)).isNull();
     assertThat(needsLookup(reloaded, old.id(), NOW)).isTrue();
     assertThat(needsLookup(reloaded, generated(3, NOW + 1).id(), later)).isFalse();
   }
@@ -170,7 +191,8 @@ class LedgerTest {
   void anOwnersClockThatIsFarAheadDropsNothing() {
     Receipt receipt = generated(1, NOW);
     ledger.add(receipt, false, VALUE);
-    assertThat(reload(commit(NOW + TimeUnit.DAYS.toMillis(1))).find(receipt.id())).isNotNull();
+    assertThat(reload(commit(NOW + TimeUnit.DAYS.toMillis(1))).find(receipt.id(), NOW, DAY))
+        .isNotNull();
   }
 
   @Test
@@ -213,7 +235,7 @@ class LedgerTest {
   void opensFormatOne() {
     Ledger stored =
         Ledger.decode(ByteBufUtil.decodeHexDump("016400010064050900000101" + "07"), VALUE);
-    assertThat(stored.find(new RequestId("", 5, 9, 100)).result()).containsExactly(7);
+    assertThat(stored.find(new RequestId("", 5, 9, 100), NOW, DAY).result()).containsExactly(7);
   }
 
   private RequestId addUpdate(long sequence) {
@@ -227,7 +249,7 @@ class LedgerTest {
     RequestId id = addUpdate(1);
     Value next = Value.of(new byte[1]);
     byte[] stored = ledger.seal(KEY, 1, 1, null, next, NOW, true).row().ledger();
-    assertThat(Ledger.decode(stored, next).find(id).result()).isEqualTo(VALUE.bytes());
+    assertThat(Ledger.decode(stored, next).find(id, NOW, DAY).result()).isEqualTo(VALUE.bytes());
 
     Commit.Write delete =
         Ledger.decode(stored, next).seal(KEY, 1, 2, null, Value.ABSENT, NOW, true);

@@ -55,7 +55,7 @@ record ExternalStoreCheck(List<ReplicaLine> gateways, List<String> problems, boo
     }
     try {
       if (hasMembers) {
-        inquiry.findReceipts(RemoteStore.PROBE_KEY, List.of(PROBE_ID));
+        inquiry.findReceipt(RemoteStore.PROBE_KEY, PROBE_ID);
       }
       return new ExternalStoreCheck(lines, List.of(), true);
     } catch (IOException e) {

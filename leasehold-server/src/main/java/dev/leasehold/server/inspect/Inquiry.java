@@ -46,8 +46,6 @@ final class Inquiry {
   /** How many members are asked at once to read another store, in case one is dead. */
   private static final int RELAYS = 3;
 
-  private static final int LOOKUPS_AT_ONCE = 16;
-
   final ClusterFile cluster;
   final Calls calls;
   private @Nullable LiveGroups liveGroups;
@@ -124,22 +122,9 @@ final class Inquiry {
     return reading.row();
   }
 
-  /** Looks for each id's receipt in the archive. */
-  List<Store.Lookup> findReceipts(Key key, List<RequestId> ids) throws IOException {
-    Function<Message, Calls.Pending> store = storeOf(key);
-    List<Store.Lookup> found = new ArrayList<>();
-    while (found.size() < ids.size()) {
-      List<Calls.Pending> asked =
-          ids.stream()
-              .skip(found.size())
-              .limit(LOOKUPS_AT_ONCE)
-              .map(id -> store.apply(new FindReceipt(key, id)))
-              .toList();
-      for (Calls.Pending pending : asked) {
-        found.add(pending.await(ReceiptFound.class).lookup());
-      }
-    }
-    return found;
+  /** Looks for the id's receipt in the archive, or else for one under its name. */
+  Store.Lookup findReceipt(Key key, RequestId id) throws IOException {
+    return storeOf(key).apply(new FindReceipt(key, id)).await(ReceiptFound.class).lookup();
   }
 
   private Function<Message, Calls.Pending> storeOf(Key key) throws IOException {

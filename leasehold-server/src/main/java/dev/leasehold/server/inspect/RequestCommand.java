@@ -13,8 +13,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Parameters;
@@ -26,7 +24,6 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class RequestCommand extends InspectCommand {
   private static final String UNKNOWN = "unknown";
-  private static final long SECOND_MILLIS = 1000;
 
   @Parameters(index = "0", paramLabel = "TABLE/KEY", description = "A key that it was to write.")
   String name;
@@ -91,11 +88,11 @@ public final class RequestCommand extends InspectCommand {
     if (inRow != null) {
       return Verdict.of(key, inRow);
     }
-    Store.Lookup lookup = inquiry.findReceipts(key, List.of(id)).get(0);
+    Store.Lookup lookup = inquiry.findReceipt(key, id);
     if (lookup.receipt() != null) {
       return Verdict.of(key, lookup.receipt());
     }
-    if (id.issuedAtMillis() <= lookup.horizonMillis()) {
+    if (Receipts.mayBeForgotten(id, lookup)) {
       return new Verdict(
           key,
           id,
@@ -114,41 +111,14 @@ public final class RequestCommand extends InspectCommand {
               + " and a transaction keeps it on only one of its keys. Ask with each of its keys.",
           null);
     }
-    List<String> namesakes = namesakes(inquiry, key, id);
-    if (!namesakes.isEmpty()) {
-      return new Verdict(
-          key,
-          id,
-          UNKNOWN,
-          "Its name ran later in that second, as "
-              + String.join(" and ", namesakes)
-              + ". Ask with that.",
-          null);
-    }
     return new Verdict(
         key,
         id,
         "not-so-far",
-        "No request with exactly this name and time has run on this key. A call that is still under way, or a retry, may yet run it."
+        "No request with this name has run on this key. A call that is still under way, or a retry, may yet run it."
             + (row.ledger().length == 0
                 ? " The store has no trace of any write to this key; check its spelling."
                 : ""),
         null);
-  }
-
-  /** People and logs drop a time's milliseconds, and that must not turn a purchase into a "no". */
-  private static List<String> namesakes(Inquiry inquiry, Key key, RequestId id) throws IOException {
-    if (id.issuedAtMillis() % SECOND_MILLIS != 0) {
-      return List.of();
-    }
-    List<RequestId> ids =
-        LongStream.range(1, SECOND_MILLIS)
-            .mapToObj(millis -> new RequestId(id.name(), 0, 0, id.issuedAtMillis() + millis))
-            .toList();
-    return inquiry.findReceipts(key, ids).stream()
-        .map(Store.Lookup::receipt)
-        .filter(Objects::nonNull)
-        .map(receipt -> Terminal.quote(receipt.id().toString()))
-        .toList();
   }
 }

@@ -42,10 +42,7 @@ final class ShardChecks {
     for (int shard : problems.isEmpty() ? shardMaps.map.owners() : List.<Integer>of()) {
       Instant now = Instant.now();
       long horizonMillis =
-          inquiry
-              .findReceipts(keyOf(shard, shardMaps.map), List.of(RequestId.of("status", now)))
-              .get(0)
-              .horizonMillis();
+          inquiry.findReceipt(keyOf(shard, shardMaps.map), RequestId.of("status", now)).horizonMillis();
       if (horizonMillis >= now.toEpochMilli()) {
         problems.add(
             "By this machine's clock, shard-%d refuses new requests until %s: its leader's clock is, or has long been, ahead."

@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class Archive {
   private final Storage storage;
   private final Summary summary;
+  private final NameIndex names;
 
-  Archive(Storage storage, Summary summary) {
+  Archive(Storage storage, Summary summary, NameIndex names) {
+    this.names = names;
     this.storage = storage;
     this.summary = summary;
   }
@@ -36,6 +38,7 @@ final class Archive {
     for (Receipt receipt : write.archive()) {
       if (receipt.id().issuedAtMillis() > summary.horizonMillis) {
         storage.put(Records.receiptKey(write.key(), receipt.id()), toBytes(receipt, version));
+        names.add(write.key(), receipt.id());
       }
     }
   }
@@ -47,8 +50,16 @@ final class Archive {
     }
   }
 
-  @Nullable Receipt find(Key key, RequestId id) {
-    byte[] stored = storage.get(Records.receiptKey(key, id));
+  /** Returns the id's receipt, or else the newest under its name, if that is past the horizon. */
+  @Nullable Receipt find(Key key, RequestId id, long horizonMillis) {
+    Receipt own = findExactly(key, id, horizonMillis);
+    RequestId namesake = own != null || id.generated() ? null : names.newest(key, id.name());
+    return namesake == null ? own : findExactly(key, namesake, horizonMillis);
+  }
+
+  private @Nullable Receipt findExactly(Key key, RequestId id, long horizonMillis) {
+    byte[] stored =
+        id.issuedAtMillis() > horizonMillis ? storage.get(Records.receiptKey(key, id)) : null;
     return stored == null ? null : shown(key, stored);
   }
 

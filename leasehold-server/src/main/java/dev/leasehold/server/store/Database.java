@@ -96,8 +96,8 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Writes records, of which an empty one is a deletion, and then deletes a range. */
-  void write(Iterator<Entry> entries, @Nullable Range expired) {
+  /** Writes records, of which an empty one is a deletion, and then deletes ranges. */
+  void write(Iterator<Entry> entries, List<Range> expired) {
     try (WriteBatch batch = new WriteBatch()) {
       while (entries.hasNext()) {
         for (Entry entry : Entry.page(() -> entries.hasNext() ? entries.next() : null)) {
@@ -110,8 +110,8 @@ final class Database implements AutoCloseable {
         rocks.write(unlogged, batch);
         batch.clear();
       }
-      if (expired != null) {
-        rocks.deleteRange(unlogged, expired.from, expired.to);
+      for (Range range : expired) {
+        rocks.deleteRange(unlogged, range.from, range.to);
       }
     } catch (RocksDBException e) {
       throw failure(e);

@@ -137,8 +137,8 @@ final class Leader implements Leadership {
           caller,
           find.key(),
           () ->
-              new ReceiptFound(
-                  state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis())));
+              ReceiptFound.answering(
+                  find, state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis())));
     } else if (request instanceof ScanKeys scan) {
       queries.add(caller, () -> scans.add(caller, scan));
     } else if (proposals.isFull() || state.storage.congested()) {

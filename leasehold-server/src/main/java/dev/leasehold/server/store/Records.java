@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * 1 key 2                       a {@link RowRecord} with margins, which counts if it is newer
  * 1 key 3                       the version that last erased the key; see {@link Archive}
  * 2 issue-time key request-id   an archived receipt; the expired ones form one range
+ * 3 period key name             the issue time of a caller's id; see {@link NameIndex}
  * </pre>
  */
 final class Records {
@@ -30,7 +31,10 @@ final class Records {
   static final byte[] SUMMARY = {0};
   static final byte[] KEYS = {1};
   static final byte[] RECEIPTS = {2};
-  static final byte[] END = {3};
+  static final byte[] NAMES = {3};
+
+  /** The end of the records that moves and backups carry. */
+  static final byte[] END = NAMES;
 
   private static final byte CLAIM = 0;
   private static final byte ROW = 1;
@@ -87,6 +91,18 @@ final class Records {
   /** Returns the least key of any receipt that was issued at this time or later. */
   static byte[] receiptsFrom(long millis) {
     return ByteBuffer.allocate(1 + Long.BYTES).put(RECEIPTS).putLong(millis).array();
+  }
+
+  static byte[] nameKey(long periodEndMillis, Key key, String name) {
+    ByteBuf out = scratch().writeByte(NAMES[0]).writeLong(periodEndMillis);
+    Encodings.putKey(out, key);
+    Wire.putString(out, name);
+    return written(out);
+  }
+
+  /** Returns the least key of any name whose period ends at this time or later. */
+  static byte[] namesFrom(long millis) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(NAMES).putLong(millis).array();
   }
 
   static boolean isClaim(byte[] recordKey) {

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +46,7 @@ public final class RocksStorage implements Storage {
   private CompletableFuture<?> lastDrain = CompletableFuture.completedFuture(null);
 
   private RecordTable buffer = new RecordTable(ThreadLocalRandom.current().nextLong(), 0);
-  private Database.@Nullable Range expired;
+  private final List<Database.Range> expired = new ArrayList<>();
   private Database database;
   private long checkpoints;
 
@@ -108,7 +110,8 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void expire(byte[] from, byte[] to) {
-    expired = new Database.Range(from, to);
+    expired.removeIf(range -> Arrays.equals(range.from(), from));
+    expired.add(new Database.Range(from, to));
   }
 
   @Override
@@ -123,14 +126,14 @@ public final class RocksStorage implements Storage {
     }
     prefetcher.outdate();
     RecordTable full = buffer;
-    Database.Range range = expired;
+    List<Database.Range> ranges = List.copyOf(expired);
     frozen.add(0, full);
     buffer = full.successor();
-    expired = null;
+    expired.clear();
     lastDrain =
         lastDrain.thenRunAsync(
             () -> {
-              database.write(full.entries().iterator(), range);
+              database.write(full.entries().iterator(), ranges);
               frozen.remove(full);
               if (flush) {
                 database.flush();
@@ -207,7 +210,7 @@ public final class RocksStorage implements Storage {
     prefetcher.leaveDatabase();
     lastDrain.join();
     buffer = buffer.successor();
-    expired = null;
+    expired.clear();
     // On the worker, since a scan may still be using the old database.
     CompletableFuture<?> replaced = CompletableFuture.runAsync(() -> replace(directory), worker);
     try {

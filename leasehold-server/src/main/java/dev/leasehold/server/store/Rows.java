@@ -27,8 +27,8 @@ final class Rows {
   /** When keys last came from another shard. Their last commits had landed by then. */
   private long adoptedNanos;
 
-  Rows(Storage storage, Summary summary, Heads heads, Clock clock, Audit audit) {
-    this.archive = new Archive(storage, summary);
+  Rows(Storage storage, Summary summary, Heads heads, NameIndex names, Clock clock, Audit audit) {
+    this.archive = new Archive(storage, summary, names);
     this.storage = storage;
     this.summary = summary;
     this.heads = heads;
@@ -148,8 +148,7 @@ final class Rows {
 
   Store.Lookup findReceipt(Key key, RequestId id, long horizonMillis) {
     // Replicas drop expired receipts at different times, and all give the same answer.
-    return new Store.Lookup(
-        id.issuedAtMillis() > horizonMillis ? archive.find(key, id) : null, horizonMillis);
+    return new Store.Lookup(archive.find(key, id, horizonMillis), horizonMillis);
   }
 
   /** Removes a key that is at this version, has no value, and was last used before the horizon. */

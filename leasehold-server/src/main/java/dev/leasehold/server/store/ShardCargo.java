@@ -38,6 +38,7 @@ final class ShardCargo implements Cargo {
       storage.delete(item.key());
     } else {
       storage.put(item.key(), item.value());
+      state.names.adopt(new Entry(item.key(), item.value()));
     }
     state.rows.replaced(item.key());
   }

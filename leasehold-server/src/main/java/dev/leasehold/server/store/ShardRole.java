@@ -164,11 +164,13 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   @Override
   public void restore(Path directory) throws IOException {
     state.heads.stopWarming();
+    state.names.stopBuilding();
     storage.restore(directory);
     if (storage.get(Records.SUMMARY) == null) {
       throw new IOException(directory + " is not a whole snapshot of a store shard");
     }
     state = new ShardState(storage, founding, env, audit, TABLE_BYTES);
+    state.names.build();
     // An unused store may yet load a backup, whose records do not pass through the heads.
     if (state.summary.used()) {
       state.heads.startWarming();
@@ -179,6 +181,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   public void close() {
     stoppedLeading();
     state.heads.stopWarming();
+    state.names.stopBuilding();
     storage.close();
     audit.close();
   }

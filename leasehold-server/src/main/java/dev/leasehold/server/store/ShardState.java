@@ -31,6 +31,7 @@ final class ShardState {
   final Rows rows;
   final Storage storage;
   final Heads heads;
+  final NameIndex names;
   final Holdings holdings;
   final ShardCargo cargo;
   private final Map<Key, Attempt> locks = new HashMap<>();
@@ -52,7 +53,8 @@ final class ShardState {
     this.storage = storage;
     this.summary = stored == null ? new Summary() : Summary.of(stored);
     this.heads = new Heads(storage, env, headBytes);
-    this.rows = new Rows(storage, summary, heads, env.clock(), audit);
+    this.names = new NameIndex(unwatched, summary, env);
+    this.rows = new Rows(storage, summary, heads, names, env.clock(), audit);
     this.holdings = founding.restored(summary.holdings);
     this.cargo = new ShardCargo(this, storage, env);
     summary.prepared.forEach(this::lock);
@@ -220,6 +222,7 @@ final class ShardState {
     if (horizonMillis > summary.horizonMillis) {
       summary.horizonMillis = horizonMillis;
       storage.expire(Records.RECEIPTS, Records.receiptsFrom(horizonMillis + 1));
+      names.expire();
     }
   }
 
@@ -241,6 +244,7 @@ final class ShardState {
     summary.versionFloor = Math.max(summary.versionFloor, load.versionFloor());
     advance(0, load.horizonMillis());
     load.entries().forEach(entry -> storage.put(entry.key(), entry.value()));
+    load.entries().forEach(names::adopt);
     return Outcome.ACCEPTED;
   }
 }

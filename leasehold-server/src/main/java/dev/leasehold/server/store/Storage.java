@@ -37,7 +37,7 @@ public interface Storage extends AutoCloseable {
 
   void delete(byte[] key);
 
-  /** Lets the storage drop a range when it suits. The range contains all those given before. */
+  /** Lets the storage drop a range when it suits. It contains all earlier ones that start alike. */
   void expire(byte[] from, byte[] to);
 
   /** Reads the first page of a range, which may miss recent changes. It excludes {@code to}. */

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -52,6 +54,15 @@ final class Summary {
   /** The {@link Holdings}. Empty until the cluster's shape first changes. */
   byte[] holdings = {};
 
+  /**
+   * The ends of the {@link NameIndex}'s periods, and whether it covers every receipt. They are this
+   * replica's own. An earlier release leaves them out of its snapshots, so the index is built
+   * again.
+   */
+  final NavigableSet<Long> namePeriods = new TreeSet<>();
+
+  boolean namesIndexed = true;
+
   /** The most that members have done here. The ordinals are stored. */
   enum Use {
     NONE,
@@ -82,9 +93,8 @@ final class Summary {
               (to, part) -> CommitForm.put(to.writeByte(CommitForm.of(part).ordinal()), part));
           putMap(out, decided, Steps::putShards);
           Wire.putList(out, pieces, Wire::putBytes);
-          if (holdings.length > 0) {
-            Wire.putBytes(out, holdings);
-          }
+          Wire.putBytes(out, holdings);
+          Wire.putList(out.writeBoolean(namesIndexed), List.copyOf(namePeriods), Wire::putNumber);
         });
   }
 
@@ -114,6 +124,11 @@ final class Summary {
     summary.pieces.addAll(Wire.getList(in, Wire::getBytes));
     if (in.isReadable()) {
       summary.holdings = Wire.getBytes(in);
+    }
+    summary.namesIndexed = false;
+    if (in.isReadable()) {
+      summary.namesIndexed = in.readBoolean();
+      summary.namePeriods.addAll(Wire.getList(in, Wire::getNumber));
     }
     return summary;
   }

@@ -187,13 +187,15 @@ class InspectCommandsTest {
   }
 
   @Test
-  void requestDoesNotDenyAnIdWhoseMillisecondsWereLeftOut() {
+  void requestFindsANameWhateverItsTime() {
     Instant second = Instant.ofEpochSecond(Instant.now().getEpochSecond() - 1);
     RequestId id = RequestId.of("order-17", second.plusMillis(999));
     here.put("rounded", "x", id);
 
     assertThat(cluster.run("request", "t/rounded", " order-17@" + second + "\r").out())
-        .contains("unknown", id.toString());
+        .contains("applied", id.toString());
+    assertThat(outcome("t/rounded", RequestId.of("order-17", second.minusSeconds(60))))
+        .isEqualTo("applied");
     assertThat(outcome("t/rounded", RequestId.of("order-18", second))).isEqualTo("not-so-far");
   }
 

@@ -50,6 +50,8 @@ class ErasureTest {
     try (TestShards restored = new TestShards(1)) {
       backups("new", restored).restore(folder.resolve("backup"));
       assertThat(restored.findReceipt(b, ID).join().receipt()).isEqualTo(RECEIPT.erased());
+      RequestId rounded = new RequestId(ID.name(), 0, 0, ID.issuedAtMillis() + 1);
+      assertThat(restored.findReceipt(b, rounded).join().receipt()).isEqualTo(RECEIPT.erased());
       assertThat(restored.value(b)).isEqualTo("blank");
     }
   }

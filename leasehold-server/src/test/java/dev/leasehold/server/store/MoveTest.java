@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.reshape.Move;
@@ -11,7 +12,10 @@ import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.TestShards.Pending;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +92,18 @@ class MoveTest {
 
     cluster.resume();
     assertThat(report(0).needed()).isFalse();
+  }
+
+  @Test
+  void aReceiptThatHasMovedIsFoundByItsName() {
+    RequestId id = new RequestId("order", 0, 0, TestShards.START_MILLIS);
+    Receipt receipt = new Receipt(id, 0, Receipt.Outcome.APPLIED, null);
+    Row row = new Row(1, 0, new byte[0], new byte[1]);
+    cluster.commit(cluster.commitOf(row, List.of(receipt), moving)).join();
+    startMove();
+    cluster.pass(2000);
+    RequestId later = new RequestId("order", 0, 0, TestShards.START_MILLIS + 2000);
+    assertThat(cluster.findReceipt(moving, later).join().receipt()).isEqualTo(receipt);
   }
 
   @Test

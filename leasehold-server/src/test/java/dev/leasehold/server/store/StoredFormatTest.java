@@ -96,6 +96,16 @@ class StoredFormatTest {
   }
 
   @Test
+  void aSummaryOfAnEarlierReleaseSaysThatNoNameIsIndexed(@TempDir Path folder) throws IOException {
+    Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
+    Folders.share(PATCHED.resolve("snapshot"), snapshot, file -> false);
+    try (Storage storage = new RocksStorage(folder.resolve("work"))) {
+      storage.restore(snapshot);
+      assertThat(Summary.of(storage.get(Records.SUMMARY)).namesIndexed).isFalse();
+    }
+  }
+
+  @Test
   void theSealThatLaterReleasesAddToASnapshot(@TempDir Path snapshot) throws IOException {
     Folders.share(SAMPLES.resolve("snapshot"), snapshot, file -> false);
     Files.copy(SAMPLES.resolve("seal"), snapshot.resolve("seal"));

@@ -170,4 +170,15 @@ record Mix(
   private static <T> List<T> some(World world, T[] all, double share) {
     return new ArrayList<>(Arrays.stream(all).filter(each -> world.chance(share)).toList());
   }
+
+  /**
+   * Whether tries of a request carry times that have nothing to do with each other. That is safe
+   * only within the retention, and with no owner of an earlier release.
+   */
+  boolean losesTimeOf(Request request) {
+    return request.number() % 5 == 0
+        && retention.equals(DAY)
+        && oldReleases == 0
+        && !faults.contains(Faults.Kind.BREAK_WALL_CLOCK);
+  }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Players {
   private static final int MAX_SESSIONS = 30;
   private static final int THREADS = 6;
+  private static final List<Long> ROUNDING_MILLIS = List.of(10L, 100L, 1000L);
 
   private final World world;
   private final Cluster cluster;
@@ -114,7 +115,7 @@ final class Players {
   private void call(Service member, Request request, int retries, Runnable then) {
     member.call(
         request,
-        ids.get(request),
+        idOfTry(request),
         answer -> {
           if (answer != null && answer.retryId() != null) {
             ids.putIfAbsent(request, answer.retryId());
@@ -131,7 +132,7 @@ final class Players {
           if (answer != null && request.kind().writes() && !stopped && world.chance(0.03)) {
             new Scanner(cluster, world.pick(request.keys())).readPage(null);
           }
-          RequestId id = ids.get(request);
+          RequestId id = idOfTry(request);
           if (id != null && world.chance(0.3)) {
             world.pick(cluster.services).askAbout(request, id);
           }
@@ -141,6 +142,22 @@ final class Players {
           }
           then.run();
         });
+  }
+
+  /** Returns a request's id as one try has it. Its time may have been rounded, or lost. */
+  @Nullable RequestId idOfTry(Request request) {
+    RequestId id = ids.get(request);
+    if (id == null || id.generated() || world.chance(0.5)) {
+      return id;
+    }
+    long millis = id.issuedAtMillis();
+    if (mix.losesTimeOf(request)) {
+      return new RequestId(id.name(), 0, 0, millis + world.between(-30_000, 30_000));
+    }
+    // All tries of a request pass through the same column, which rounds or cuts to one unit.
+    long unit = ROUNDING_MILLIS.get(request.number() / 2 % ROUNDING_MILLIS.size());
+    long halfMillis = request.number() % 2 == 0 ? unit / 2 : 0;
+    return new RequestId(id.name(), 0, 0, (millis + halfMillis) / unit * unit);
   }
 
   /** Reads from the heap just after an answer, which is when a stale value would show. */

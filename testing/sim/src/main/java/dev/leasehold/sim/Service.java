@@ -4,6 +4,7 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
+import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.Security;
 import dev.leasehold.Stats;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -176,7 +178,7 @@ final class Service implements Observer {
     // An owner of 0.3.0 may run a late copy of a write after the write that followed it.
     cluster.history.called(request, cluster.mix.oldReleases() > 0 ? null : List.of(this, thread));
     try {
-      when(request.call(leasehold(), id).handle(Answer::of), call::end);
+      when(request.call(leasehold(), id).handle(call::answer), call::end);
     } catch (IllegalArgumentException e) {
       world.require(
           cluster.mix.faults().contains(Faults.Kind.BREAK_WALL_CLOCK), "outcome", e::toString);
@@ -333,10 +335,22 @@ final class Service implements Observer {
 
     final Consumer<@Nullable Answer> then;
 
+    /** Whether it was told that a try with another time had run. */
+    private boolean reused;
+
     Waiting(Request request, Consumer<@Nullable Answer> then) {
       this.request = request;
 
       this.then = then;
+    }
+
+    Answer answer(@Nullable String result, @Nullable Throwable failure) {
+      Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+      if (cause instanceof RequestIdReusedException e && cluster.mix.losesTimeOf(request)) {
+        reused = true;
+        return Answer.told(request, e.firstOutcome()).orElseThrow();
+      }
+      return Answer.of(result, failure);
     }
 
     void end(Answer answer) {
@@ -347,7 +361,7 @@ final class Service implements Observer {
             answer.settled() || !cluster.mix.gentle(),
             "availability",
             () -> request + " ended in " + answer + " with no fault");
-        if (answer.untold() && answer.outcome() == Answer.Outcome.APPLIED) {
+        if (answer.untold() && !reused && answer.outcome() == Answer.Outcome.APPLIED) {
           cluster.history.requireCauseForNoResult(request);
         }
         cluster.history.answered(request, answer);

@@ -1,0 +1,33 @@
+package dev.leasehold.internal.protocol;
+
+import dev.leasehold.RequestId;
+
+/** Which issue times stand for one request. A column or a log may have rounded a caller's time. */
+public final class IssueTimes {
+  private static final long COARSEST_UNIT_MILLIS = 1000;
+
+  private IssueTimes() {}
+
+  /**
+   * Whether two ids of one name have times of which one is the other, rounded or cut to a decimal
+   * unit of up to a second. Rounding the digits that an id drops can change its last millisecond.
+   */
+  public static boolean match(RequestId first, RequestId second) {
+    long apart = Math.abs(first.issuedAtMillis() - second.issuedAtMillis());
+    return apart <= 1 || apart < Math.max(unit(first), unit(second));
+  }
+
+  /** Returns the earliest time that another try of this request may have carried. */
+  public static long earliest(RequestId id) {
+    return id.issuedAtMillis() - (id.generated() ? 0 : COARSEST_UNIT_MILLIS - 1);
+  }
+
+  /** Returns the coarsest unit to which its time may have been rounded. */
+  private static long unit(RequestId id) {
+    long unit = COARSEST_UNIT_MILLIS;
+    while (id.issuedAtMillis() % unit != 0) {
+      unit /= 10;
+    }
+    return unit;
+  }
+}
