@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The write is at fault, and nothing changed: its function threw, or its value could not be decoded
  * or stored. A plain retry will not help.
+ *
+ * <p>If the cause is a {@link CodecException}, a request id that the caller made is not used up. A
+ * retry under it runs once the value is repaired, or on a build that can keep the value.
  */
 public final class UpdateFailedException extends LeaseholdException {
   private static final long serialVersionUID = 1;

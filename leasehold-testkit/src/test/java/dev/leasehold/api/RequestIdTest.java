@@ -3,23 +3,29 @@ package dev.leasehold.api;
 import static dev.leasehold.api.Game.ADD;
 import static dev.leasehold.api.Game.PAY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.RequestOutcome;
+import dev.leasehold.Table;
 import dev.leasehold.Transfer;
+import dev.leasehold.UpdateFailedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -119,6 +125,38 @@ class RequestIdTest extends ClusterTest {
           .isEqualTo(RequestOutcome.APPLIED);
     }
     assertThat(b.banks().getAll(List.of("k", "other"))).containsExactly(Map.entry("k", 7L));
+  }
+
+  @Test
+  void aValueThatDoesNotDecodeUsesUpNoId() {
+    Table<String> raw = cluster.member().table("bank", Codecs.string());
+    for (Game game : List.of(a, b)) {
+      Table<Long> banks = game.banks();
+      List<Consumer<RequestId>> orders =
+          List.of(
+              id -> banks.apply("k", ADD, 5L, id),
+              id -> banks.update("k", gold -> gold + 5, id),
+              id -> game.leasehold().transact(PAY, banks.key("mint"), banks.key("k"), 5L, id));
+      for (Consumer<RequestId> buy : orders) {
+        RequestId id = RequestId.of(UUID.randomUUID().toString(), Instant.now());
+        banks.put("mint", 5L);
+        raw.put("k", "broken");
+        a.banks().prefer("k");
+        assertThatThrownBy(() -> buy.accept(id))
+            .isInstanceOf(UpdateFailedException.class)
+            .hasCauseInstanceOf(CodecException.class);
+        assertThat(game.leasehold().outcomeOf(id, banks.key("k")))
+            .isEqualTo(RequestOutcome.NOT_SO_FAR);
+
+        banks.put("k", 1L);
+        buy.accept(id);
+        buy.accept(id);
+        assertThat(banks.get("k")).isEqualTo(6);
+
+        raw.put("k", "broken again");
+        assertThatCode(() -> buy.accept(id)).doesNotThrowAnyException();
+      }
+    }
   }
 
   @Test

@@ -235,7 +235,8 @@ public final class WriteCall extends PendingCall {
 
   private void send(Member owner, long name, Effect effect, boolean endsReservation) {
     boolean applied = effect.outcome() == Receipt.Outcome.APPLIED;
-    Value after = applied ? effect.values().get(0) : Value.ABSENT;
+    Value unapplied = change.stamp().outlives(effect.cause()) ? Ask.Swap.NO_RECEIPT : Value.ABSENT;
+    Value after = applied ? effect.values().get(0) : unapplied;
     swap =
         new Ask.Swap(
             change.stamp(), name, endsReservation, effect.outcome(), after, effect.result());
@@ -284,6 +285,16 @@ public final class WriteCall extends PendingCall {
   }
 
   private void finish(Receipt.Outcome outcome, Value result, @Nullable Throwable thrown) {
+    if (inDoubt && change.stamp().outlives(thrown)) {
+      // No receipt stops an earlier copy, which may yet reach a build that can run it.
+      router.giveUp(
+          this,
+          "One try of the write to "
+              + key
+              + " got no answer, and the next failed: "
+              + Effect.reason(result));
+      return;
+    }
     endWithOutcome();
     router.context.count(Counters.Counter.WRITES);
     boolean heard =

@@ -53,6 +53,9 @@ public final class Job extends Timer {
   /** The receipt that a look-up found for it. */
   public @Nullable Receipt archived;
 
+  /** If not, a late copy of it may still run, so no write may count on following it. */
+  public boolean leavesReceipt = true;
+
   /** Cancels the look-up or the run that it is waiting for, should it be answered first. */
   public @Nullable Runnable onAnswer;
 

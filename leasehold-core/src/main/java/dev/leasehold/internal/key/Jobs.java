@@ -96,7 +96,7 @@ public final class Jobs {
     Job earlier = job.earlier;
     if (job.forward.after() == 0 || job.followsEnded) {
       return true;
-    } else if (earlier == null || earlier.stage == Stage.TURNED_AWAY) {
+    } else if (earlier == null || earlier.stage == Stage.TURNED_AWAY || !earlier.leavesReceipt) {
       answer(job, Result.Plain.OUT_OF_ORDER);
       return false;
     } else if (earlier.stage == Stage.WAITING) {
@@ -158,7 +158,7 @@ public final class Jobs {
     if (job.isAnswered()) {
       return;
     }
-    leaveWaiting(job, result.isOutcome() ? Stage.ENDED : Stage.TURNED_AWAY);
+    leaveWaiting(job, result.isOutcome() && job.leavesReceipt ? Stage.ENDED : Stage.TURNED_AWAY);
     if (job.onAnswer != null) {
       job.onAnswer.run();
     }

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a write on its keys' newest state, unless a receipt shows that it has run before. Refusals
  * and failures commit like any other outcome. That validates what they saw, and leaves a receipt,
- * so that a delayed copy of the request is refused too.
+ * so that a delayed copy of the request is refused too. Only a failure that its id {@linkplain
+ * Stamp#outlives outlives} leaves none.
  */
 final class Writer {
   private final Context context;
@@ -128,6 +129,7 @@ final class Writer {
       jobs.answer(job, Result.Plain.NO_PROCEDURE);
     } else {
       Result done = new Result.Done(effect.outcome(), effect.result(), effect.cause());
+      job.leavesReceipt = !run.stamp().outlives(effect.cause());
       record(job, drafts, effect, state, done);
     }
   }
@@ -168,6 +170,7 @@ final class Writer {
     }
     Value value = swap.outcome() == Receipt.Outcome.APPLIED ? swap.value() : draft.value;
     Effect effect = new Effect(swap.outcome(), List.of(value), swap.result(), null);
+    job.leavesReceipt = swap.leavesReceipt();
     record(job, List.of(draft), effect, state, Result.Plain.OK);
   }
 
@@ -197,7 +200,8 @@ final class Writer {
       draft.value = effect.values().get(i);
       // A retry looks at all of its keys, so one receipt would do; a caller's id is on each key so
       // that its reuse is noticed on any of them.
-      if (stamp.supplied() || drafts.size() == 1 || draft.key.equals(job.key())) {
+      if (job.leavesReceipt
+          && (stamp.supplied() || drafts.size() == 1 || draft.key.equals(job.key()))) {
         draft.ledger.add(receipt, stamp.supplied(), draft.value);
       }
     }

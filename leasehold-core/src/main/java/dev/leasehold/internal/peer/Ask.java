@@ -119,7 +119,7 @@ public sealed interface Ask {
    *
    * @param after the key's newest write must be this one, or the swap conflicts; 0 for any
    * @param endsReservation whether it is the last that the caller computed from one reservation
-   * @param value the new value; ignored unless the outcome is applied
+   * @param value the new value if the outcome is applied; otherwise absent, or {@link #NO_RECEIPT}
    */
   record Swap(
       Stamp stamp,
@@ -130,6 +130,16 @@ public sealed interface Ask {
       Value result)
       implements Write {
     static final int KIND = 65;
+
+    /**
+     * Marks a failure that its id {@linkplain Stamp#outlives outlives}. Up to 0.4.0, owners ignore
+     * it.
+     */
+    public static final Value NO_RECEIPT = Value.of(new byte[0]);
+
+    public boolean leavesReceipt() {
+      return outcome == Receipt.Outcome.APPLIED || value.bytes() == null;
+    }
 
     @Override
     public Ask plain() {

@@ -1,10 +1,12 @@
 package dev.leasehold.internal.peer;
 
+import dev.leasehold.CodecException;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.wire.Wire;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What makes a write happen once.
@@ -19,6 +21,15 @@ public record Stamp(RequestId id, boolean supplied, long fingerprint) {
    */
   public boolean retriesUnknown() {
     return supplied && id.generated();
+  }
+
+  /**
+   * Whether a write that threw this leaves no receipt. A value that one build cannot read or keep
+   * may be fine for the next, or be repaired, and a caller's own id must still be good for the
+   * order then.
+   */
+  public boolean outlives(@Nullable Throwable thrown) {
+    return thrown instanceof CodecException && !id.generated();
   }
 
   /** Returns it as an owner of release 0.3.0 can compare it. */

@@ -2,6 +2,7 @@ package dev.leasehold.sim;
 
 import static dev.leasehold.sim.world.World.MILLISECOND;
 
+import dev.leasehold.CodecException;
 import dev.leasehold.Leasehold;
 import dev.leasehold.RequestId;
 import dev.leasehold.RequestIdReusedException;
@@ -9,6 +10,7 @@ import dev.leasehold.RequestOutcome;
 import dev.leasehold.Security;
 import dev.leasehold.Stats;
 import dev.leasehold.TableKey;
+import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
@@ -172,7 +174,7 @@ final class Service implements Observer {
     }
     long interrupted = engine.callingThread();
     world.trace(() -> "CALL " + request + " at " + machine + (id == null ? "" : " as " + id));
-    Waiting call = new Waiting(request, then);
+    Waiting call = new Waiting(request, id, then);
     waiting.add(call);
     engine.callFrom(thread);
     // An owner of 0.3.0 may run a late copy of a write after the write that followed it.
@@ -335,10 +337,13 @@ final class Service implements Observer {
 
     final Consumer<@Nullable Answer> then;
 
+    private final boolean hasCallersId;
+
     /** Whether it was told that a try with another time had run. */
     private boolean reused;
 
-    Waiting(Request request, Consumer<@Nullable Answer> then) {
+    Waiting(Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
+      this.hasCallersId = id != null && !id.generated();
       this.request = request;
 
       this.then = then;
@@ -349,6 +354,13 @@ final class Service implements Observer {
       if (cause instanceof RequestIdReusedException e && cluster.mix.losesTimeOf(request)) {
         reused = true;
         return Answer.told(request, e.firstOutcome()).orElseThrow();
+      }
+      if (hasCallersId
+          && cause instanceof UpdateFailedException
+          && cause.getCause() instanceof CodecException) {
+        // A retry may still run, but no copy of this call may.
+        cluster.count("ids not used up", 1);
+        return new Answer(Answer.Outcome.NOT_APPLIED, cause.toString(), null);
       }
       return Answer.of(result, failure);
     }
