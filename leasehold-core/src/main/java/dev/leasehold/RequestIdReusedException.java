@@ -15,7 +15,7 @@ public final class RequestIdReusedException extends LeaseholdException {
     super(
         "Request id "
             + id
-            + " was used before with other arguments or another time, and that request "
+            + " was used before at another time or with other arguments, and that request "
             + switch (firstOutcome) {
               case APPLIED -> "took effect";
               case REFUSED -> "was refused";
