@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The part of a migration that may have to wait for a report or a vacuum: the function {@code
- * alter_rows}, and the index by which an erasure finds a key's receipts. What cannot be done at the
+ * alter_rows}, and the indexes that find receipts by key and by name. What cannot be done at the
  * start is tried again on a connection of its own, while writes go on.
  */
 final class Alterations {
@@ -25,18 +25,28 @@ final class Alterations {
           THEN 'busy'
         WHEN NOT indisvalid THEN 'abandoned'
         ELSE 'missing' END
-      FROM (VALUES (1)) one LEFT JOIN pg_index ON indexrelid = to_regclass('leasehold.receipts_key')
+      FROM (VALUES (1)) one LEFT JOIN pg_index ON indexrelid = to_regclass('leasehold.' || ?)
       """;
+
+  private static final Index BY_KEY =
+      new Index("receipts_key", "(key || '')", "key. Until that is done, erase is refused");
+  private static final Index BY_NAME =
+      new Index(
+          "receipts_name",
+          "(substring(request FROM position('\\x00'::bytea IN request)) || key), (issued_millis + 0)",
+          "name. Until that is done, a retry must carry exactly its first time");
 
   private final Database database;
   private final Thread thread = new Thread(this::run, "leasehold-postgres-migration");
   private boolean rowsAreAltered;
+  private boolean hasNameIndex;
   private volatile boolean hasIndex;
 
   Alterations(Database database, Session session) throws SQLException {
     this.database = database;
     rowsAreAltered = session.query(Boolean.class, ALTER_ROWS);
-    hasIndex = session.query(String.class, INDEX_STATE).equals("ready");
+    hasIndex = session.query(String.class, INDEX_STATE, BY_KEY.name).equals("ready");
+    hasNameIndex = session.query(String.class, INDEX_STATE, BY_NAME.name).equals("ready");
     if (!rowsAreAltered) {
       LOG.info("The table leasehold.rows is in use, and will be altered once it is free");
     }
@@ -55,7 +65,7 @@ final class Alterations {
   }
 
   private boolean isDone() {
-    return rowsAreAltered && hasIndex;
+    return rowsAreAltered && hasIndex && hasNameIndex;
   }
 
   private void run() {
@@ -65,7 +75,8 @@ final class Alterations {
         Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMillis));
         try {
           rowsAreAltered = rowsAreAltered || ask(Boolean.class, ALTER_ROWS);
-          hasIndex = hasIndex || buildIndex();
+          hasNameIndex = hasNameIndex || build(BY_NAME);
+          hasIndex = hasIndex || build(BY_KEY);
         } catch (SQLException e) {
           LOG.warn("Could not finish the migration, and will try again: {}", Session.reason(e));
         }
@@ -75,21 +86,23 @@ final class Alterations {
     }
   }
 
-  /** Takes the next step toward the index, and returns whether it was ready. */
-  private boolean buildIndex() throws SQLException {
-    String state = ask(String.class, INDEX_STATE);
+  /** Takes the next step toward an index, and returns whether it was ready. */
+  private boolean build(Index index) throws SQLException {
+    String state = ask(String.class, INDEX_STATE, index.name);
     if (state.equals("abandoned")) {
-      runPatiently("DROP INDEX CONCURRENTLY leasehold.receipts_key");
+      runPatiently("DROP INDEX CONCURRENTLY leasehold." + index.name);
     } else if (state.equals("missing")) {
-      LOG.info("Indexing the receipts by key. Until that is done, erase is refused");
-      runPatiently("CREATE INDEX CONCURRENTLY receipts_key ON leasehold.receipts ((key || ''))");
+      LOG.info("Indexing the receipts by {}", index.note);
+      runPatiently(
+          "CREATE INDEX CONCURRENTLY %s ON leasehold.receipts (%s)"
+              .formatted(index.name, index.columns));
     }
     return state.equals("ready");
   }
 
-  private <T> T ask(Class<T> answer, String sql) throws SQLException {
+  private <T> T ask(Class<T> answer, String sql, Object... arguments) throws SQLException {
     try (Session session = new Session(database)) {
-      return session.query(answer, sql);
+      return session.query(answer, sql, arguments);
     }
   }
 
@@ -101,4 +114,6 @@ final class Alterations {
       statement.execute(sql);
     }
   }
+
+  private record Index(String name, String columns, String note) {}
 }

@@ -2,6 +2,7 @@ package dev.leasehold.postgres;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
@@ -54,13 +55,19 @@ final class Loads implements Lane.Work<Loads.Ask> {
   }
 
   static Ask lookUp(Key key, RequestId id, Consumer<Store.Lookup> caller) {
-    return new Ask(key, id.issuedAtMillis(), Schema.requestBytes(id), false) {
+    long number = id.generated() ? id.issuedAtMillis() : -id.issuedAtMillis();
+    return new Ask(key, number, Schema.requestBytes(id), false) {
       @Override
       void read(ByteBuf in, long horizonMillis, long oldNanos) {
         byte[] found = Columns.getSized(in);
         Receipt receipt =
             found == null ? null : Encodings.getReceipt(Unpooled.wrappedBuffer(found));
-        answer(caller, new Store.Lookup(receipt, horizonMillis));
+        // A receipt may stay for a while after its time, and must not hold its name meanwhile.
+        boolean expiredNamesake =
+            receipt != null
+                && receipt.id().issuedAtMillis() <= horizonMillis
+                && !IssueTimes.match(id, receipt.id());
+        answer(caller, new Store.Lookup(expiredNamesake ? null : receipt, horizonMillis));
       }
     };
   }
@@ -103,7 +110,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
     private final byte @Nullable [] request;
     private final boolean isClaim;
 
-    /** The number is a claim's epoch, or a request's issue time. */
+    /** The number is a claim's epoch, or a request's issue time, negated to search by name. */
     Ask(Key key, long number, byte @Nullable [] request, boolean isClaim) {
       this.key = key;
       this.number = number;

@@ -133,7 +133,7 @@ END $$;
 -- Answers claims (with an epoch), look-ups (with a request) and reads (with neither), in the order of
 -- their keys, no key claimed twice. The answer is the horizon, a snapshot and then one part for each,
 -- until it holds max_bytes; the caller asks for the rest again. A read says whether its row is as it
--- was in old_snapshot.
+-- was in old_snapshot. A look-up whose time is negated also finds the newest receipt of that name.
 CREATE OR REPLACE PROCEDURE leasehold.load_2(
   ticket bigint[], known_lineage uuid, declared text, max_bytes bigint,
   caller_now_millis bigint, retention_millis bigint, old_snapshot text,
@@ -141,6 +141,7 @@ CREATE OR REPLACE PROCEDURE leasehold.load_2(
   INOUT answer bytea) LANGUAGE plpgsql
 AS $$
 DECLARE
+  finds_names boolean;
   parts bytea[] := '{}';
   part bytea;
   size bigint := 0;
@@ -176,7 +177,21 @@ BEGIN
   LOOP
     IF ask.request IS NOT NULL THEN
       SELECT receipt INTO part FROM leasehold.receipts
-        WHERE issued_millis = ask.number AND key = ask.wanted AND request = ask.request;
+        WHERE issued_millis = abs(ask.number) AND key = ask.wanted AND request = ask.request;
+      IF part IS NULL AND ask.number < 0 THEN
+        -- While a migration builds the index, only a small table can be searched.
+        IF finds_names IS NULL THEN
+          finds_names := EXISTS (SELECT FROM pg_index
+              WHERE indexrelid = to_regclass('leasehold.receipts_name') AND indisvalid)
+            OR pg_relation_size('leasehold.receipts') < 1 << 20;
+        END IF;
+        IF finds_names THEN
+          SELECT receipt INTO part FROM leasehold.receipts
+            WHERE substring(request FROM position('\x00'::bytea IN request)) || key
+                = substring(ask.request FROM position('\x00'::bytea IN ask.request)) || ask.wanted
+            ORDER BY issued_millis + 0 DESC LIMIT 1;
+        END IF;
+      END IF;
       part := leasehold.sized(part);
     ELSIF ask.is_claim AND (ask.epoch <= ask.number) IS NOT TRUE THEN
       part := boolsend(false) || int8send(coalesce(ask.epoch, purged.purged_epoch));

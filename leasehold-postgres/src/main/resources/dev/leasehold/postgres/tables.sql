@@ -54,3 +54,7 @@ CREATE TABLE leasehold.receipts (
 -- An erasure finds receipts by key. Alterations builds this in a database that is migrated. It is on
 -- an expression so that no look-up of one receipt is planned on it, and reads all of a hot key's.
 CREATE INDEX receipts_key ON leasehold.receipts ((key || ''));
+-- A look-up finds a caller's receipt by name. In a request, the first zero byte follows the time, and
+-- the name comes next. The sum keeps that look-up from being planned on the primary key.
+CREATE INDEX receipts_name ON leasehold.receipts
+  ((substring(request FROM position('\x00'::bytea IN request)) || key), (issued_millis + 0));

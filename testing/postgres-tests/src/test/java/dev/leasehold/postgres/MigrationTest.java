@@ -128,6 +128,22 @@ class MigrationTest {
         .isEqualTo(new Receipt(ORDER, Receipt.ERASED, Receipt.Outcome.APPLIED, null));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "50000"})
+  void itsReceiptsAreFoundByNameHoweverManyTheyAre(int others) throws Exception {
+    SERVER.sql(
+        "insert into leasehold.receipts select 4102444800000, int4send(n), '', ''"
+            + " from generate_series(1, %d) n".formatted(others));
+    TestMember member = SERVER.member("member");
+    if (others > 0) {
+      TestServer.await(member.client().store()::canErase);
+    }
+
+    RequestId again = RequestId.of(ORDER.name(), Instant.now());
+    assertThat(member.client().findReceipt(TestMember.key("ada"), again).receipt().id())
+        .isEqualTo(ORDER);
+  }
+
   @Test
   void aUserWhoMayNotMigrateIsToldSoAndWorksOnceTheOwnerHas() throws Exception {
     SERVER.sql("create user guest in role pg_read_all_data, pg_write_all_data");
