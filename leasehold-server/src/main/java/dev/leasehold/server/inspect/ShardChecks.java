@@ -42,7 +42,9 @@ final class ShardChecks {
     for (int shard : problems.isEmpty() ? shardMaps.map.owners() : List.<Integer>of()) {
       Instant now = Instant.now();
       long horizonMillis =
-          inquiry.findReceipt(keyOf(shard, shardMaps.map), RequestId.of("status", now)).horizonMillis();
+          inquiry
+              .findReceipt(keyOf(shard, shardMaps.map), RequestId.of("status", now))
+              .horizonMillis();
       if (horizonMillis >= now.toEpochMilli()) {
         problems.add(
             "By this machine's clock, shard-%d refuses new requests until %s: its leader's clock is, or has long been, ahead."
