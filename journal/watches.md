@@ -23,3 +23,21 @@ A broken connection rings every alarm at that owner. For a silent loss, a watche
 all of them if its lease has lapsed. That is one message for each pair of members and not for each key. An owner of 0.3.0 never answers it, so during an upgrade a watch reads again every 3 s, with no code for that.
 
 About half of the simulation's seeds open watches. Each state must be one that the store committed, no earlier than the last, and every watch must be current 10 s after the faults end.
+
+## Waits that are given up
+
+In 0.4.0 a state counted as shown once it had completed a future, whether or not anybody still waited for it. A loop with a heartbeat, which waits 200 ms and then waits
+again, lost any state that came in between, and if that was the match's last it waited for ever. Each such wait also stayed on the heap until the key changed.
+
+| Option | Outcome |
+|---|---|
+| Skip futures that are already done | It covers `cancel` and `orTimeout`. A `get` that times out leaves its future open, and so does a timeout on a later stage |
+| Cancel the future when its `get` times out | A caller may ask the same future again, and `copy().orTimeout()` is the usual way to leave a future alone |
+| A state is shown once somebody has read it | `allOf` and `isDone` read nothing, so a caller that uses those would get one state for ever |
+| **The future and its stages report when their caller gives up** | Chosen. The watch keeps the newest state until a wait that was not given up has it |
+
+An open future that was given up is handed to the next caller, so a quiet key holds one. Where a caller both gives up and sees the state through a callback, it gets that
+state twice, which is the harmless side. Two things cannot be seen from the future: that it lost a race in `anyOf`, and that a stage which the caller hung on it is no longer
+wanted. Such a stage stays until the key changes, as on any `CompletableFuture`.
+
+`forEach` used to end at a state that did not decode, so one bad write silenced every listener for good. It now logs the state, or gives it to a second listener, and goes on.

@@ -1,19 +1,33 @@
 package dev.leasehold.api;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
 import dev.leasehold.NotAppliedException;
+import dev.leasehold.Table;
 import dev.leasehold.Watch;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WatchTest extends ClusterTest {
   @Test
@@ -99,6 +113,132 @@ class WatchTest extends ClusterTest {
     a.banks().putAll(values);
 
     assertThat(changes).allMatch(change -> change.join() == 1);
+  }
+
+  /** Each way to stop waiting. It fails unless the wait ends without a state. */
+  enum GivingUp {
+    NEXT_TIMES_OUT(watch -> watch.next(Duration.ofMillis(1))),
+    NEXT_IS_INTERRUPTED(watch -> interrupted(watch).next()),
+    GET_TIMES_OUT(watch -> watch.nextAsync().get(1, MILLISECONDS)),
+    GET_IS_INTERRUPTED(watch -> interrupted(watch.nextAsync()).get()),
+    OR_TIMEOUT(watch -> watch.nextAsync().orTimeout(1, MILLISECONDS).join()),
+    COMPLETE_ON_TIMEOUT(
+        watch -> watch.nextAsync().completeOnTimeout(null, 1, MILLISECONDS).join().longValue()),
+    CANCEL(watch -> cancelled(watch.nextAsync())),
+    LATER_STAGE_TIMES_OUT(
+        watch -> watch.nextAsync().thenApply(String::valueOf).orTimeout(1, MILLISECONDS).join()),
+    GET_OF_LATER_STAGE_TIMES_OUT(
+        watch -> watch.nextAsync().thenApply(String::valueOf).get(1, MILLISECONDS)),
+    FOR_EACH_IS_CANCELLED(watch -> cancelled(watch.forEach(gold -> {}, Runnable::run)));
+
+    @SuppressWarnings("ImmutableEnumChecker") // The lambdas hold nothing.
+    private final ThrowingConsumer<Watch<Long>> waits;
+
+    GivingUp(ThrowingConsumer<Watch<Long>> waits) {
+      this.waits = waits;
+    }
+
+    void on(Watch<Long> watch) {
+      assertThatThrownBy(() -> waits.accept(watch));
+    }
+
+    private static <T> T interrupted(T subject) {
+      Thread.currentThread().interrupt();
+      return subject;
+    }
+
+    private static void cancelled(CompletableFuture<?> future) {
+      future.cancel(true);
+      future.join();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWaitThatIsGivenUpUsesUpNoState(GivingUp givingUp) throws Exception {
+    a.banks().put("k", 0L);
+    try (Watch<Long> watch = b.banks().watch("k")) {
+      assertThat(watch.next()).isZero();
+      for (long gold = 1; gold <= 3; gold++) {
+        givingUp.on(watch);
+        a.banks().put("k", gold);
+        // Time for the state to arrive while nobody waits. The test holds either way.
+        Thread.sleep(50);
+        assertThat(watch.next(Duration.ofSeconds(30))).isEqualTo(gold);
+      }
+      GivingUp.NEXT_TIMES_OUT.on(watch);
+    }
+  }
+
+  @Test
+  void waitsThatRaceWithTheirTimeoutsStillComeToEachState() throws Exception {
+    try (Watch<Long> watch = b.banks().watch("k")) {
+      assertThat(watch.next()).isNull();
+      for (long gold = 0; gold < 200; gold++) {
+        CompletableFuture<Void> written = a.banks().async().put("k", gold);
+        long seen;
+        do {
+          seen = watch.nextAsync().completeOnTimeout(-1L, 10 * gold + 10, MICROSECONDS).join();
+        } while (seen < 0);
+        assertThat(seen).isEqualTo(gold);
+        written.join();
+      }
+    }
+  }
+
+  @Test
+  void aFutureCanBeAskedAgainAfterATimeoutAndItsStateComesOnce() throws Exception {
+    try (Watch<Long> watch = b.banks().watch("k")) {
+      assertThat(watch.next()).isNull();
+      CompletableFuture<Long> next = watch.nextAsync();
+      assertThatThrownBy(() -> next.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+      a.banks().put("k", 1L);
+      assertThat(next.get()).isEqualTo(1);
+      assertThatThrownBy(() -> watch.next(Duration.ofMillis(100)))
+          .isInstanceOf(TimeoutException.class);
+    }
+  }
+
+  @Test
+  void givingUpOneWaitLeavesAnotherAndHoldsNothing() throws Exception {
+    try (Watch<Long> watch = b.banks().watch("k")) {
+      assertThat(watch.next()).isNull();
+      CompletableFuture<Long> patient = watch.nextAsync();
+      List<WeakReference<CompletableFuture<Long>>> givenUp = new ArrayList<>();
+      for (int i = 0; i < 1000; i++) {
+        CompletableFuture<Long> hasty = watch.nextAsync();
+        givenUp.add(new WeakReference<>(hasty));
+        if (i < 500) {
+          hasty.cancel(true);
+        } else {
+          assertThatThrownBy(() -> hasty.get(0, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        }
+      }
+      System.gc();
+      assertThat(givenUp.stream().map(WeakReference::get).filter(Objects::nonNull).distinct())
+          .hasSize(1);
+
+      a.banks().put("k", 1L);
+      assertThat(patient.join()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aListenerOutlivesAStateThatDoesNotDecode() throws InterruptedException {
+    Table<String> texts = cluster.member().table(b.banks().name(), Codecs.string());
+    texts.put("k", "no number");
+    BlockingQueue<Object> told = new LinkedBlockingQueue<>();
+    BlockingQueue<Long> untold = new LinkedBlockingQueue<>();
+    try (Watch<Long> first = b.banks().watch("k");
+        Watch<Long> second = b.banks().watch("k")) {
+      CompletableFuture<Void> ended = second.forEach(untold::add, Runnable::run);
+      var unused = first.forEach(told::add, told::add, Runnable::run);
+      assertThat(told.take()).isInstanceOf(CodecException.class);
+      a.banks().put("k", 7L);
+      assertThat(told.take()).isEqualTo(7L);
+      assertThat(untold.take()).isEqualTo(7);
+      assertThat(ended).isNotDone();
+    }
   }
 
   @Test
