@@ -78,7 +78,10 @@ public interface AsyncTable<V> {
     return apply(key, command, argument, null);
   }
 
-  /** See {@link Table#putAll}. Until it completes, its puts are in no order with other writes. */
+  /**
+   * See {@link Table#putAll}. It encodes all values before it returns. Until it completes, its puts
+   * are in no order with other writes.
+   */
   CompletableFuture<Void> putAll(Map<String, ? extends V> values);
 
   /** See {@link Table#scan}. */

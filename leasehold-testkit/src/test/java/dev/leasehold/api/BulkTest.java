@@ -111,6 +111,26 @@ class BulkTest {
   }
 
   @Test
+  void anAsynchronousPutAllStoresItsValuesAsTheyWereAtTheCall() {
+    Table<byte[]> blobs = cluster.member().table("blobs", Codecs.bytes());
+    Map<String, byte[]> values =
+        new HashMap<>(Map.of("huge", new byte[Limits.MAX_VALUE_BYTES + 1]));
+    IntStream.range(0, 1000).forEach(i -> values.put("k" + i, new byte[] {1}));
+
+    CompletableFuture<Void> written = blobs.async().putAll(values);
+    values.values().forEach(value -> value[0] = 0);
+    values.clear();
+
+    assertThatThrownBy(written::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            PartlyAppliedException.class, e -> assertThat(e.failures()).containsOnlyKeys("huge"));
+    assertThat(blobs.scan("", null, 10_000).items())
+        .hasSize(1000)
+        .allMatch(item -> item.value()[0] == 1);
+  }
+
+  @Test
   void putAllOutlastsAFaultThatIsLongerThanTheTimeout() throws InterruptedException {
     Leasehold hasty = cluster.member(builder -> builder.timeout(Duration.ofSeconds(2)));
     Fault fault = cluster.loseRepliesTo(hasty);

@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * quick and shrinks when they are slow, and repeats a put that overload or a fault has cost its
  * answer.
  */
-final class BulkPut<V> {
+final class BulkPut {
   private static final int ROUNDS_AT_ONCE = 4;
   private static final int FIRST_ROUND_KEYS = 16;
   private static final int MOST_ROUND_KEYS = 1024;
@@ -43,20 +44,20 @@ final class BulkPut<V> {
   private static final int PATIENCE = 5;
 
   private final Gate gate;
-  private final TableCalls<V> calls;
+  private final TableCalls<?> calls;
   private final Executor executor;
   private final int keys;
-  private final Queue<Put<V>> fresh = new ArrayDeque<>();
-  private final Queue<Put<V>> again = new ArrayDeque<>();
+  private final Queue<Put> fresh = new ArrayDeque<>();
+  private final Queue<Put> again = new ArrayDeque<>();
   private final Map<String, RuntimeException> failures = new LinkedHashMap<>();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private int roundKeys = FIRST_ROUND_KEYS;
   private int rounds;
   private volatile @Nullable String stopped;
 
-  private static final class Put<V> {
+  private static final class Put {
     final String key;
-    final V value;
+    Supplier<Value> value;
     long firstNanos;
 
     /** The id of an attempt whose outcome is unknown. */
@@ -64,40 +65,57 @@ final class BulkPut<V> {
 
     @Nullable RuntimeException failure;
 
-    Put(String key, V value) {
+    Put(String key, Supplier<Value> value) {
       this.key = key;
       this.value = value;
     }
   }
 
-  private BulkPut(
+  private <V> BulkPut(
       Gate gate, TableCalls<V> calls, Map<String, ? extends V> values, Executor executor) {
     this.gate = gate;
     this.calls = calls;
     this.executor = executor;
     values.forEach(
-        (key, value) ->
-            fresh.add(
-                new Put<>(
-                    calls.key(key).name(),
-                    Objects.requireNonNull(value, () -> "The value of '" + key + "' is null"))));
+        (key, value) -> {
+          Objects.requireNonNull(value, () -> "The value of '" + key + "' is null");
+          fresh.add(new Put(calls.key(key).name(), () -> Value.encode(calls.codec, value)));
+        });
     keys = fresh.size();
   }
 
-  /** Runs it on the callbacks' threads. */
+  /**
+   * Runs it on the callbacks' threads. All values are encoded first, since the caller may change
+   * them once this has returned.
+   */
   static <V> CompletableFuture<Void> async(
       Gate gate, TableCalls<V> calls, Map<String, ? extends V> values) {
-    BulkPut<V> bulk =
-        new BulkPut<>(gate, calls, values, CallbackPool.forCall(gate.settings.callbacks()));
+    BulkPut bulk =
+        new BulkPut(gate, calls, values, CallbackPool.forCall(gate.settings.callbacks()));
+    bulk.fresh.removeIf(put -> !bulk.encodeNow(put));
     bulk.advance(List.of(), 0);
     return NoWaitFuture.guard(bulk.done);
   }
 
-  /** Runs it on the calling thread. An interrupt ends it once the puts under way have ended. */
+  private boolean encodeNow(Put put) {
+    try {
+      Value encoded = put.value.get();
+      put.value = () -> encoded;
+      return true;
+    } catch (RuntimeException e) {
+      failures.put(put.key, e);
+      return false;
+    }
+  }
+
+  /**
+   * Runs it on the calling thread, and encodes each value in its round, to spare memory. An
+   * interrupt ends it once the puts under way have ended.
+   */
   static <V> void await(Gate gate, TableCalls<V> calls, Map<String, ? extends V> values) {
     gate.requireMayBlock();
     BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
-    BulkPut<V> bulk = new BulkPut<>(gate, calls, values, tasks::add);
+    BulkPut bulk = new BulkPut(gate, calls, values, tasks::add);
     boolean interrupted = false;
     bulk.advance(List.of(), 0);
     while (!bulk.done.isDone()) {
@@ -119,7 +137,7 @@ final class BulkPut<V> {
   }
 
   /** Takes in a round that has ended, if there is one, and starts as many as there is room for. */
-  private void advance(List<Put<V>> ended, long tookNanos) {
+  private void advance(List<Put> ended, long tookNanos) {
     int starts;
     synchronized (this) {
       if (!ended.isEmpty()) {
@@ -141,10 +159,10 @@ final class BulkPut<V> {
     var unused = failure == null ? done.complete(null) : done.completeExceptionally(failure);
   }
 
-  private void takeIn(List<Put<V>> ended, long tookNanos) {
+  private void takeIn(List<Put> ended, long tookNanos) {
     long nowNanos = gate.clock.nanos();
     boolean quick = tookNanos < QUICK_NANOS;
-    for (Put<V> put : ended) {
+    for (Put put : ended) {
       if (put.failure instanceof OutcomeUnknownException unknown) {
         put.id = unknown.requestId();
       }
@@ -168,8 +186,8 @@ final class BulkPut<V> {
     return failure instanceof NotAppliedException || failure instanceof OutcomeUnknownException;
   }
 
-  private synchronized List<Put<V>> nextRound() {
-    List<Put<V>> round = new ArrayList<>();
+  private synchronized List<Put> nextRound() {
+    List<Put> round = new ArrayList<>();
     while (stopped == null
         && rounds < ROUNDS_AT_ONCE
         && round.size() < roundKeys
@@ -181,7 +199,7 @@ final class BulkPut<V> {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Each put's failure is taken.
-  private void start(List<Put<V>> round) {
+  private void start(List<Put> round) {
     if (round.isEmpty()) {
       return;
     }
@@ -189,10 +207,10 @@ final class BulkPut<V> {
     AtomicInteger unanswered = new AtomicInteger(1);
     int started = 0;
     for (long bytes = 0; started < round.size() && bytes < MOST_ROUND_BYTES; started++) {
-      Put<V> put = round.get(started);
+      Put put = round.get(started);
       put.firstNanos = put.failure == null ? startNanos : put.firstNanos;
       try {
-        PreparedCall<Value, Void> call = calls.put(put.key, put.value, put.id);
+        PreparedCall<Value, Void> call = calls.set(calls.key(put.key), put.value.get(), put.id);
         bytes += call.bytes();
         unanswered.incrementAndGet();
         gate.start(call)
@@ -206,7 +224,7 @@ final class BulkPut<V> {
         put.failure = e;
       }
     }
-    List<Put<V>> noRoom = round.subList(started, round.size());
+    List<Put> noRoom = round.subList(started, round.size());
     synchronized (this) {
       again.addAll(noRoom);
       roundKeys = noRoom.isEmpty() ? roundKeys : started;
@@ -215,7 +233,7 @@ final class BulkPut<V> {
     answered(unanswered, round, startNanos);
   }
 
-  private void answered(AtomicInteger unanswered, List<Put<V>> round, long startNanos) {
+  private void answered(AtomicInteger unanswered, List<Put> round, long startNanos) {
     if (unanswered.decrementAndGet() > 0) {
       return;
     }
@@ -251,7 +269,7 @@ final class BulkPut<V> {
 
   private @Nullable RuntimeException failure() {
     NotAppliedException untried = new NotAppliedException(String.valueOf(stopped));
-    for (Queue<Put<V>> left : List.of(again, fresh)) {
+    for (Queue<Put> left : List.of(again, fresh)) {
       left.forEach(put -> failures.put(put.key, put.failure == null ? untried : put.failure));
       left.clear();
     }

@@ -86,7 +86,7 @@ final class TableCalls<V> {
     return write(Change.erasing(key, codec, stamp), unused -> null);
   }
 
-  private PreparedCall<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
+  PreparedCall<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
     Stamp stamp = gate.stamp(id, "=set", List.of(key), codec, value);
     if (value.bytes() != null && codec.keepsUnknownFields()) {
       Change put = running(key, stamp, table.puts().put, value, Puts.putting(value));
