@@ -36,3 +36,39 @@ Writing straight to the store, for keys that were never claimed, would spare the
 absent, so it is safe only while nothing has ever been purged, and it would be a second way to write.
 
 `putAll` keeps four rounds under way, and grows them by an eighth while a round takes under 100 ms.
+The asynchronous form encodes every value before it returns. It used to encode each round when its turn came, to spare memory, and so stored whatever the caller
+had made of the objects by then. The blocking form still does, since its caller is waiting.
+
+## Each line once
+
+The import of 0.4.0 noted its progress in a file after each 100,000 lines. A resumed one wrote up to that many again, over what the game had done, so a sword that
+had been traded was in two bags. After a restore from a backup it went on from a place that the store had never reached, and reported keys that were not there.
+
+| Option | Outcome |
+|---|---|
+| Smaller batches, or the same note in a key of the store | The note and the lines are still two writes, and an interruption can fall between them |
+| Write only absent keys when resuming | It brings back a key that the game has deleted, and skips one that the import was to replace |
+| A request id for each line | Exact, but only within the retention: an import that is interrupted on Friday cannot be finished on Monday. It also stores a receipt for each line. Not built |
+| **A transaction of 63 lines and a key that says how far they go** | Exact at any time, and a backup holds both or neither. Chosen |
+
+One such key would allow one transaction at a time. So keys are hashed into 128 lanes, each with its own, which also keeps the lines of one key in order. We expected
+transactions to be slower than puts, since they span shards and claim each key before they commit. They were not. With 2 million lines of 550 B, three
+coordinators and two shards of three, on 32 virtual cores that other work had overloaded (load about 57), single runs:
+
+| | Time | CPU of the command | CPU of the servers |
+|---|---|---|---|
+| Puts, as in 0.4.0 | 51 s | 78 s | 250 s |
+| Transactions | 27 s | 74 s | 237 s |
+
+On such a machine the times say little. The CPU says that being exact costs nothing that we can measure.
+
+An import is known by a digest of its whole file, which costs one more reading, and a copy of a pipe. Its name and time of change would not survive a move to another
+machine. A chain of digests over blocks would need no first reading, but would take tomorrow's export for today's as far as the two agree, and skip those lines.
+
+The marks stay after the end. If they were deleted, a command that was killed between that and its exit would be run again, and would write everything again. The price
+is that a deliberate second import needs a new `--name`. A flag such as `--again` would have brought the same gap back.
+
+## An export starts over
+
+A resumed export held keys that had been erased in between. Checking the old lines against a list of keys would miss a key that was erased and then made again, and
+checking their values reads as much as a new export does. So resuming was deleted, and a failed export removes its partial file.

@@ -24,11 +24,11 @@ import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code export}. */
-@CommandLine.Command(
-    name = "export",
-    description =
-        "Writes a table to a file of JSON Lines. If it is interrupted, the same command goes on from there.")
+/**
+ * {@code export}. It never goes on from an interrupted run, whose lines may hold keys that have
+ * been erased since.
+ */
+@CommandLine.Command(name = "export", description = "Writes a table to a file of JSON Lines.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class ExportCommand extends MemberCommand {
   @Parameters(index = "0", paramLabel = "TABLE", description = "Such as inventory.")
@@ -58,9 +58,6 @@ public final class ExportCommand extends MemberCommand {
       throw new FileAlreadyExistsException(file.toString());
     }
     Path partial = file.resolveSibling(file.getFileName() + ".partial");
-    Progress saved =
-        Progress.load(
-            partial, "export " + name + "/" + start + " of " + inquiry.cluster.clusterId());
     // It holds the table's values in the clear.
     try (FileChannel channel =
         FileChannel.open(
@@ -70,26 +67,25 @@ public final class ExportCommand extends MemberCommand {
       if (channel.tryLock() == null) {
         throw new IOException("Another export is writing " + partial);
       }
-      Progress from = channel.size() < saved.offset() ? Progress.start(saved.job()) : saved;
-      channel.truncate(from.offset()).position(from.offset());
-      Report report = withTable(inquiry, name, table -> copy(table, start, from, partial, channel));
-      Files.deleteIfExists(Progress.fileOf(partial));
-      Files.move(partial, file);
-      Folders.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
-      return report;
+      try {
+        channel.truncate(0);
+        // Release 0.4.0 kept this file, which names a key.
+        Files.deleteIfExists(file.resolveSibling(partial.getFileName() + ".progress"));
+        Report report = withTable(inquiry, name, table -> copy(table, start, channel));
+        Files.move(partial, file);
+        Folders.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+        return report;
+      } finally {
+        Files.deleteIfExists(partial);
+      }
     }
   }
 
-  private Report copy(
-      Table<byte[]> table, String start, Progress from, Path partial, FileChannel channel)
-      throws IOException {
-    if (from.after() != null) {
-      say("Going on after " + from.keys() + " keys.");
-    }
+  private Report copy(Table<byte[]> table, String start, FileChannel channel) throws IOException {
     OutputStream out = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 20);
-    long keys = from.keys();
-    long savedNanos = Clock.SYSTEM.nanos();
-    String after = from.after();
+    long keys = 0;
+    long saidNanos = Clock.SYSTEM.nanos();
+    String after = null;
     var coming = fetch(table, start, after);
     while (coming != null) {
       String at = after;
@@ -103,16 +99,13 @@ public final class ExportCommand extends MemberCommand {
         JsonLines.write(out, item.key(), item.value());
         keys++;
       }
-      if (after == null || Clock.SYSTEM.nanos() - savedNanos >= Timing.SECOND_NANOS) {
-        out.flush();
-        channel.force(false);
-        if (after != null) {
-          from.at(channel.position(), keys, keys, 0, after).save(partial);
-          say(keys + " keys so far.");
-        }
-        savedNanos = Clock.SYSTEM.nanos();
+      if (Clock.SYSTEM.nanos() - saidNanos >= Timing.SECOND_NANOS) {
+        saidNanos = Clock.SYSTEM.nanos();
+        say(keys + " keys so far.");
       }
     }
+    out.flush();
+    channel.force(false);
     return new Exported(keys, file.toString());
   }
 

@@ -3,35 +3,36 @@ package dev.leasehold.server.inspect;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
+import dev.leasehold.Limits;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.inspect.ImportLane.Line;
+import dev.leasehold.server.inspect.ImportLane.Mark;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code import}. */
+/** {@code import}. {@link ImportLane} says why each line is written exactly once. */
 @CommandLine.Command(
     name = "import",
     description =
-        "Puts each line of a file of JSON Lines into a table, over any value that its key has. If it"
-            + " is interrupted, the same command goes on from there. Exits with 3 if a line was bad.")
+        "Puts each line of a file of JSON Lines into a table, exactly once, over any value that its"
+            + " key has. If it is interrupted, the same command goes on from there. Exits with 3 if"
+            + " a line was bad.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 public final class ImportCommand extends MemberCommand {
   private static final int MOST_MEMBERS = 3;
-  private static final int BATCH_LINES = 100_000;
-  private static final long BATCH_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   /** So many bad lines at the start mean a file of another kind. */
   private static final int MOST_BAD_BEFORE_A_GOOD_ONE = 1000;
@@ -45,146 +46,208 @@ public final class ImportCommand extends MemberCommand {
       description = "Lines such as {\"key\":\"ada\",\"value\":{\"gold\":5}}.")
   Path file;
 
-  record Imported(long keys, long badLines) implements Report {
+  @Option(names = "--if-absent", description = "Leaves a key that has a value as it is.")
+  boolean ifAbsent;
+
+  @Option(
+      names = "--dry-run",
+      description = "Checks the file and says what would be written. It writes nothing.")
+  boolean dryRun;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description =
+          "A file is imported into a table once under each name. Give a new one to write all of its"
+              + " lines again.")
+  String name = "";
+
+  /**
+   * What this run and the earlier ones have done together, or would have after a dry run.
+   *
+   * @param keys the lines that were written
+   * @param kept the lines whose keys had a value, and were left alone
+   * @param earlier how many of those two were done before this run
+   * @param present in a dry run, how many of the other lines have a key with a value
+   */
+  record Imported(long keys, long kept, long earlier, long present, long badLines, boolean dryRun)
+      implements Report {
     @Override
     public void print(Terminal terminal) {
-      terminal.line("Imported " + keys + " keys.");
+      if (earlier > 0 && earlier == keys + kept) {
+        terminal.line(
+            "Nothing was written: this file has been imported into this table already. To write it"
+                + " again, over what has changed since, give a new --name.");
+        return;
+      }
+      terminal.line(
+          (dryRun ? "Nothing was written. Would import " : "Imported ") + keys + " keys.");
+      if (earlier > 0) {
+        terminal.line(earlier + " lines were done by an earlier run, and are not written again.");
+      }
+      if (kept > 0) {
+        terminal.line(kept + " more lines are left out, since their keys have a value.");
+      } else if (present > 0) {
+        terminal.line(present + " of them would replace a value.");
+      }
     }
 
     @Override
     public List<String> problems() {
-      return badLines == 0 ? List.of() : List.of("Bad lines that were left out: " + badLines + ".");
+      return badLines == 0
+          ? List.of()
+          : List.of(
+              "Bad lines that were left out: "
+                  + badLines
+                  + "."
+                  + (dryRun
+                      ? ""
+                      : " Mend them in a file of their own, since a changed file is written whole."));
     }
   }
 
-  private record Batch(Map<String, byte[]> values, Progress end) {}
+  private record Counts(long good, long bad) {}
 
   @Override
   Report ask(Inquiry inquiry) throws IOException, InterruptedException {
-    String name = tableName(tableName);
-    if (Files.isDirectory(file)) {
-      throw new IOException(file + " is a folder, not a file of JSON Lines");
+    String table = tableName(tableName);
+    if (!name.isEmpty()) {
+      Names.text("--name", name, Limits.MAX_NAME_BYTES);
     }
-    String job =
-        "import %d bytes of %s to %s of %s"
-            .formatted(
-                Files.size(file),
-                Files.getLastModifiedTime(file),
-                name,
-                inquiry.cluster.clusterId());
-    Progress from = Progress.load(file, job);
+    requireNoOldProgress();
     // One member's engine is one thread, which would set the pace. A given port has room for one.
     int count =
         listen != null && !listen.strip().endsWith(":0")
             ? 1
             : Math.max(1, Math.min(MOST_MEMBERS, Runtime.getRuntime().availableProcessors() / 4));
     List<Leasehold> members = new ArrayList<>();
-    try (InputStream in = Files.newInputStream(file)) {
-      in.skipNBytes(from.offset());
+    try (ImportFile source = new ImportFile(file)) {
       while (members.size() < count) {
         members.add(join(inquiry.cluster, count));
       }
-      return copy(
-          new LineReader(in, from.offset()),
-          from,
-          members.stream().map(member -> member.table(name, Codecs.bytes())).toList());
+      return run(source, table, members);
+    } catch (LeaseholdException e) {
+      throw new IOException(e.getMessage(), e);
     } finally {
       members.parallelStream().forEach(Leasehold::close);
     }
   }
 
-  /**
-   * One batch is read while the one before is written. They never overlap, so a later line wins.
-   */
-  private Report copy(LineReader lines, Progress from, List<Table<byte[]>> tables)
-      throws IOException {
-    if (from.lines() > 0) {
-      say("Going on after line " + from.lines() + ".");
-    }
-    boolean resumable =
-        Files.isRegularFile(file)
-            && Files.isWritable(Objects.requireNonNull(file.toAbsolutePath().getParent()));
-    Progress done = from;
-    long saidNanos = Clock.SYSTEM.nanos();
-    for (Batch batch = read(lines, from); batch.end.offset() > done.offset(); ) {
-      CompletableFuture<Void> written = putAll(batch.values, tables);
-      Batch next = read(lines, batch.end);
-      await(written, done, resumable);
-      done = batch.end;
-      batch = next;
-      if (resumable) {
-        done.save(file);
-      }
-      if (Clock.SYSTEM.nanos() - saidNanos >= Timing.SECOND_NANOS) {
-        saidNanos = Clock.SYSTEM.nanos();
-        say(done.keys() + " keys so far.");
-      }
-    }
-    if (resumable) {
-      Files.deleteIfExists(Progress.fileOf(file));
-    }
-    return new Imported(done.keys(), done.badLines());
-  }
-
-  private static CompletableFuture<Void> putAll(
-      Map<String, byte[]> values, List<Table<byte[]>> tables) {
-    List<Map<String, byte[]>> shares =
-        tables.stream().<Map<String, byte[]>>map(table -> new LinkedHashMap<>()).toList();
-    values.forEach(
-        (key, value) -> shares.get(Math.floorMod(key.hashCode(), shares.size())).put(key, value));
-    return CompletableFuture.allOf(
-        IntStream.range(0, tables.size())
-            .mapToObj(i -> tables.get(i).async().putAll(shares.get(i)))
-            .toArray(CompletableFuture<?>[]::new));
-  }
-
-  private static void await(CompletableFuture<Void> written, Progress done, boolean resumable)
-      throws IOException {
-    try {
-      written.join();
-    } catch (CompletionException e) {
-      Throwable cause = Objects.requireNonNull(e.getCause());
-      Throwable reason =
-          cause instanceof LeaseholdException && cause.getCause() != null
-              ? cause.getCause()
-              : cause;
+  /** Release 0.4.0 kept its progress beside the file, and only to within a batch of lines. */
+  private void requireNoOldProgress() throws IOException {
+    Path old = file.resolveSibling(file.getFileName() + ".progress");
+    if (Files.exists(old)) {
       throw new IOException(
-          "The import stopped after line %d: %s. Run it again to %s"
-              .formatted(done.lines(), reason.getMessage(), resumable ? "go on" : "start over"),
-          e);
+          old
+              + " is of an unfinished import by release 0.4.0, which did not record exactly what it"
+              + " had written. Delete it, and import with --if-absent to keep the present values");
     }
   }
 
-  private Batch read(LineReader lines, Progress from) throws IOException {
-    Map<String, byte[]> values = new LinkedHashMap<>();
-    long number = from.lines();
-    long keys = from.keys();
-    long bad = from.badLines();
-    while (number - from.lines() < BATCH_LINES && lines.offset() - from.offset() < BATCH_BYTES) {
-      byte[] line = lines.next();
-      if (line == null) {
-        break;
+  private Report run(ImportFile source, String table, List<Leasehold> members)
+      throws IOException, InterruptedException {
+    String id = table + "/" + ImportFile.digestOf(identity(source));
+    List<ImportLane> lanes =
+        IntStream.range(0, ImportLane.COUNT)
+            .parallel()
+            .mapToObj(i -> new ImportLane(members.get(i % members.size()), table, id, i))
+            .toList();
+    long earlier = done(lanes);
+    if (earlier > 0) {
+      say("An earlier run has done " + earlier + " lines.");
+    }
+
+    // A changed file would count as a new import. So while one is unfinished, a key that is named
+    // after its path holds its name and its digest.
+    Table<byte[]> marks = members.get(0).table(ImportLane.TABLE, Codecs.bytes());
+    String unfinished =
+        table + "/" + ImportFile.digestOf(file.toAbsolutePath().normalize().toString());
+    requireSameFile(patiently(() -> marks.get(unfinished)), source);
+    if (dryRun) {
+      return tryOut(source, lanes, earlier);
+    }
+    byte[] begun = identity(source).getBytes(StandardCharsets.UTF_8);
+    Counts counts;
+    try (ImportPump pump = new ImportPump(lanes, (lane, lines) -> lane.write(lines, ifAbsent))) {
+      counts = feed(source, lanes, pump, () -> marks.put(unfinished, begun));
+    }
+    marks.delete(unfinished);
+    return new Imported(
+        sum(lanes, Mark::written), sum(lanes, Mark::kept), earlier, 0, counts.bad, false);
+  }
+
+  private String identity(ImportFile source) {
+    return name + "\n" + source.digest;
+  }
+
+  private void requireSameFile(byte @Nullable [] unfinished, ImportFile source) throws IOException {
+    String begun = unfinished == null ? "" : new String(unfinished, StandardCharsets.UTF_8);
+    if (begun.startsWith(name + "\n") && !begun.equals(identity(source))) {
+      throw new IOException(
+          "An import from "
+              + file
+              + " into this table is unfinished, and the file has changed since. Put it back as it"
+              + " was to go on, or give a new --name to write all of its lines");
+    }
+  }
+
+  private Report tryOut(ImportFile source, List<ImportLane> lanes, long earlier)
+      throws IOException, InterruptedException {
+    LongAdder present = new LongAdder();
+    Counts counts;
+    try (ImportPump pump =
+        new ImportPump(lanes, (lane, lines) -> present.add(lane.countPresent(lines)))) {
+      counts = feed(source, lanes, pump, () -> {});
+    }
+    long kept = sum(lanes, Mark::kept) + (ifAbsent ? present.sum() : 0);
+    return new Imported(counts.good - kept, kept, earlier, present.sum(), counts.bad, true);
+  }
+
+  /** Gives the pump each good line that is not done, after running {@code first}. */
+  private Counts feed(ImportFile source, List<ImportLane> lanes, ImportPump pump, Runnable first)
+      throws IOException, InterruptedException {
+    LineReader lines = source.lines();
+    long good = 0;
+    long bad = 0;
+    long saidNanos = Clock.SYSTEM.nanos();
+    for (byte[] text = lines.next(); text != null; text = lines.next()) {
+      if (isBlank(text)) {
+        continue;
       }
-      number++;
+      JsonLines.Line read;
       try {
-        if (line.length > LineReader.MOST_BYTES) {
-          throw new IllegalArgumentException("it has over " + LineReader.MOST_BYTES + " bytes");
-        } else if (!isBlank(line)) {
-          JsonLines.Line read = JsonLines.read(line);
-          values.put(read.key(), read.value());
-          keys++;
-        }
+        read = JsonLines.read(text);
       } catch (IllegalArgumentException e) {
-        say("Line " + number + " is left out: " + e.getMessage());
-        if (++bad >= MOST_BAD_BEFORE_A_GOOD_ONE && keys == 0) {
+        say("Line " + lines.number() + " is left out: " + e.getMessage());
+        if (++bad >= MOST_BAD_BEFORE_A_GOOD_ONE && good == 0) {
           throw new IOException(
               file
                   + " is not JSON Lines in UTF-8, of the form that export writes. Nothing was imported",
               e);
         }
+        continue;
+      }
+      if (good++ == 0) {
+        first.run();
+      }
+      if (lines.number() > lanes.get(ImportLane.of(read.key())).mark().line()) {
+        pump.add(new Line(lines.number(), read.key(), read.value()));
+      }
+      if (Clock.SYSTEM.nanos() - saidNanos >= Timing.SECOND_NANOS) {
+        saidNanos = Clock.SYSTEM.nanos();
+        say((dryRun ? good : done(lanes)) + " keys so far.");
       }
     }
-    return new Batch(values, from.at(lines.offset(), number, keys, bad, null));
+    pump.finish();
+    return new Counts(good, bad);
+  }
+
+  private static long done(List<ImportLane> lanes) {
+    return sum(lanes, mark -> mark.written() + mark.kept());
+  }
+
+  private static long sum(List<ImportLane> lanes, ToLongFunction<Mark> count) {
+    return lanes.stream().map(ImportLane::mark).mapToLong(count).sum();
   }
 
   private static boolean isBlank(byte[] line) {

@@ -78,6 +78,8 @@ final class JsonLines {
    * @throws IllegalArgumentException saying what is wrong with it
    */
   static Line read(byte[] line) {
+    require(
+        line.length <= LineReader.MOST_BYTES, "it has over " + LineReader.MOST_BYTES + " bytes");
     if (Payload.asText(line) == null) {
       throw new IllegalArgumentException("it is not UTF-8 text");
     }

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads lines as bytes, so that a bad one spoils no other and each has a known offset. */
+/** Reads lines as bytes, so that a bad one spoils no other. */
 final class LineReader {
   /** Room for the largest value with every byte escaped. A longer line is cut to one byte more. */
   static final int MOST_BYTES = 25 << 20;
@@ -15,21 +15,21 @@ final class LineReader {
   private final ByteArrayOutputStream line = new ByteArrayOutputStream();
   private int start;
   private int end;
-  private long offset;
+  private long number;
 
-  LineReader(InputStream in, long offset) {
+  LineReader(InputStream in) {
     this.in = in;
-    this.offset = offset;
   }
 
-  /** Returns the offset of the next line. */
-  long offset() {
-    return offset;
+  /** Returns the number of the line that was read last, from 1. */
+  long number() {
+    return number;
   }
 
   /** Returns the next line without its line feed, or null at the end. */
   byte @Nullable [] next() throws IOException {
     line.reset();
+    number++;
     while (start < end || fill()) {
       int stop = start;
       while (stop < end && buffer[stop] != '\n') {
@@ -37,9 +37,7 @@ final class LineReader {
       }
       line.write(buffer, start, Math.min(stop - start, MOST_BYTES + 1 - line.size()));
       boolean whole = stop < end;
-      int used = stop - start + (whole ? 1 : 0);
-      start += used;
-      offset += used;
+      start = stop + (whole ? 1 : 0);
       if (whole) {
         return line.toByteArray();
       }

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -110,42 +109,24 @@ class DataCommandsTest {
   }
 
   @Test
-  void anImportGoesOnFromItsProgressFileAndOnlyForTheSameJob() throws IOException {
-    Path file = folder.resolve("half.jsonl");
-    String first = "{\"key\":\"first\",\"int64\":1}\n";
-    Files.writeString(file, first + "{\"key\":\"second\",\"int64\":2}\n");
+  void anExportKeepsNothingOfAnInterruptedOne() throws IOException {
+    Table<String> names = game.table("long", Codecs.string());
+    names.putAll(Map.of("a", "a long secret".repeat(9), "b", "2"));
+    String saved = "{\"key\":\"a\",\"text\":\"" + names.get("a") + "\"}\n";
+    Files.writeString(folder.resolve("long.partial"), saved);
+    // As release 0.4.0 left it.
     Files.writeString(
-        Progress.fileOf(file),
+        folder.resolve("long.partial.progress"),
         """
-        {"format":1,"job":"import %d bytes of %s to half of %s","offset":%d,"lines":1,"keys":1,"badLines":0,"after":null}
+        {"format":1,"job":"export long/ of %s","offset":%d,"lines":1,"keys":1,"badLines":0,"after":"a"}
         """
-            .formatted(
-                Files.size(file),
-                Files.getLastModifiedTime(file),
-                cluster.file.clusterId(),
-                first.length()));
-
-    assertThat(cluster.run("import", "other", file.toString()).err())
-        .contains("another unfinished job");
-    assertThat(cluster.run("import", "half", file.toString()).out()).contains("2 keys");
-    assertThat(game.table("half", Codecs.int64()).getAll(List.of("first", "second")))
-        .isEqualTo(Map.of("second", 2L));
-  }
-
-  @Test
-  void anExportGoesOnFromItsLastSavedPage() throws IOException {
-    game.table("long", Codecs.string()).putAll(Map.of("a", "1", "b", "2", "c", "3"));
-    Path partial = folder.resolve("long.partial");
-    String saved = "{\"key\":\"a\",\"text\":\"saved\"}\n";
-    Files.writeString(partial, saved + "{\"key\":\"b\",\"te");
-    Progress.start("export long/ of " + cluster.file.clusterId())
-        .at(saved.length(), 1, 1, 0, "a")
-        .save(partial);
+            .formatted(cluster.file.clusterId(), saved.length()));
+    names.erase("a");
 
     assertThat(cluster.run("export", "long", folder.resolve("long").toString()).out())
-        .contains("3 keys");
-    assertThat(folder.resolve("long"))
-        .hasContent(saved + "{\"key\":\"b\",\"text\":\"2\"}\n{\"key\":\"c\",\"text\":\"3\"}\n");
+        .contains("1 keys");
+    assertThat(folder.resolve("long")).hasContent("{\"key\":\"b\",\"text\":\"2\"}\n");
+    assertThat(folder.toFile().list()).containsExactly("long");
   }
 
   @Test

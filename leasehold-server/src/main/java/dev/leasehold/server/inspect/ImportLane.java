@@ -1,0 +1,142 @@
+package dev.leasehold.server.inspect;
+
+import dev.leasehold.Cell;
+import dev.leasehold.Cells;
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Limits;
+import dev.leasehold.RefusedException;
+import dev.leasehold.Table;
+import dev.leasehold.TableKey;
+import dev.leasehold.Transaction;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One share of an import's keys, whose lines are written in their order.
+ *
+ * <p>Each transaction writes some lines together with the lane's {@link Mark}, which is a key in
+ * the same store. So the mark says exactly which lines the store holds, after a crash, a lost
+ * answer or a restore from a backup, and however much later. A transaction skips the lines up to
+ * the mark, so it can be repeated freely, also by another process at the same time.
+ */
+final class ImportLane {
+  /** The table of the marks. */
+  static final String TABLE = "leasehold.imports";
+
+  /** How many lanes an import has. This and {@link #of} are part of the stored format. */
+  static final int COUNT = 128;
+
+  static final int MOST_LINES = Limits.MAX_TRANSACTION_KEYS - 1;
+
+  /** A good line, with its number in the file. */
+  record Line(long number, String key, byte[] value) {}
+
+  /**
+   * How far a lane has come.
+   *
+   * @param line the number of its last line that is done
+   * @param written how many of its lines were written
+   * @param kept how many left their key as it was, since it had a value
+   */
+  record Mark(long line, long written, long kept) {
+    static final Mark START = new Mark(0, 0, 0);
+    private static final byte FORMAT = 1;
+    private static final int BYTES = 1 + 3 * Long.BYTES;
+
+    static Mark of(byte @Nullable [] stored) {
+      if (stored == null) {
+        return START;
+      } else if (stored.length != BYTES || stored[0] != FORMAT) {
+        throw new RefusedException(
+            "This import's progress, in the table " + TABLE + ", has an unknown format");
+      }
+      ByteBuffer in = ByteBuffer.wrap(stored, 1, BYTES - 1);
+      return new Mark(in.getLong(), in.getLong(), in.getLong());
+    }
+
+    byte[] bytes() {
+      return ByteBuffer.allocate(BYTES)
+          .put(FORMAT)
+          .putLong(line)
+          .putLong(written)
+          .putLong(kept)
+          .array();
+    }
+  }
+
+  private final Leasehold member;
+  private final Table<byte[]> table;
+  private final TableKey<byte[]> markKey;
+  private volatile Mark mark;
+
+  /** Reads the mark of one lane of an import. */
+  ImportLane(Leasehold member, String table, String importId, int index) {
+    this.member = member;
+    this.table = member.table(table, Codecs.bytes());
+    markKey = member.table(TABLE, Codecs.bytes()).key(importId + "/" + index);
+    mark = Mark.of(MemberCommand.patiently(() -> markKey.table().get(markKey.key())));
+  }
+
+  /** Returns the index of a key's lane. */
+  static int of(String key) {
+    return Math.floorMod((key.hashCode() * 0x9E3779B9) >>> 16, COUNT);
+  }
+
+  Mark mark() {
+    return mark;
+  }
+
+  /** Writes the lane's next lines, at most {@link #MOST_LINES}, in one transaction. */
+  void write(List<Line> lines, boolean ifAbsent) {
+    List<TableKey<byte[]>> keys = new ArrayList<>(List.of(markKey));
+    Map<String, Integer> cellOf = new HashMap<>();
+    for (Line line : lines) {
+      if (cellOf.putIfAbsent(line.key, keys.size()) == null) {
+        keys.add(table.key(line.key));
+      }
+    }
+    // No member registers it, so it runs in this process, which has the lines.
+    Transaction<byte[], byte[]> write =
+        new Transaction<>(
+            "leasehold.import",
+            1,
+            Codecs.bytes(),
+            Codecs.bytes(),
+            (cells, before) -> apply(cells, cellOf, lines, Mark.of(before), ifAbsent).bytes());
+    mark = Mark.of(member.transact(write, keys, mark.bytes()));
+  }
+
+  private static Mark apply(
+      Cells cells, Map<String, Integer> cellOf, List<Line> lines, Mark before, boolean ifAbsent) {
+    Cell<byte[]> markCell = cells.at(0);
+    Mark at = Mark.of(markCell.get());
+    if (at.line < before.line) {
+      throw new RefusedException("The store no longer holds lines that this import has written");
+    }
+    for (Line line : lines) {
+      if (line.number > at.line) {
+        Cell<byte[]> cell = cells.at(Objects.requireNonNull(cellOf.get(line.key)));
+        if (ifAbsent && cell.get() != null) {
+          at = new Mark(line.number, at.written, at.kept + 1);
+        } else {
+          cell.set(line.value);
+          at = new Mark(line.number, at.written + 1, at.kept);
+        }
+      }
+    }
+    markCell.set(at.bytes());
+    return at;
+  }
+
+  /** Returns how many of these lines name a key that has a value. */
+  long countPresent(List<Line> lines) {
+    Map<String, byte[]> present = table.getAll(lines.stream().map(Line::key).toList());
+    return lines.stream().filter(line -> present.containsKey(line.key)).count();
+  }
+}
