@@ -123,7 +123,9 @@ class WatchTest extends ClusterTest {
     GET_IS_INTERRUPTED(watch -> interrupted(watch.nextAsync()).get()),
     OR_TIMEOUT(watch -> watch.nextAsync().orTimeout(1, MILLISECONDS).join()),
     COMPLETE_ON_TIMEOUT(
-        watch -> watch.nextAsync().completeOnTimeout(null, 1, MILLISECONDS).join().longValue()),
+        watch ->
+            assertThat(watch.nextAsync().completeOnTimeout(null, 1, MILLISECONDS).join())
+                .isNotNull()),
     CANCEL(watch -> cancelled(watch.nextAsync())),
     LATER_STAGE_TIMES_OUT(
         watch -> watch.nextAsync().thenApply(String::valueOf).orTimeout(1, MILLISECONDS).join()),
