@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -186,7 +185,12 @@ public final class Comparison {
       difference =
           structure.kind == Structure.Kind.LIST || structure.kind == Structure.Kind.OTHER_COLLECTION
               ? inOrder((Collection<?>) written, (Collection<?>) read, depth)
-              : inAnyOrder(written, read, before.needsSameOrder(after), depth);
+              : inAnyOrder(
+                  written,
+                  read,
+                  structure.kind == Structure.Kind.MAP,
+                  before.needsSameOrder(after),
+                  depth);
     }
     return difference != null || structure.ownClass == null
         ? difference
@@ -218,10 +222,10 @@ public final class Comparison {
   }
 
   /** Compares two sets or two maps. They mostly iterate alike, and are paired once they do not. */
-  private @Nullable String inAnyOrder(Object written, Object read, boolean ordered, int depth) {
-    boolean maps = written instanceof Map;
-    Collection<?> items = maps ? ((Map<?, ?>) written).entrySet() : (Set<?>) written;
-    Collection<?> readItems = maps ? ((Map<?, ?>) read).entrySet() : (Set<?>) read;
+  private @Nullable String inAnyOrder(
+      Object written, Object read, boolean maps, boolean ordered, int depth) {
+    Collection<?> items = maps ? ((Map<?, ?>) written).entrySet() : (Collection<?>) written;
+    Collection<?> readItems = maps ? ((Map<?, ?>) read).entrySet() : (Collection<?>) read;
     if (items.size() != readItems.size()) {
       return resized(items, readItems);
     }

@@ -213,15 +213,16 @@ public final class ScratchCells implements Cells {
       if (replaced || read == null || stored.isShared()) {
         return;
       }
-      if (Value.difference(codec, read, stored.decode(codec)) != null
-          && Value.difference(codec, read, handedOut.decode(codec)) != null) {
+      String change = Value.difference(codec, read, stored.decode(codec));
+      if (change != null && Value.difference(codec, read, handedOut.decode(codec)) != null) {
         throw new IllegalStateException(
-            "The "
-                + read.getClass().getName()
-                + " in cell "
+            "The object in cell "
                 + index
-                + " was changed, but never set. Call set to keep the change. To discard it, change"
-                + " a copy, or throw RefusedException");
+                + " was changed, but never set: "
+                + read.getClass().getName()
+                + change
+                + ". Call set to keep the change. To discard it, change a copy, or throw"
+                + " RefusedException");
       }
     }
 

@@ -307,6 +307,16 @@ class SameBehaviourTest {
   }
 
   @Test
+  void whatWasStoredUnsortedIsSortedOnReading() {
+    Codec<Guild> codec = Codecs.json(Guild.class);
+    Value stored =
+        json("{'ranks':{'b':1,'A':2},'bids':[10,500],'raids':['FRIDAY','MONDAY'],'hosts':{}}");
+    assertThat(Writes.stored(Writes.update(codec, stored, guild -> guild)))
+        .containsExactly(
+            "{'ranks':{'A':2,'b':1},'bids':[500,10],'raids':['MONDAY','FRIDAY'],'hosts':{}}");
+  }
+
+  @Test
   void storedKeysThatAComparatorTakesForOneAreAllRead() {
     assertThat(json("{'ranks':{'Ada':1,'ADA':2}}").decode(Codecs.json(Guild.class)).ranks)
         .hasSize(2);
@@ -439,7 +449,8 @@ class SameBehaviourTest {
 
     long level;
     long rank;
-    long cached;
+    long shown;
+    @JsonIgnore long cached;
     public long listed;
 
     @JsonIgnore
@@ -453,15 +464,23 @@ class SameBehaviourTest {
     }
 
     @JsonIgnore
-    public long getCached() {
-      return cached;
+    public long getShown() {
+      return shown;
     }
   }
 
   @Test
-  void onlyAnIgnoreOnTheFieldOrItsGetterExcusesIt() {
+  void onlyAnIgnoreOnTheFieldItselfExcusesIt() {
     Map<String, Consumer<Profile>> lost =
-        Map.of(".gold", p -> p.gold++, ".level", p -> p.level++, ".rank", p -> p.rank++);
+        Map.of(
+            ".gold",
+            p -> p.gold++,
+            ".level",
+            p -> p.level++,
+            ".rank",
+            p -> p.rank++,
+            ".shown",
+            p -> p.shown++);
     for (Codec<Profile> codec : codecs(Profile.class)) {
       lost.forEach(
           (field, change) -> {

@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 
@@ -45,12 +47,21 @@ final class Models {
 
   /** Returns a loader of the classes {@code Old<seed>} and {@code New<seed>}. */
   static URLClassLoader compile(Path folder, int firstSeed, int seeds) throws IOException {
-    List<String> arguments = new ArrayList<>(List.of("-proc:none", "-d", folder.toString()));
+    Map<String, String> sources = new TreeMap<>();
     for (int seed = firstSeed; seed < firstSeed + seeds; seed++) {
       for (String build : List.of("Old", "New")) {
-        Path file = folder.resolve(build + seed + ".java");
-        arguments.add(Files.writeString(file, source(build, seed)).toString());
+        sources.put(build + seed, source(build, seed));
       }
+    }
+    return compile(folder, sources);
+  }
+
+  /** Returns a loader of some classes, given their sources by name. */
+  static URLClassLoader compile(Path folder, Map<String, String> sources) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("-proc:none", "-d", folder.toString()));
+    for (Map.Entry<String, String> source : sources.entrySet()) {
+      Path file = folder.resolve(source.getKey() + ".java");
+      arguments.add(Files.writeString(file, source.getValue()).toString());
     }
     assertThat(
             ToolProvider.getSystemJavaCompiler()

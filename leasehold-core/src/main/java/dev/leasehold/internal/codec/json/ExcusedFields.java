@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -18,8 +19,8 @@ import java.util.regex.Pattern;
 
 /**
  * Finds the fields that a program has told Jackson to leave out. Jackson's own list of ignored
- * names will not do. It also has a field that is read-only, whose setter is ignored, or whose name
- * an ignored method happens to share, and such a field would be lost in silence.
+ * names will not do. It also has a field that is read-only, whose getter or setter is ignored, or
+ * whose name an ignored method happens to share, and such a field would be lost in silence.
  */
 final class ExcusedFields {
   private ExcusedFields() {}
@@ -45,23 +46,30 @@ final class ExcusedFields {
     return kept;
   }
 
-  /** Whether the field or its own getter is marked. Jackson is asked, since it knows of mix-ins. */
+  /**
+   * Whether the field is marked, or in Kotlin its property's getter. Jackson is asked, since it
+   * knows of mix-ins.
+   */
   private static boolean isIgnored(Field field, AnnotatedClass type) {
     for (AnnotatedField own : type.fields()) {
       if (own.getAnnotated().equals(field) && isMarked(own)) {
         return true;
       }
     }
-    String getter = "(?i)(get|is)?" + Pattern.quote(field.getName());
     for (AnnotatedMethod method : type.memberMethods()) {
       if (isMarked(method)
-          && method.getParameterCount() == 0
-          && method.getRawReturnType() == field.getType()
-          && method.getName().matches(getter)) {
+          && KotlinClasses.isKotlin(field.getDeclaringClass())
+          && isGetter(method.getAnnotated(), field)) {
         return true;
       }
     }
     return false;
+  }
+
+  static boolean isGetter(Method method, Field field) {
+    return method.getParameterCount() == 0
+        && method.getReturnType() == field.getType()
+        && method.getName().matches("(?i)(get|is)?" + Pattern.quote(field.getName()));
   }
 
   private static boolean isMarked(Annotated member) {

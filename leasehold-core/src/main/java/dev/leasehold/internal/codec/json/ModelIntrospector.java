@@ -2,6 +2,7 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -144,14 +145,23 @@ final class ModelIntrospector extends JacksonAnnotationIntrospector {
     return stem.substring(0, capitals).toLowerCase(Locale.ROOT) + stem.substring(capitals);
   }
 
-  /** Whether annotations already have the field stored under its own name. */
+  /** Whether annotations already decide what becomes of the field under its own name. */
   private static boolean isConfigured(Field field) {
     for (Class<?> type = field.getDeclaringClass(); type != null; type = type.getSuperclass()) {
       if (type.isAnnotationPresent(JsonAutoDetect.class)) {
         return true;
       }
     }
-    return field.isAnnotationPresent(JsonProperty.class);
+    return field.isAnnotationPresent(JsonProperty.class)
+        || (!KotlinClasses.isKotlin(field.getDeclaringClass()) && isIgnoredInPart(field));
+  }
+
+  /** Joining the two would spread the mark to what Jackson alone stores under the other's name. */
+  private static boolean isIgnoredInPart(Field field) {
+    return field.isAnnotationPresent(JsonIgnore.class)
+        || Arrays.stream(field.getDeclaringClass().getMethods())
+            .anyMatch(
+                m -> m.isAnnotationPresent(JsonIgnore.class) && ExcusedFields.isGetter(m, field));
   }
 
   private static boolean hasGetter(Class<?> type, String name) {
