@@ -97,6 +97,17 @@ class UnknownFieldsTest {
     assertThatThrownBy(() -> Value.encode(ITEM, next.hand())).hasMessageContaining("newer build");
   }
 
+  record Wand(List<Integer> charges) {}
+
+  record Mage(Wand wand) {}
+
+  @Test
+  void aListShowsThatAsAStringDoes() {
+    Codec<Mage> codec = Codecs.json(Mage.class);
+    Wand earlier = json("{'wand':{'charges':[1],'x':9}}").decode(codec).wand();
+    assertInDoubt(Writes.update(codec, Value.ABSENT, m -> new Mage(new Wand(earlier.charges()))));
+  }
+
   @Test
   void aTwinWithoutTheFieldsDoesNotExplainARebuiltObject() {
     String bag = player("null", SWORD, "{'name':'sword','count':1}");

@@ -15,8 +15,8 @@ final class Attachments {
   /** By the object that has the fields. */
   static final Attachments OBJECTS = new Attachments();
 
-  /** By each string and UUID of that object. */
-  static final Attachments TEXTS = new Attachments();
+  /** By each string, collection or other object that it holds. */
+  static final Attachments HELD = new Attachments();
 
   private final Map<Key, UnknownFields> byObject = new ConcurrentHashMap<>();
   private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
@@ -24,7 +24,7 @@ final class Attachments {
   private Attachments() {}
 
   static boolean areEmpty() {
-    return OBJECTS.isEmpty() && TEXTS.isEmpty();
+    return OBJECTS.isEmpty() && HELD.isEmpty();
   }
 
   private boolean isEmpty() {

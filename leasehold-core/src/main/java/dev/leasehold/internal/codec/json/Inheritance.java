@@ -96,7 +96,7 @@ public final class Inheritance {
         output.unknown = placed.get(output.node.source);
       }
       if (output.unknown == null) {
-        checkText(output);
+        checkHeld(output);
       }
     }
     refuseDoubt();
@@ -159,12 +159,12 @@ public final class Inheritance {
   }
 
   /**
-   * An object that holds the very text of one with unknown fields was built from it, perhaps in an
-   * earlier call. That does not say whether it is the same thing.
+   * An object that holds the very string or list of one with unknown fields was built from it,
+   * perhaps in an earlier call. That does not say whether it is the same thing.
    */
-  private void checkText(Spot output) {
-    for (Object text : output.members.texts(output.node.source)) {
-      UnknownFields model = Attachments.TEXTS.of(text);
+  private void checkHeld(Spot output) {
+    for (Object held : output.members.held(output.node.source)) {
+      UnknownFields model = Attachments.HELD.of(held);
       if (model == null || !model.type().equals(output.type().getName())) {
         continue;
       }

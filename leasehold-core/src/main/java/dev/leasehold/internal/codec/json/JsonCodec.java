@@ -90,8 +90,8 @@ public final class JsonCodec<V> implements Codec<V> {
 
   private boolean isAttached(Object source) {
     return Attachments.OBJECTS.of(source) != null
-        || members(source.getClass()).texts(source).stream()
-            .anyMatch(text -> Attachments.TEXTS.of(text) != null);
+        || members(source.getClass()).held(source).stream()
+            .anyMatch(held -> Attachments.HELD.of(held) != null);
   }
 
   @Override
@@ -178,15 +178,15 @@ public final class JsonCodec<V> implements Codec<V> {
     shared.add(twin.value());
     for (Object source : twin.sourcesByEnd().values()) {
       shared.add(source);
-      shared.addAll(members(source.getClass()).texts(source));
+      shared.addAll(members(source.getClass()).held(source));
     }
     unknown.forEach(
         (holder, fields) -> {
           if (holder.source != null && !shared.contains(holder.source)) {
             Attachments.OBJECTS.put(holder.source, fields);
-            members(holder.type()).texts(holder.source).stream()
-                .filter(text -> !shared.contains(text))
-                .forEach(text -> Attachments.TEXTS.put(text, fields));
+            members(holder.type()).held(holder.source).stream()
+                .filter(held -> !shared.contains(held))
+                .forEach(held -> Attachments.HELD.put(held, fields));
           }
         });
   }

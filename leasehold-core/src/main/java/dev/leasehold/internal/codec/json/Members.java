@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -107,16 +106,16 @@ final class Members {
         : Node.digestOf(object.children.stream().filter(f -> names.contains(f.name)).toList()) | 1;
   }
 
-  /** Returns the strings and UUIDs in an object's own fields. */
-  List<Object> texts(@Nullable Object holder) {
-    List<Object> texts = new ArrayList<>();
+  /** Returns the strings, collections and other objects in an object's own fields. */
+  List<Object> held(@Nullable Object holder) {
+    List<Object> held = new ArrayList<>();
     for (Field field : kept) {
       Object value =
           holder == null || field.getType().isPrimitive() ? null : Structure.read(field, holder);
-      if (value instanceof UUID || value instanceof String) {
-        texts.add(value);
+      if (value != null) {
+        held.add(value);
       }
     }
-    return texts;
+    return held;
   }
 }
