@@ -37,24 +37,33 @@ Jackson's serializers tell their generator which object they write. So a wrapped
 object, with no module and for any mapper. The unknown fields are what is stored and missing from the value's own encoding.
 
 Identity is lost when a record is rebuilt. `new Item(7, wear + 1)` may be the same sword or another, and no rule on the
-JSON can tell. `Inheritance` accepts only evidence: the key, a declared `@Identity`, or the very `String` instance of the old
-object, which shows that the code built one from the other. Everything else fails, and an old owner then leaves the call to
-its caller. The string rule is the one judgement in it: code that makes a different item from the old one's strings, changing
-only numbers that are not named like an id, inherits the fields.
+JSON can tell. Release 0.4.0 tried. It passed the fields to an object that held the old one's very `String`, unless a text or a
+field named like `id` differed; to an equal object in the same place of a `put`; and to an object of collections alone in the same place.
+The first gave a broken sword's enchantment to the fresh sword that replaced it, and the other two are the same guess. All three are gone.
+`Inheritance` accepts the very object, the key and a declared `@Identity`. Everything else fails, and an old owner then leaves the
+call to its caller.
 
-An equal object in the same place inherits in a `put`, but not in a function that read the key. The function could have kept the
-object, so a new one may be "sell this sword and buy a plain one".
+One case has no input to compare with: an object that an earlier call read is rebuilt into another key.
+
+| Option | Verdict |
+|---|---|
+| Doubt every new object of a class that the process has seen with unknown fields | Sound, but an old build could then grant no item for the length of the deploy. |
+| Doubt it while such an object is alive | The outcome would depend on the garbage collector. |
+| **Doubt it if it holds the very string or list of such an object** | Sharing is used only to refuse, so it cannot misplace a field. It misses a copy of numbers alone. |
 
 `GeneratedModelsTest` applies one random edit to both builds' objects and compares the outcomes. Its models have no
-`@Identity`, many classes have no text, and each class gains up to two fields, so its failures are near the worst case. Over 150 models:
+`@Identity`, many classes have no text, and each class gains up to two fields, so its failures are near the worst case. Over 150 models,
+with no wrong outcome in either release:
 
-| The old build's edit | Stored as the new build would | Failed | Wrong |
-|---|---|---|---|
-| a field of the whole value | 444 | 0 | 0 |
-| swap, add or remove objects | 1,709 | 209 | 0 |
-| change a nested object | 457 | 489 | 0 |
-| replace a nested object | 163 | 482 | 0 |
-| several of these | 885 | 1,162 | 0 |
+| The old build's edit | 0.4.0: stored | failed | **Without the guesses: stored** | **failed** |
+|---|---|---|---|---|
+| a field of the whole value | 444 | 0 | 444 | 0 |
+| swap, add or remove objects | 1,709 | 209 | 1,695 | 223 |
+| change a nested object | 457 | 489 | 371 | 575 |
+| replace a nested object | 163 | 482 | 162 | 483 |
+| several of these | 885 | 1,162 | 818 | 1,229 |
+
+So the guesses bought 168 writes of 6,000. The test had not caught them, because its replacements never reuse the old object's strings.
 
 It found one wrong guess: that a key always names its value. Two values that swapped keys and were then rebuilt left their
 fields behind. A value that shares more parts with another key's than with its own now fails. Values of numbers alone that are
@@ -67,6 +76,53 @@ need `@Retired`. Overloading `@JsonIgnoreProperties` for that was rejected: clas
 Objects with unknown fields are dear. With one in each of 16 items, a write took 67 to 150 µs (0.3.0: 56) and a read away
 from the owner 41 to 72 µs (0.3.0: 5). The profile is flat but for the trees and the weak map, about a fifth and a third. It
 lasts for a deploy, so it was left.
+
+## Reproducing what is stored
+
+0.4.0 compared the stored tree with its own encoding only to find unknown fields, and skipped even that if Jackson reported none. So a known
+field that decoding had changed was stored changed: a new constant as its fallback, a list without its duplicates. The comparison now
+covers every field (`Reproduction`).
+
+| On a difference | Verdict |
+|---|---|
+| Put the stored form back if the write left the field alone | The function has already computed with the wrong value. |
+| Fail only writes | A ban reads as ending in the year 59055, and a `put` into another key stores the damage anyway. |
+| **Fail the decoding** | One place, which covers reads, writes, arguments and results. |
+
+The price is that a deliberate conversion must be declared. `@Retired` on a field that the class still has does that, in place of a new annotation.
+
+Equal bytes would have been too strict. What had to be allowed: the order of sets and of lists that a getter makes from one; `5` as `5.0`;
+aliases of constants and subtypes; `null` as an empty collection; and floats, which JDK 17 and 19 print with different digits. A field whose
+form differs between two decodings, as an encrypted one does, cannot be compared and is passed over. One wrong guess was that equal
+numbers always suffice: a mapper that writes times as numbers gives milliseconds back as seconds, so a time must keep its very text.
+
+A plain record is not encoded again. Its forms note anything inexact as they parse, and compare what the constructor kept with what it was given.
+Other types pay for one encoding at the first reading of each value. Microseconds for 16 items, the best of 40 loops of 50 ms on a machine
+whose load was above its number of cores; three runs for plain records and one for the rest:
+
+| | 0.4.0 | Now |
+|---|---|---|
+| plain: a read away from the owner | 3.1 to 3.3 | 2.4 to 3.5 |
+| plain: a write at the owner | 1.1 to 1.6 | 1.1 |
+| mapper: read, write | 2.1, 4.7 | 3.3, 5.1 |
+| an unknown field in every item: read, write | 21, 55 | 35, 49 |
+
+In two earlier runs the plain read was 13% slower than 0.4.0's, so the difference is within that machine's noise. A read with unknown fields
+now decodes twice, to learn which objects are shared singletons. 0.4.0 judged a class by its first object, which is wrong for a class that shares only some.
+
+Protocol Buffers get the same rule on the wire: every value of a known field must be in the message's own encoding.
+
+## Computed getters
+
+0.4.0 stored them, so a removed one looked like a newer build's field for good. Marking them in the JSON would have given running 0.4.0
+processes an unknown field in every such object. They are no longer stored. Whether a getter is computed is asked of the deserializer that
+Jackson has built: asking `couldDeserialize()` was the guess that made a private field with only a getter read as 0. A result that an earlier
+release stored is dropped if the getter still gives it. Anything else under that name may be a newer build's field, and is carried.
+
+## Names that another process cannot parse
+
+jackson-core 2.21.0 and 2.21.1 cannot parse an escaped emoji in a name. Parsing each value before its commit would not help, since the
+reader may be the one with that version, and it would cost plain records their check by a copy. Those two versions are refused.
 
 ## Plain records without the mapper
 
