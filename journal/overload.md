@@ -54,3 +54,35 @@ The model in `AdmissionTest` keeps over 90%, so the window is not the cause. A h
 | A window that never goes below 1,024 | Worse on a [cold fleet](cold-fleet.md): 462,000 errors against 279,000 |
 
 The next design to try bounds the line by the heap that is free.
+
+## A slow store, and refusing in time
+
+Two faults of 0.4.0 had one cause, the line. A store that answered 600 ms later gave no successful write at all: the window took the delay for a queue and closed, the line
+then started each call with 500 ms left, all timed out, and a timeout taught the estimate nothing. And under lasting overload an answered call had waited 2.5 s.
+
+**Telling a delay from a queue.** Latency alone cannot, and 0.4.0 found out by closing the window and waiting to see. But a queue with a finite service rate makes each answer a little later than
+the one before, so seen from its end it cannot leap. A delay does leap, and then stays level.
+
+| Rule | Outcome |
+|---|---|
+| Close the window, and raise "usual" if that does not help (0.4.0) | Holds calls for several times the delay. With most of the timeout gone to the store, any holding fails them |
+| Raise "usual" whenever latency is level | Not built. An overload of a few percent is level within the noise, and would ratchet up to the timeout |
+| **Raise it after a leap that then stays level, if no limit is holding calls** | Chosen. In the model, delays from 40 to 2,800 ms hold and fail no call. On a real shard behind a relay, 500 writes a second all succeeded at 600 ms and at 2,500 ms |
+
+The condition on limits came from arithmetic, not from a run: 32,768 calls in flight at 100,000 a second are a level 330 ms that arrives within two rounds.
+A store that slows *by degrees* shows exactly what a queue shows, so the old probing stays for it. Our first version of that waited for few calls to be under way, which never happened, since calls older than two
+rounds take no room in the window. The least window is now 64, which is over half a second of one Tidewater member's writes.
+
+**Refusing.**
+
+| Option | Why not, or why |
+|---|---|
+| Serve the newest first | The old calls stay on the heap for their whole timeout, and P9 needs a thread's writes in order |
+| End calls that have been in line for 50 ms, as CoDel does | Each refused call passes through the engine, which is what starved it in the first design. It also fails the tail of a harmless burst |
+| **Refuse at the gate, once the line has stood for a second and while it is over half a window long** | Chosen. In the model, at 1.1, 2 and 10 times capacity, over 90% of the capacity is used and no answer takes 250 ms |
+
+A standing queue is now 60 ms, not 150, since a forwarded call passes several queues and the quickest call passes one.
+
+A refusal is a future that has failed already. That ended the queue of refusals, which had no bound: 20,000 a second with callbacks of 0.2 ms now leave at most 33,000 futures open. The danger is a callback that retries,
+and so recurses. We first meant to notice that from the future's own `newIncompleteFuture`, but `completedFuture(x).thenCompose(call)` hides the future. So one refusal in 16 counts the stack's frames, and a
+deep one is delivered after a pause. So is any refusal inside a failure's callback, or retries would spin on the threads that answers need.

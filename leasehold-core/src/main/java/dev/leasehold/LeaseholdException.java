@@ -14,7 +14,23 @@ public abstract sealed class LeaseholdException extends RuntimeException
         CodecException {
   private static final long serialVersionUID = 1;
 
+  /** False during {@code Throwable}'s constructor, which asks every exception for its trace. */
+  private final boolean constructed;
+
   LeaseholdException(String message, @Nullable Throwable cause, boolean stackTrace) {
-    super(message, cause, true, stackTrace);
+    super(message, cause);
+    constructed = true;
+    if (stackTrace) {
+      super.fillInStackTrace();
+    }
+  }
+
+  /**
+   * Takes the calling thread's frames. A blocking call's exception has its caller's. Most
+   * exceptions of asynchronous calls have none, since they would show only the library.
+   */
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return constructed ? super.fillInStackTrace() : this;
   }
 }

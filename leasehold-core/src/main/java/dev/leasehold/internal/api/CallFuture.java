@@ -7,6 +7,7 @@ import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.value.Value;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,22 @@ import org.jspecify.annotations.Nullable;
  * that it was given, where it also returns the call's share of the limits.
  */
 final class CallFuture<A, T> implements Completion<A>, Runnable {
-  final CompletableFuture<T> future = new CompletableFuture<>();
+  /** Completes a blocking call, whose thread only waits. */
+  static final Executor AT_ONCE = Runnable::run;
+
+  @SuppressWarnings("rawtypes") // A class literal has no type arguments.
+  private static final AtomicReferenceFieldUpdater<CallFuture, Step> STEP =
+      AtomicReferenceFieldUpdater.newUpdater(CallFuture.class, Step.class, "step");
+
+  private enum Step {
+    WAITING,
+    /** The engine never saw it, so it holds no share of the limits. */
+    REFUSED,
+    ANSWERED,
+    DELIVERED
+  }
+
+  final CompletableFuture<T> future;
   final long number;
   final int bytes;
   final long deadlineNanos;
@@ -29,7 +45,8 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
   private @Nullable A answer;
   private @Nullable RuntimeException failure;
   private int answerBytes;
-  private volatile boolean answered;
+  private volatile Step step = Step.WAITING;
+  private volatile @Nullable CompletableFuture<Boolean> awaited;
 
   CallFuture(
       CallsInFlight calls,
@@ -41,13 +58,21 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
     this.deadlineNanos = deadlineNanos;
     this.decode = decode;
     this.executor = executor;
+    future = executor == AT_ONCE ? new CompletableFuture<>() : new AnswerFuture<>(this);
     number = calls.nextNumber();
     bytes = call.bytes();
     stamp = call.stamp();
   }
 
   boolean isAnswered() {
-    return answered;
+    return step != Step.WAITING;
+  }
+
+  /** Returns a future that completes once {@link #run} has something to deliver. */
+  synchronized CompletableFuture<?> whenAnswered() {
+    CompletableFuture<Boolean> signal = awaited != null ? awaited : new CompletableFuture<>();
+    awaited = signal;
+    return isAnswered() ? CompletableFuture.completedFuture(true) : signal;
   }
 
   @Override
@@ -69,13 +94,17 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
   }
 
   /** Ends a call that the engine will never see. A retry leaves an unknown outcome unknown. */
-  void refuse(String reason, Executor refusals) {
-    RuntimeException refusal =
+  void refuse(String reason) {
+    failure =
         stamp != null && stamp.retriesUnknown()
             ? new OutcomeUnknownException(reason, stamp.id())
             : new NotAppliedException(reason);
-    calls.failed(refusal);
-    run(() -> future.completeExceptionally(refusal), refusals);
+    step = Step.REFUSED;
+    if (executor == AT_ONCE) {
+      run();
+    } else {
+      Refusals.deliver(this, executor);
+    }
   }
 
   private boolean end(@Nullable A result, @Nullable RuntimeException cause) {
@@ -86,7 +115,11 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
     answer = result;
     failure = cause;
     answerBytes = resultBytes;
-    answered = true;
+    step = Step.ANSWERED;
+    CompletableFuture<Boolean> signal = awaited;
+    if (signal != null) {
+      signal.complete(true);
+    }
     run(this, executor);
     return true;
   }
@@ -102,21 +135,26 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
     }
   }
 
-  /** Gives the caller its answer. */
+  /** Gives the caller its answer, if there is one and no other thread has. */
   @Override
   @SuppressWarnings("NullAway") // With no failure there is an answer.
   public void run() {
-    calls.leave(this, answerBytes);
+    if (STEP.compareAndSet(this, Step.ANSWERED, Step.DELIVERED)) {
+      calls.leave(this, answerBytes);
+    } else if (!STEP.compareAndSet(this, Step.REFUSED, Step.DELIVERED)) {
+      return;
+    }
     try {
       if (failure == null) {
         future.complete(decode.apply(answer));
       } else {
         calls.failed(failure);
-        future.completeExceptionally(failure);
+        Refusals.fail(future, failure);
       }
     } catch (Throwable e) {
       future.completeExceptionally(e);
     }
+    answer = null;
   }
 
   /** Cheaper than the identity's. */

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class Gate {
   private static final long FUTURE_ID_MILLIS = TimeUnit.HOURS.toMillis(1);
 
-  /** Completes a blocking call, whose thread only waits. */
-  private static final Executor AT_ONCE = Runnable::run;
-
   /** What a gate needs of its member. */
   public interface Entrance {
     /** Returns the id that the library's request ids are made from. */
@@ -40,6 +37,9 @@ public final class Gate {
 
     /** Returns the calling half of the engine, on the engine's thread. */
     Router router();
+
+    /** Whether new writes, or new reads, are being turned away. Any thread may ask. */
+    boolean sheds(boolean writes);
 
     /** Returns the engine's side of the watches, on its thread. */
     Watches watches();
@@ -130,7 +130,7 @@ public final class Gate {
    * Starts a call whose future completes on the thread that ends it, so no user code may follow.
    */
   <A> CallFuture<A, A> start(PreparedCall<A, ?> call) {
-    return submit(call, Function.identity(), AT_ONCE);
+    return submit(call, Function.identity(), CallFuture.AT_ONCE);
   }
 
   /** Every blocking call asks, also one that the heap can answer, so that none works by luck. */
@@ -152,13 +152,17 @@ public final class Gate {
     } catch (TimeoutException e) {
       call.abandon("The call timed out");
     } catch (ExecutionException e) {
-      throw (RuntimeException) Objects.requireNonNull(e.getCause());
+      throw withCallersFrames(e);
     }
     try {
       return call.future.join();
     } catch (CompletionException e) {
-      throw (RuntimeException) Objects.requireNonNull(e.getCause());
+      throw withCallersFrames(e);
     }
+  }
+
+  private static RuntimeException withCallersFrames(Exception wrapper) {
+    return (RuntimeException) Objects.requireNonNull(wrapper.getCause()).fillInStackTrace();
   }
 
   private <A, T> CallFuture<A, T> submit(
@@ -173,10 +177,9 @@ public final class Gate {
             router.admit(call.pending().apply(router, future), startNanos, future.deadlineNanos);
           }
         };
-    String refusal = calls.enter(future);
+    String refusal = entrance.sheds(call.stamp() != null) ? Router.OVERLOADED : calls.enter(future);
     if (refusal != null) {
-      future.refuse(
-          refusal, executor == AT_ONCE ? executor : CallbackPool.forRefusal(settings.callbacks()));
+      future.refuse(refusal);
     } else {
       env.runOrExecute(admit);
     }

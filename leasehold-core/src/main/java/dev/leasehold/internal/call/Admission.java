@@ -11,24 +11,26 @@ import java.util.function.Consumer;
 
 /**
  * A member's one answer to overload: it limits the calls and the bytes that are under way, and the
- * other calls wait in a line, where they cost nothing. A call that has started costs pings and
- * resends for as long as it is late, and a caller that is refused only tries again.
+ * other calls wait in a line. If the line stands for a second, new calls are refused for as long as
+ * it is long, so that those which are answered have not waited for most of their timeout.
  *
  * <p>The window on calls closes while even the quickest of them is slow. A dead owner or shard
- * slows only some; a queue that stands, wherever it is, slows them all.
+ * slows only some; a queue that stands, wherever it is, slows them all. A queue also builds up call
+ * by call. So a delay that comes at once and then stays the same is the way's own, and holds
+ * nothing up.
  */
 final class Admission {
-  private static final int LEAST_WINDOW = 32;
+  private static final int LEAST_WINDOW = 64;
   private static final int NO_WINDOW = 1 << 20;
 
   /** Calls that only time out may all be for a dead shard, and must leave room for others. */
   private static final int LEAST_UNANSWERED_WINDOW = 1024;
 
-  /** Assumed until a call is quicker, so that a store that is only far away holds nothing up. */
-  private static final long FIRST_USUAL_NANOS = 2 * Tuning.ADMISSION_ROUND_NANOS;
-
   /** A pause makes calls slow too, but they then all end together. */
   private static final int STANDING_ROUNDS = 2;
+
+  /** A shorter overload is waited out. */
+  private static final int SHEDDING_ROUNDS = 4;
 
   private final Context context;
   private final Consumer<PendingCall> start;
@@ -42,14 +44,29 @@ final class Admission {
   private int young;
 
   private int old;
+  private int underWay;
   private long roundNanos;
   private long lastRoundNanos;
   private int ends;
   private long quickestNanos = Long.MAX_VALUE;
   private int slowRounds;
 
+  /**
+   * The quickest call of the last round that had any, and whether it was a leap from the one
+   * before.
+   */
+  private long lastQuickestNanos;
+
+  private boolean leapt;
+
+  /** Whether the window has held a call in this round, and for how many rounds before. */
+  private boolean held;
+
+  private int heldRounds;
+  private volatile boolean sheds;
+
   /** How long the quickest calls take when this member's own calls form no queue. */
-  private long usualNanos = FIRST_USUAL_NANOS;
+  private long usualNanos;
 
   Admission(Context context, Consumer<PendingCall> start, BooleanSupplier callersKeepUp) {
     this.context = context;
@@ -61,6 +78,11 @@ final class Admission {
   /** Returns when a call that is still held is refused: later, its work would likely be wasted. */
   static long lastStartNanos(PendingCall call) {
     return call.deadlineNanos - (call.deadlineNanos - call.startNanos) / 6;
+  }
+
+  /** Any thread may ask. */
+  boolean sheds() {
+    return sheds;
   }
 
   /** Starts a call and returns true, or holds it. */
@@ -97,10 +119,15 @@ final class Admission {
         start(call, nowNanos);
       }
     }
+    boolean tooLong = heldRounds >= SHEDDING_ROUNDS && line.size() > window / 2;
+    if (sheds != tooLong) {
+      sheds = tooLong;
+    }
     return any;
   }
 
   private boolean hasRoom() {
+    held |= young + old >= window;
     return young + old < window && bytes.hasRoom() && callersKeepUp.getAsBoolean();
   }
 
@@ -109,6 +136,7 @@ final class Admission {
     call.admittedBytes = call.bytes();
     bytes.take(call.admittedBytes);
     young++;
+    underWay++;
     start.accept(call);
   }
 
@@ -118,6 +146,7 @@ final class Admission {
       return;
     }
     bytes.giveBack(call.admittedBytes);
+    underWay--;
     if (call.admittedNanos >= roundNanos) {
       young--;
     } else if (call.admittedNanos >= lastRoundNanos) {
@@ -141,6 +170,9 @@ final class Admission {
     if (elapsedNanos < Tuning.ADMISSION_ROUND_NANOS) {
       return;
     }
+    heldRounds =
+        held && elapsedNanos < SHEDDING_ROUNDS * Tuning.ADMISSION_ROUND_NANOS ? heldRounds + 1 : 0;
+    held = false;
     if (ends > 0) {
       adjust(elapsedNanos);
     }
@@ -154,14 +186,11 @@ final class Admission {
 
   private void adjust(long elapsedNanos) {
     boolean answered = quickestNanos != Long.MAX_VALUE;
+    if (answered) {
+      learnUsual();
+    }
     long allowedNanos = usualNanos + Tuning.STANDING_QUEUE_NANOS;
     slowRounds = quickestNanos > allowedNanos ? slowRounds + 1 : 0;
-    if (quickestNanos < usualNanos) {
-      usualNanos = quickestNanos;
-    } else if (answered && window == LEAST_WINDOW) {
-      // So few calls are no queue, so the way itself is slow.
-      usualNanos += (quickestNanos - usualNanos) / 4;
-    }
     if (slowRounds >= STANDING_ROUNDS) {
       // As many as end in the time allowed, at the present pace.
       long fitting =
@@ -170,5 +199,19 @@ final class Admission {
               : LEAST_UNANSWERED_WINDOW;
       window = (int) Math.min(window, fitting);
     }
+  }
+
+  private void learnUsual() {
+    long riseNanos = quickestNanos - lastQuickestNanos;
+    boolean level = riseNanos <= Math.max(Tuning.STANDING_QUEUE_NANOS / 4, quickestNanos / 16);
+    // A queue stops growing too when a limit stops it.
+    boolean unlimited = heldRounds == 0 && underWay < context.settings.maxInFlight() / 4;
+    // Calls as few as the least window are no queue either.
+    boolean few = Math.min(window, underWay) <= LEAST_WINDOW;
+    if (quickestNanos < usualNanos || (level && (few || (leapt && unlimited)))) {
+      usualNanos = quickestNanos;
+    }
+    leapt = !level;
+    lastQuickestNanos = quickestNanos;
   }
 }

@@ -39,6 +39,8 @@ public final class Router {
   /** A timer may run a tick late, and a call must end by its deadline. */
   private static final long EARLY_NANOS = 2 * TimerWheel.TICK_NANOS;
 
+  public static final String OVERLOADED = "This process or the cluster is overloaded";
+
   private static final int HINTED_REDIRECTS = 2;
   private static final int PROMPT_REDIRECTS = 8;
 
@@ -71,6 +73,11 @@ public final class Router {
     reads = new Admission(context, this::start, callersKeepUp);
     writes = new Admission(context, this::start, callersKeepUp);
     large = new Admission(context, this::start, callersKeepUp);
+  }
+
+  /** Whether new writes, or new reads, should be turned away. Any thread may ask. */
+  public boolean sheds(boolean write) {
+    return (write ? writes : reads).sheds();
   }
 
   /** Takes a call of this process's, and starts it when there is room. */
@@ -347,7 +354,7 @@ public final class Router {
     giveUp(
         call,
         call.admission != null && call.admittedNanos == 0
-            ? "This process or the cluster is overloaded"
+            ? OVERLOADED
             : "The call on " + call.key + " timed out");
   }
 

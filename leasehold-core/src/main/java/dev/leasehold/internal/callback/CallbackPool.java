@@ -5,11 +5,13 @@ import dev.leasehold.internal.net.Node;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,40 +20,33 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A bound alone would deadlock once every thread waited for a future whose completion is queued
  * behind them. So a callback that is still running when one of its own calls ends gets one helper
- * thread for that. It keeps its place until the helper is done, which bounds the helpers too.
+ * thread for that. It keeps its place until the helper is done, which bounds the helpers too. A
+ * wait for another call takes its answer itself, unless it is for a future that combines several.
+ * For that case, threads are added once nothing has moved for longer than a call may take.
  */
 public final class CallbackPool implements Executor {
   static final int MOST_THREADS = 64;
 
   private static final int RUNNING_THREADS = 2;
+  private static final int MOST_RELIEVERS = 1024;
   private static final long IDLE_SECONDS = 2;
   private static final ThreadLocal<@Nullable Running> RUNNING = new ThreadLocal<>();
 
-  private final Executor workers;
+  private final Workers workers;
   private final Executor helpers;
-  private final @Nullable CallbackPool refusals;
+  private final AtomicInteger relievers = new AtomicInteger();
+
+  /** Whether a worker has begun a completion since the last look, and when a look last saw so. */
+  private volatile boolean moved;
+
+  private long movedNanos;
   private volatile @Nullable DirectCallbacks direct;
 
   /** Callbacks get the context class loader of the thread that calls this. */
   public CallbackPool() {
-    this(RUNNING_THREADS, new CallbackPool(1, null));
-  }
 
-  private CallbackPool(int runningThreads, @Nullable CallbackPool refusals) {
-    this.refusals = refusals;
     ClassLoader loader = Thread.currentThread().getContextClassLoader();
-    workers =
-        new ForkJoinPool(
-            runningThreads,
-            pool -> prepare(new ForkJoinWorkerThread(pool) {}, loader),
-            null,
-            true,
-            0,
-            MOST_THREADS,
-            1,
-            full -> true,
-            IDLE_SECONDS,
-            TimeUnit.SECONDS);
+    workers = new Workers(loader);
     helpers =
         new ThreadPoolExecutor(
             0,
@@ -79,14 +74,27 @@ public final class CallbackPool implements Executor {
   }
 
   /**
-   * As {@link #forCall}, for a call that is refused at once. Callers that retry can make far more
-   * of those than of answers, which must not queue behind them.
+   * Doubles the threads if completions wait, and none has begun for so long. One thread calls it
+   * now and then.
    */
-  public static Executor forRefusal(Executor callbacks) {
-    return forCall(
-        callbacks instanceof CallbackPool pool && pool.refusals != null
-            ? pool.refusals
-            : callbacks);
+  public void relieveIfStuck(long nowNanos, long patienceNanos) {
+    if (moved || !workers.hasQueuedSubmissions()) {
+      moved = false;
+      movedNanos = nowNanos;
+    } else if (nowNanos - movedNanos > patienceNanos) {
+      int more = Math.min(MOST_THREADS + relievers.get(), MOST_RELIEVERS - relievers.get());
+      relievers.addAndGet(more);
+      for (int i = 0; i < more; i++) {
+        helpers.execute(this::relieve);
+      }
+    }
+  }
+
+  private void relieve() {
+    for (ForkJoinTask<?> task = workers.take(); task != null; task = workers.take()) {
+      task.quietlyInvoke();
+    }
+    relievers.decrementAndGet();
   }
 
   @Override
@@ -131,6 +139,9 @@ public final class CallbackPool implements Executor {
   }
 
   private void run(Runnable completion) {
+    if (!moved && ForkJoinTask.inForkJoinPool()) {
+      moved = true;
+    }
     Running running = new Running();
     RUNNING.set(running);
     long beganNanos = Clock.SYSTEM.nanos();
@@ -150,6 +161,26 @@ public final class CallbackPool implements Executor {
       if (helped != null) {
         helped.join();
       }
+    }
+  }
+
+  private static final class Workers extends ForkJoinPool {
+    Workers(@Nullable ClassLoader loader) {
+      super(
+          RUNNING_THREADS,
+          pool -> prepare(new ForkJoinWorkerThread(pool) {}, loader),
+          null,
+          true,
+          0,
+          MOST_THREADS,
+          1,
+          full -> true,
+          IDLE_SECONDS,
+          TimeUnit.SECONDS);
+    }
+
+    @Nullable ForkJoinTask<?> take() {
+      return pollSubmission();
     }
   }
 

@@ -46,7 +46,7 @@ public final class Tuning {
   public static final long RETRY_AGE_MILLIS = 1000;
 
   /** Calls stand in a queue if even the quickest took this much longer than it usually does. */
-  public static final long STANDING_QUEUE_NANOS = 150 * MS;
+  public static final long STANDING_QUEUE_NANOS = 60 * MS;
 
   /** How often admission looks for a standing queue. */
   public static final long ADMISSION_ROUND_NANOS = 250 * MS;
@@ -160,7 +160,7 @@ public final class Tuning {
     ascending(NEXT_KEY_NANOS, ALL_KEYS_NANOS, LONGEST_LOAN_NANOS, STUCK_STORE_NANOS);
     ascending(SLOW_SERVER_NANOS, STUCK_STORE_NANOS, UNHEALTHY_NANOS, ABANDON_NANOS);
     ascending(2 * LeaseKeeper.RENEWAL_NANOS, STALE_LEASE_NANOS, Timing.LEASE_NANOS, HUNG_NANOS);
-    ascending(FIRST_PAUSE_NANOS, LONGEST_PAUSE_NANOS, STANDING_QUEUE_NANOS, ADMISSION_ROUND_NANOS);
+    ascending(FIRST_PAUSE_NANOS, STANDING_QUEUE_NANOS, LONGEST_PAUSE_NANOS, ADMISSION_ROUND_NANOS);
   }
 
   private Tuning() {}

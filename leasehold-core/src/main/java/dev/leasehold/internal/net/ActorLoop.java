@@ -73,7 +73,7 @@ final class ActorLoop implements Executor {
   private boolean actorRan;
   private long actorNanos;
   private boolean inline;
-  private long inlineNanos = -WATCHFUL_NANOS;
+  private volatile long inlineNanos = -WATCHFUL_NANOS;
 
   /** When the thread must wake at the latest. It is written under the lock. */
   private volatile long wakeNanos;
@@ -131,16 +131,20 @@ final class ActorLoop implements Executor {
 
   /** Takes a turn for the task on this thread if the actor is idle, or else queues it. */
   void runOrExecute(Runnable task) {
-    if (inTurn() || !tasks.isEmpty() || !lock.tryLock()) {
+    if (inTurn()
+        || !tasks.isEmpty()
+        || lock.isLocked()
+        || Clock.SYSTEM.nanos() - inlineNanos < BURST_NANOS
+        || !Headroom.isAmple()
+        || !lock.tryLock()) {
       execute(task);
       return;
     }
     boolean idle;
     boolean mustWake;
     try {
-      long now = Clock.SYSTEM.nanos();
-      idle = actor != null && !stopped && now - inlineNanos >= BURST_NANOS;
-      mustWake = idle && inlineTurn(task, now);
+      idle = actor != null && !stopped;
+      mustWake = idle && inlineTurn(task, Clock.SYSTEM.nanos());
     } finally {
       lock.unlock();
     }
@@ -180,7 +184,13 @@ final class ActorLoop implements Executor {
     if (resting.get() != null) {
       LockSupport.unpark(resting.getAndSet(null));
     } else if (mayBeAsleep.get() && mayBeAsleep.compareAndSet(true, false)) {
-      poller.interrupt();
+      try {
+        poller.interrupt();
+      } catch (StackOverflowError e) {
+        // The next caller must wake it instead.
+        mayBeAsleep.set(true);
+        throw e;
+      }
     }
   }
 

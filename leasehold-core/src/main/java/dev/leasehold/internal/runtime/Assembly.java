@@ -11,6 +11,7 @@ import dev.leasehold.internal.api.Client;
 import dev.leasehold.internal.api.Gate;
 import dev.leasehold.internal.api.OpenWatches;
 import dev.leasehold.internal.call.Router;
+import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
@@ -169,6 +170,11 @@ public final class Assembly {
     }
 
     @Override
+    public boolean sheds(boolean writes) {
+      return supervisor.sheds(writes);
+    }
+
+    @Override
     public Watches watches() {
       return supervisor.engine().watches;
     }
@@ -235,6 +241,9 @@ public final class Assembly {
           abandoning.set(false);
           throw e;
         }
+      }
+      if (settings.callbacks() instanceof CallbackPool pool) {
+        pool.relieveIfStuck(clock.nanos(), settings.timeoutNanos());
       }
       String hang = supervisor.hang();
       if (hang != null && !reportedHang) {

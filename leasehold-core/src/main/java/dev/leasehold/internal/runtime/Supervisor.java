@@ -89,6 +89,11 @@ final class Supervisor implements Actor {
     return engine;
   }
 
+  /** Any thread may ask. */
+  boolean sheds(boolean writes) {
+    return engine.router.sheds(writes);
+  }
+
   Store bundledStore(Layout layout) {
     return engine.bundledStore(layout);
   }

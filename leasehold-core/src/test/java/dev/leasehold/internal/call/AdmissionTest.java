@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Puts admission in front of a server that ends so many calls each millisecond, in their order. */
 class AdmissionTest {
@@ -31,6 +33,8 @@ class AdmissionTest {
   private final Admission admission = new Admission(context, this::send, () -> true);
   private long delayNanos;
   private long answeredInTime;
+  private long refused;
+  private long longestAnswerNanos;
   private long longestWaitNanos;
   private long longestAtServerNanos;
 
@@ -72,17 +76,23 @@ class AdmissionTest {
   /** Returns the calls a millisecond that were answered in time. */
   private double run(int millis, int offered, int offeredInVain, int capacity) {
     answeredInTime = 0;
+    longestAnswerNanos = 0;
     longestWaitNanos = 0;
     longestAtServerNanos = 0;
     for (int left = millis; left > 0; left--) {
       env.nanos += MILLISECOND;
       for (int i = 0; i < offered + offeredInVain; i++) {
-        admission.offer(new Sent(0, i < offered));
+        if (admission.sheds()) {
+          refused++;
+        } else {
+          admission.offer(new Sent(0, i < offered));
+        }
       }
       for (int i = 0; i < capacity && isReady(server.peek()); i++) {
         Sent call = server.remove();
         answeredInTime += env.nanos < call.deadlineNanos ? 1 : 0;
         longestAtServerNanos = Math.max(longestAtServerNanos, env.nanos - call.admittedNanos);
+        longestAnswerNanos = Math.max(longestAnswerNanos, env.nanos - call.startNanos);
         admission.ended(call);
       }
       while (!lost.isEmpty() && Router.startByNanos(lost.get(0)) <= env.nanos) {
@@ -102,6 +112,44 @@ class AdmissionTest {
     run(15_000, 100, 0, 10);
 
     assertThat(run(20_000, 100, 0, 10)).isGreaterThan(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {11, 20, 100})
+  void underLastingOverloadTheCallsThatAreAnsweredAreAnsweredSoon(int offered) {
+    run(15_000, offered, 0, 10);
+    assertThat(run(20_000, offered, 0, 10)).isGreaterThan(9);
+    assertThat(longestAnswerNanos).isLessThan(250 * MILLISECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 100, 260, 600, 1400, 2800})
+  void aStoreThatTurnsSlowWithCapacityToSpareHoldsAndFailsNoCall(int millis) {
+    run(5_000, 2, 0, 100);
+    delayNanos = millis * MILLISECOND;
+    run(20_000, 2, 0, 100);
+    assertThat(answeredInTime).isEqualTo(2L * (20_000 - millis));
+    assertThat(longestWaitNanos).isZero();
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void soDoesOneThatSlowsByDegreesOnceItHasSettled() {
+    for (int millis = 0; millis <= 1500; millis += 50) {
+      delayNanos = millis * MILLISECOND;
+      run(250, 2, 0, 100);
+    }
+    run(15_000, 2, 0, 100);
+    assertThat(run(5_000, 2, 0, 100)).isEqualTo(2);
+    assertThat(longestWaitNanos).isZero();
+  }
+
+  @Test
+  void aBriefOverloadIsWaitedOut() {
+    run(1_000, 5, 0, 10);
+    run(800, 20, 0, 10);
+    run(3_000, 1, 0, 10);
+    assertThat(refused).isZero();
   }
 
   @Test

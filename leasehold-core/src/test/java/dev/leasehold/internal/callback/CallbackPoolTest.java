@@ -51,6 +51,21 @@ class CallbackPoolTest {
   }
 
   @Test
+  void callbacksThatAllWaitForCompletionsQueuedBehindThemAreRelieved() throws InterruptedException {
+    CompletableFuture<Void> last = new CompletableFuture<>();
+    CompletableFuture<?>[] waits =
+        Stream.generate(() -> CompletableFuture.runAsync(last::join, pool))
+            .limit(300)
+            .toArray(CompletableFuture[]::new);
+    pool.execute(() -> last.complete(null));
+    for (long nanos = 0; !last.isDone(); nanos += 2) {
+      pool.relieveIfStuck(nanos, 1);
+      Thread.sleep(10);
+    }
+    assertThat(CompletableFuture.allOf(waits)).succeedsWithin(1, TimeUnit.MINUTES);
+  }
+
+  @Test
   void callbacksHaveTheClassLoaderOfWhoeverStartedTheMember() throws Exception {
     Thread thread = Thread.currentThread();
     ClassLoader usual = thread.getContextClassLoader();
