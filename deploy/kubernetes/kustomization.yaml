@@ -10,6 +10,6 @@ resources:
 # Add `newName` to each, for your registry.
 images:
   - name: leasehold-server
-    newTag: 0.4.1
+    newTag: 0.5.0
   - name: game-service
     newTag: "1"
