@@ -48,3 +48,10 @@ now peaks at 77 threads in its whole JVM, 15 of which were there before.
 
 What is left: 64 callbacks that all wait for a future which some other thread started, and whose completion is queued
 behind them, wait until their own timeouts.
+
+## The wrong server at the right name
+
+Two servers came back on each other's addresses while a member's DNS was late. The greeting checked only the cluster, so the member kept a healthy
+connection to the wrong one for ever. The greeting already names its sender, so the dialler now compares that with what it dialled. Having the listener
+check would spare it a short-lived connection, but needs a new field and would not work with older servers. The exception is the list of coordinators that a
+user gives a member, which may be a service's name. Those that turn out to be coordinators' own addresses are checked from the moment that it has joined.

@@ -102,7 +102,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     if (other == null) {
       return;
     }
-    String refusal = board.refusal(other, dialled != null);
+    String refusal = board.refusal(other, dialled);
     if (dialled == null) {
       greet(refusal);
     }

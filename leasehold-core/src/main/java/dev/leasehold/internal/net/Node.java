@@ -7,6 +7,7 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -108,6 +109,17 @@ public final class Node implements AutoCloseable {
   public void setClusterId(String clusterId) {
     board.clusterId = clusterId;
     loop.execute(board::dropStrangers);
+  }
+
+  /**
+   * Says that these are processes' own addresses, and no {@linkplain NodeSettings#aliases aliases}.
+   */
+  public void requireOwners(List<Address> addresses) {
+    loop.execute(
+        () -> {
+          addresses.forEach(board.aliases::remove);
+          board.dropStrangers();
+        });
   }
 
   /** From now on talks only to processes that have this level, and tells the others why. */

@@ -4,6 +4,8 @@ import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
+import java.util.Collection;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ public final class NodeSettings {
   @Nullable Address listen;
   @Nullable Address advertised;
   String clusterId = Hello.NO_CLUSTER;
+  Set<Address> aliases = Set.of();
   boolean admitsNewcomers;
   boolean sharesPort;
   Security security = Security.loopbackOnly();
@@ -46,6 +49,15 @@ public final class NodeSettings {
   /** Sets the cluster, if it is known already; see also {@link Node#setClusterId}. */
   public NodeSettings clusterId(String id) {
     clusterId = id;
+    return this;
+  }
+
+  /**
+   * Lets any process answer at these addresses. At every other, the one that answers must call
+   * itself by the address that was dialled.
+   */
+  public NodeSettings aliases(Collection<Address> addresses) {
+    aliases = Set.copyOf(addresses);
     return this;
   }
 

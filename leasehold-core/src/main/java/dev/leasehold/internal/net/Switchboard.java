@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,7 @@ final class Switchboard {
   private long nextWarningNanos;
   private boolean leaving;
 
+  final Set<Address> aliases;
   volatile String clusterId;
   volatile Level leastLevel = Level.OLDEST;
   volatile @Nullable String lastProblem;
@@ -62,6 +64,7 @@ final class Switchboard {
     this.self = self;
     this.loop = loop;
     this.sockets = sockets;
+    this.aliases = new HashSet<>(settings.aliases);
     this.clusterId = settings.clusterId;
     sockets.onAccept((channel, read) -> adopt(channel, null, read));
   }
@@ -217,7 +220,18 @@ final class Switchboard {
   }
 
   /** Returns why a connection must not be used, or an empty text if it may be. */
-  String refusal(Hello other, boolean dialled) {
+  String refusal(Hello other, @Nullable Address dialled) {
+    String refusal = refusalOfSettings(other, dialled != null);
+    return refusal.isEmpty()
+            && dialled != null
+            && !dialled.equals(other.sender())
+            && !aliases.contains(dialled)
+        ? "%s answered there. Unless the address is spelled otherwise at that end, it has moved and a DNS cache is late"
+            .formatted(other.sender())
+        : refusal;
+  }
+
+  private String refusalOfSettings(Hello other, boolean dialled) {
     String mine = clusterId;
     if (!other.refusal().isEmpty()) {
       return other.refusal();
@@ -239,12 +253,16 @@ final class Switchboard {
             : self + " belongs to cluster " + mine + ", and the caller to another";
   }
 
-  /** Closes what would be refused now that the cluster id or the least level has changed. */
+  /**
+   * Closes what would be refused now that the cluster id, the least level or the aliases have
+   * changed.
+   */
   void dropStrangers() {
     for (Link link : List.copyOf(links)) {
       Hello hello = link.hello();
-      if (hello != null && !refusal(hello, true).isEmpty()) {
-        link.failed(new RefusedConnection(refusal(hello, true)));
+      String refusal = hello == null ? "" : refusal(hello, Objects.requireNonNull(link.peer()));
+      if (!refusal.isEmpty()) {
+        link.failed(new RefusedConnection(refusal));
       }
     }
   }

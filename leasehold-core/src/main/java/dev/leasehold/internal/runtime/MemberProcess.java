@@ -49,8 +49,13 @@ public final class MemberProcess {
             launch.advertise() == null
                 ? engineSettings
                 : engineSettings.advertise(launch.advertise()));
+    // A user may name a coordinator in any way that reaches it.
+    List<Address> coordinators = withEveryAddress(launch.coordinators());
     keeperNode =
-        Node.bind(new NodeSettings("leasehold-lease", Engine.READER).security(launch.security()));
+        Node.bind(
+            new NodeSettings("leasehold-lease", Engine.READER)
+                .aliases(coordinators)
+                .security(launch.security()));
     if (launch.settings().callbacks() instanceof CallbackPool pool) {
       pool.borrowThreadOf(engineNode);
     }
@@ -59,7 +64,7 @@ public final class MemberProcess {
         new Assembly(
             hooks.wrap(engineNode.env()),
             hooks.wrap(keeperNode.env()),
-            withEveryAddress(launch.coordinators()),
+            coordinators,
             launch.settings(),
             this::mustNotBlock,
             MemberProcess::runOnNewThread,
@@ -120,6 +125,7 @@ public final class MemberProcess {
     }
     engineNode.setClusterId(layout.clusterId());
     keeperNode.setClusterId(layout.clusterId());
+    keeperNode.requireOwners(layout.coordinators());
     Store.Provider provider = launch.store();
     // Two stores in one cluster would each have their own idea of a key.
     if (provider != null && !layout.shards().isEmpty()) {

@@ -51,9 +51,14 @@ public final class Dial {
     poller.after(PATIENCE_NANOS, () -> dial.fail(new IOException("it did not answer in time")));
   }
 
+  /** Whether a host is an IP address, and not a name. */
+  public static boolean isLiteral(String host) {
+    return LITERAL.matcher(host).matches();
+  }
+
   /** Gives the poller's thread all of a host's addresses, or none if it is unknown. */
   public static void lookUp(Poller poller, String host, Consumer<List<InetAddress>> then) {
-    if (LITERAL.matcher(host).matches()) {
+    if (isLiteral(host)) {
       then.accept(addressesOf(host));
       return;
     }

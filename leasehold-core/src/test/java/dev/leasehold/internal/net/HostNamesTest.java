@@ -32,6 +32,7 @@ class HostNamesTest {
   public static void main(String[] args) throws Exception {
     Path hosts = Path.of(System.getProperty("jdk.net.hosts.file"));
     aHostThatMovesIsFound(hosts);
+    serversThatSwapAddressesAreToldApart(hosts);
     Files.writeString(
         hosts, "127.0.0.2 many.invalid\n127.0.0.3 many.invalid\n127.0.0.4 many.invalid\n");
     try (Station last = new Station(Station.server().listen(new Address("127.0.0.4", 0)))) {
@@ -47,7 +48,7 @@ class HostNamesTest {
     try (ServerSocket mute = new ServerSocket(name.port(), 1, InetAddress.getByName("127.0.0.3"));
         Socket first = new Socket(mute.getInetAddress(), name.port());
         Socket second = new Socket(mute.getInetAddress(), name.port());
-        Station caller = new Station(Station.server())) {
+        Station caller = new Station(Station.server().aliases(List.of(name)))) {
       assertThat(List.of(first, second)).allMatch(Socket::isConnected);
       caller.send(name, new Note(1));
       assertThat(last.nextNumber()).isEqualTo(1);
@@ -60,11 +61,37 @@ class HostNamesTest {
     try (Station stranger =
             new Station(
                 Station.server().clusterId("two").listen(new Address("127.0.0.2", name.port())));
-        Station caller = new Station(Station.server())) {
+        Station caller = new Station(Station.server().aliases(List.of(name)))) {
       do {
         caller.send(name, new Note(2));
       } while (last.arrivals.poll(20, TimeUnit.MILLISECONDS) == null);
       assertThat(stranger.arrivals).isEmpty();
+    }
+  }
+
+  private static void serversThatSwapAddressesAreToldApart(Path hosts) throws Exception {
+    Files.writeString(hosts, "127.0.0.3 a.invalid\n127.0.0.2 b.invalid\n");
+    try (Station a = new Station(Station.server().listen(new Address("a.invalid", 0)));
+        Station b =
+            new Station(Station.server().listen(new Address("b.invalid", a.address().port())));
+        Station caller = new Station(Station.server());
+        Station newcomer = new Station(Station.server().aliases(List.of(a.address())))) {
+      Files.writeString(hosts, "127.0.0.2 a.invalid\n127.0.0.3 b.invalid\n");
+      caller.send(a.address(), new Note(1));
+      assertThat(Station.next(caller.losses)).isEqualTo(a.address());
+      assertThat(caller.node.lastProblem().orElseThrow()).contains(b.address() + " answered there");
+
+      newcomer.send(a.address(), new Note(2));
+      assertThat(b.nextNumber()).isEqualTo(2);
+      newcomer.node.requireOwners(List.of(a.address()));
+      assertThat(Station.next(newcomer.losses)).isEqualTo(a.address());
+
+      Files.writeString(hosts, "127.0.0.3 a.invalid\n127.0.0.2 b.invalid\n");
+      for (Station healed : List.of(caller, newcomer)) {
+        healed.send(a.address(), new Note(3));
+        assertThat(a.nextNumber()).isEqualTo(3);
+      }
+      assertThat(b.arrivals).isEmpty();
     }
   }
 
