@@ -53,6 +53,21 @@ Every step first had 50 ms. Then a cold successor's hand-over took longer than t
 is different: once the successor has been urged, going on is not safe for callers. One more entry makes it lose the
 election that it is about to start, which still deposes the leader. That step now has 300 ms.
 
+## A successor that callers cannot find
+
+A restarted pod keeps its name and gets a new address. The leader's DNS cache had the new one, so after ten calm seconds it handed over, while a
+member's cache still had the old one, and that member's writes failed until it expired.
+
+| Option | Verdict |
+|---|---|
+| A longer calm for everybody | New clusters and new shards would spread their leaders a minute later, under load, for no reason |
+| Put the IP address in the hint | A new message, and wrong wherever callers and servers see different addresses |
+| Members report whom they reach | Every member would connect to every follower, and one that is cut off would block the hand-over for good |
+| **Wait 60 s after a restart of a replica that is listed by name** | Chosen: the JVM's 30 s, and as much for a DNS server. Peers learn of a restart from its first poll, so no message is new |
+
+A leader that stops now prefers the follower that has run longest, for the same reason. An election after a crash can still choose a restarted replica,
+and a longer cache than these defaults still loses.
+
 ## Still open
 
 - A commit that spans shards is not in the log while it waits for the other shards, so the leader does not wait for it.

@@ -21,11 +21,14 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +46,11 @@ final class RaftLink implements Actor {
   final RaftCalls calls;
   final LoopTimers timers;
   private final Env env;
+  private final Consumer<Address> onRestart;
+
+  /** The nonce of each peer's last poll, which is new at each of its starts. */
+  private final Map<Address, Long> pollNonces = new HashMap<>();
+
   private final ReplicaSettings settings;
   private final NodeImpl raft;
   private final GroupFolder folder;
@@ -68,7 +76,9 @@ final class RaftLink implements Actor {
       Applier<?> applier,
       Executor raftThread,
       Executor roleThread,
+      Consumer<Address> onRestart,
       Executor background) {
+    this.onRestart = onRestart;
     this.env = env;
     this.settings = settings;
     this.raft = raft;
@@ -125,6 +135,9 @@ final class RaftLink implements Actor {
     } else if (message instanceof RaftMessages.Report report) {
       rule.reported(Peers.replicaAt(from), report);
     } else if (message instanceof RaftMessages.Poll poll && pipeline != null) {
+      if (!Objects.equals(pollNonces.put(from, poll.nonce()), poll.nonce()) && rule.caughtUp()) {
+        onRestart.accept(Peers.replicaAt(from));
+      }
       env.send(from, report(poll.nonce()));
     }
   }

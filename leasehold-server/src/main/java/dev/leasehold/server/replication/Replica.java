@@ -138,6 +138,7 @@ public final class Replica<T> implements AutoCloseable {
             applier,
             this::onRaftThread,
             host.env,
+            peer -> host.env.execute(() -> host.succession.restarted(peer)),
             pool);
     this.options = new RaftSetup(settings, log, votes, this::onRaftThread, link.calls);
     options.setFsm(applier);

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.socket.Dial;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,12 @@ final class Succession {
   static final long CALM_NANOS = 10_000 * MILLISECOND;
 
   /**
+   * A server that restarts may have a new address under its name. Callers' JVMs keep the old one
+   * for 30 s by default, and may have got it from a DNS server that kept it for as long.
+   */
+  private static final long STALE_NAME_NANOS = 60_000 * MILLISECOND;
+
+  /**
    * The longest that a step holds calls back. A group that needs more is busy, and is left alone.
    */
   static final long STEP_NANOS = 50 * MILLISECOND;
@@ -56,6 +63,11 @@ final class Succession {
   private final ReplicaSettings settings;
   private final Leadership leadership;
   private final Map<Address, Long> keptUpNanos = new HashMap<>();
+
+  /** From when every caller can find each peer that was seen to restart. */
+  private final Map<Address, Long> findableNanos = new HashMap<>();
+
+  private long leaveNanos;
   private Step step = Step.NOT_LEADING;
   private Address successor;
   private boolean leaving;
@@ -114,8 +126,31 @@ final class Succession {
     step = Step.NOT_LEADING;
   }
 
-  /** From now on the first follower that keeps up takes over. */
+  /** Hears that a peer has started again, whether or not this replica leads. */
+  void restarted(Address peer) {
+    if (!Dial.isLiteral(peer.machine())) {
+      findableNanos.put(peer, env.clock().nanos() + STALE_NAME_NANOS);
+    }
+  }
+
+  private long findableNanos(Address peer, long now) {
+    return Math.max(now, findableNanos.getOrDefault(peer, now));
+  }
+
+  /** A leader that stops waits two polls for the follower that callers can find soonest. */
+  private boolean maySucceed(Address follower, long now) {
+    long findable = findableNanos(follower, now);
+    if (!leaving) {
+      return follower.equals(settings.preferredLeader()) && findable == now && isCalm(now);
+    }
+    return now - leaveNanos >= 2 * POLL_NANOS
+        || leadership.replicas().stream()
+            .allMatch(peer -> peer.equals(settings.self()) || findableNanos(peer, now) >= findable);
+  }
+
+  /** From now on any follower that keeps up may take over. */
   void leave() {
+    leaveNanos = env.clock().nanos();
     leaving = true;
     polledIndex = leadership.appliedIndex();
   }
@@ -137,7 +172,7 @@ final class Succession {
     Address follower = status.replica();
     if (step == Step.WATCHING && call == poll && status.appliedIndex() >= dueIndex) {
       keptUpNanos.put(follower, now);
-      if (leaving || (follower.equals(settings.preferredLeader()) && isCalm(now))) {
+      if (maySucceed(follower, now)) {
         begin(follower, now);
       }
     } else if (step == Step.WAITING_FOR_SUCCESSOR

@@ -133,6 +133,34 @@ class SuccessionTest {
     assertThat(urged).containsExactly(OTHER);
   }
 
+  @Test
+  void aRestartedReplicaIsNotHandedTheLeadWhileItsNameMayBeStale() {
+    succession.restarted(PREFERRED);
+    run(59_900);
+    assertThat(heldMillis).isZero();
+    run(300);
+    assertThat(urged).containsExactly(PREFERRED);
+  }
+
+  @Test
+  void aLeaderThatStopsTakesTheFollowerThatHasRunLongest() {
+    succession.restarted(OTHER);
+    run(5000);
+    succession.restarted(PREFERRED);
+    succession.leave();
+    run(200);
+    assertThat(urged).containsExactly(OTHER);
+  }
+
+  @Test
+  void aLeaderThatStopsTakesARestartedFollowerIfNoOtherAnswers() {
+    succession.restarted(PREFERRED);
+    silent.add(OTHER);
+    succession.leave();
+    run(400);
+    assertThat(urged).containsExactly(PREFERRED);
+  }
+
   private final class World implements Env, Clock, Succession.Leadership {
     @Override
     public void send(Address to, Message message) {
