@@ -17,8 +17,11 @@ import dev.leasehold.server.inspect.Terminal;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import picocli.CommandLine;
 
 /** The servers' command line. */
@@ -121,6 +124,15 @@ public final class Main {
     }
     if (failure instanceof FileAlreadyExistsException present) {
       return present.getFile() + " exists already, and was left as it is";
+    }
+    if (failure instanceof FileSystemException refused) {
+      return refused.getFile()
+          + ": "
+          + Objects.requireNonNullElse(
+              refused.getReason(),
+              refused instanceof AccessDeniedException
+                  ? "Permission denied"
+                  : refused.getClass().getSimpleName());
     }
     return failure.getClass() == IOException.class
             || failure instanceof DamagedDiskException

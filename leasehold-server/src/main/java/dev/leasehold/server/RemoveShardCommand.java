@@ -55,6 +55,10 @@ final class RemoveShardCommand implements Callable<Integer> {
                   .formatted(shard, map.replicas(shard), config.path));
         }
       }
+      if (changes.keySet().stream().anyMatch(shard -> !cluster.shards().get(shard).isEmpty())) {
+        // Finds out that the file is read-only before any key moves.
+        cluster.overwrite(config.path);
+      }
       change.make(changes);
     }
     ClusterFile after = config.read();
@@ -63,8 +67,8 @@ final class RemoveShardCommand implements Callable<Integer> {
       servers.addAll(after.shards().get(shard));
       after = after.withShard(shard, List.of());
     }
-    after.overwrite(config.path);
     if (!servers.isEmpty()) {
+      after.overwrite(config.path);
       out.printf("Stop the servers at %s, and delete their folders.%n", servers);
     }
     out.printf("Give the other servers %s before their next start.%n", config.path);

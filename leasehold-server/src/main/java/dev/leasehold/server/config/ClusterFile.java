@@ -8,6 +8,7 @@ import dev.leasehold.server.replication.Replica;
 import dev.leasehold.server.replication.ReplicaClient;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -286,7 +288,14 @@ public record ClusterFile(
         text = SettingsText.change(text, setting.getKey(), setting.getValue());
       }
     }
-    DiskFiles.replace(file.toRealPath(), text);
+    try {
+      DiskFiles.replace(file.toRealPath(), text);
+    } catch (FileSystemException e) {
+      throw new IOException(
+          "%s cannot be changed: %s. Run this command on a copy in a folder that you can write to, and then put that in its place"
+              .formatted(file, Objects.requireNonNullElse(e.getReason(), "Permission denied")),
+          e);
+    }
   }
 
   private Map<String, String> settings() {

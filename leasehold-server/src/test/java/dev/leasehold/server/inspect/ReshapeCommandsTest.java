@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.Codecs;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.server.TestPorts;
 import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.inspect.TestCluster.Outcome;
 import dev.leasehold.server.process.Server;
@@ -106,6 +108,24 @@ class ReshapeCommandsTest {
     assertThat(cluster.run("remove-shard", "7").err()).contains("[shard-0]");
     assertThat(cluster.run("set-partitions", "0").err()).contains("from 1 to");
     assertThat(file()).isEqualTo(cluster.file);
+  }
+
+  @Test
+  void aClusterFileThatCannotBeChangedIsNamedBeforeAnyKeyMoves() throws IOException {
+    Address added = TestPorts.servers(1).get(0);
+    // Permissions do not stop root, but a folder in the place of the new copy stops everybody.
+    Path obstacle = Files.createDirectory(folder.resolve("cluster.properties.next"));
+    assertThat(cluster.run("add-shard", added.toString()).err())
+        .contains("cluster.properties cannot be changed", "on a copy")
+        .doesNotContain("Exception");
+
+    Files.delete(obstacle);
+    file().withShard(1, List.of(added)).overwrite(folder.resolve("cluster.properties"));
+    Files.createDirectory(obstacle);
+    start(added);
+    assertThat(cluster.run("add-shard", added.toString()).status()).isZero();
+    assertThat(cluster.run("remove-shard", "0").err()).contains("cannot be changed");
+    assertThat(LiveGroups.map(file(), Tier.SHARDS).orElseThrow().owners()).containsExactly(0, 1);
   }
 
   private CompletableFuture<Outcome> runBeside(String command, String argument) {
