@@ -118,7 +118,8 @@ public interface Leasehold extends AutoCloseable {
   CompletableFuture<RequestOutcome> outcomeOfAsync(RequestId id, TableKey<?>... keys);
 
   /**
-   * Whether this process holds a valid lease now. Suits a readiness probe, not a liveness probe.
+   * Whether this process holds a valid lease now. An outage of the coordinator makes it false in
+   * every process while most calls still work, so a readiness probe should not rest on it alone.
    */
   boolean isReady();
 

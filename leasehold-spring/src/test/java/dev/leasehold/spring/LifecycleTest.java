@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
+import dev.leasehold.internal.net.LinkFilter;
 import dev.leasehold.testkit.EmbeddedCluster;
 import dev.leasehold.testkit.Fault;
 import java.net.URI;
@@ -53,7 +54,7 @@ class LifecycleTest {
   }
 
   @Test
-  void readinessFollowsTheLeaseAndLivenessDoesNot() {
+  void aMemberThatIsCutOffIsUnreadyButLive() {
     Leasehold member = cluster.member();
     try (var app =
         application()
@@ -70,6 +71,28 @@ class LifecycleTest {
       await().atMost(PATIENCE).until(() -> status(app, "/actuator/health/readiness").get() == 200);
 
       AvailabilityChangeEvent.publish(app, ReadinessState.REFUSING_TRAFFIC);
+      assertThat(status(app, "/actuator/health/readiness").join()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void anOutageOfTheCoordinatorLeavesAMemberReady() {
+    Leasehold member = cluster.member();
+    try (var app =
+        application()
+            .initializers(c -> c.getBeanFactory().registerSingleton("member", member))
+            .run()) {
+      LinkFilter.set((peer, outgoing) -> !peer.toString().equals(cluster.coordinators()));
+      try {
+        await().atMost(PATIENCE).until(() -> !member.isReady());
+        await()
+            .atMost(PATIENCE)
+            .until(() -> status(app, "/actuator/health/readiness").get() == 200);
+        assertThat(member.isReady()).isFalse();
+      } finally {
+        LinkFilter.set(null);
+      }
+      member.close();
       assertThat(status(app, "/actuator/health/readiness").join()).isEqualTo(503);
     }
   }
