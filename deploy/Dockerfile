@@ -11,8 +11,9 @@ RUN mvn -B -q -Dquick -Parchive -DskipTests -pl leasehold-server,leasehold-sprin
  && tar -xzf leasehold-server/target/leasehold-server-*.tar.gz -C /server --strip-components=1
 
 FROM eclipse-temurin:25-jre AS runtime
-# A restarted pod has a new address under its old name, which the JVM would not see for 30 s.
-ENV JDK_JAVA_OPTIONS="-Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1"
+# A system property would not do: the JDK's own security properties outrank it.
+COPY deploy/dns.security /etc/dns.security
+ENV JDK_JAVA_OPTIONS="-Djava.security.properties=/etc/dns.security"
 USER 10001:10001
 
 FROM runtime AS game-service

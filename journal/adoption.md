@@ -13,6 +13,27 @@ We looked for trouble by building a service outside the reactor, and by running 
 
 Only the third was built. Its price is that no listener hears of a lost lease.
 
+Up to 0.4.0 the answer was the lease alone, so an outage of the coordinator took every instance out of service, although owners could commit and
+reads could go to the store. Ignoring the lease would have kept in service an instance that reaches nothing. So a member without a lease now reads one
+key, and is ready if the store answers. One that is cut off from the coordinator alone stays in service too, and its writes to unowned keys fail; it
+cannot tell that from an outage without asking its peers.
+
+## Updates on Kubernetes
+
+A group's first election needs all replicas, so the pods start in `Parallel`. We had believed that an update still waits for readiness. It waits only
+for the pods that it has replaced, and deletes without asking the disruption budget, so it took a third server of five while two were unready.
+
+| Option | Verdict |
+|---|---|
+| `OrderedReady`, with a first pod that calls itself ready alone | The same lie would be needed after every full restart, and readiness is what makes drains safe |
+| `rollingUpdate.maxUnavailable` | Behind a feature gate in the versions that we support |
+| **`OnDelete`, and a script that evicts** | Chosen. The budget then decides, for updates as for drains. It is one more step |
+
+`deploy/check` holds two pods unready and sees that none is replaced, on Kubernetes 1.34.
+
+The image's `-Dsun.net.inetaddr.negative.ttl=1` did nothing, since the JDK's `java.security` sets that time and outranks the property. A name that
+appeared was found after 10,013 ms with it, and after 1,005 ms with a file of security properties (single runs, JDK 17).
+
 ## Shutdown
 
 The member closes in a destroy method, not in a `SmartLifecycle` with a phase below the web server's. Spring

@@ -3,10 +3,9 @@ apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: leasehold
 resources:
-  - namespace.yaml
-  - coordinator
+  - common
   - shard-0
-  - game-service.yaml
+  - backup.yaml
 # Add `newName` to each, for your registry.
 images:
   - name: leasehold-server

@@ -23,8 +23,12 @@ spec:
   # The cluster file lists the replicas, so scaling this changes no group.
   replicas: 5
   # A group's first election needs all of its replicas. Started in order, the first would never
-  # be ready. An update still replaces one pod at a time, and waits until it is ready.
+  # be ready.
   podManagementPolicy: Parallel
+  # With that policy, a rolling update deletes a pod while others are unready, and asks no
+  # disruption budget. deploy/roll replaces the pods instead.
+  updateStrategy:
+    type: OnDelete
   minReadySeconds: 10
   selector:
     matchLabels:
@@ -33,6 +37,7 @@ spec:
     metadata:
       labels:
         app.kubernetes.io/name: leasehold-server
+        leasehold.dev/access: "true"
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -134,3 +139,32 @@ spec:
   selector:
     matchLabels:
       app.kubernetes.io/name: leasehold-server
+---
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: servers
+spec:
+  podSelector:
+    matchLabels:
+      app.kubernetes.io/name: leasehold-server
+  ingress:
+    # Members, commands and other servers. A command such as `import` that is run in this pod joins
+    # as a member, on any free port. Kustomize would narrow `matchLabels` to the group.
+    - ports:
+        - {port: 7400, endPort: 7404}
+        - {port: 32768, endPort: 60999}
+      from:
+        - podSelector:
+            matchExpressions: [{key: leasehold.dev/access, operator: In, values: ["true"]}]
+    # Raft, from the same group.
+    - ports: [{port: 7405, endPort: 7409}]
+      from:
+        - podSelector:
+            matchLabels:
+              app.kubernetes.io/name: leasehold-server
+    - ports: [{port: http}]
+      from:
+        - namespaceSelector:
+            matchLabels:
+              leasehold.dev/metrics: "true"

@@ -13,6 +13,7 @@ spec:
     metadata:
       labels:
         app.kubernetes.io/name: game-service
+        leasehold.dev/access: "true"
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -107,6 +108,10 @@ spec:
       app.kubernetes.io/name: game-service
   ingress:
     - ports: [{port: leasehold}]
+      from:
+        - podSelector:
+            matchLabels:
+              leasehold.dev/access: "true"
     - ports: [{port: http}]
       from:
         - podSelector:
