@@ -72,3 +72,11 @@ is that a deliberate second import needs a new `--name`. A flag such as `--again
 
 A resumed export held keys that had been erased in between. Checking the old lines against a list of keys would miss a key that was erased and then made again, and
 checking their values reads as much as a new export does. So resuming was deleted, and a failed export removes its partial file.
+
+## Listing the tables
+
+Tables need no creating, so nothing records them. A list that members keep would miss every table from before it, and a new call would have had to pass through the
+store's interface, the gateways and the member. Both stores sort keys by table, so the list is one seek for each table. It travels as a scan of a reserved name, which
+needed no new message and no new procedure on PostgreSQL. An older server would call that table empty, so it is not asked.
+
+`put` warns of a table without keys and still writes. Refusing would have broken every script that seeds a new cluster.

@@ -19,10 +19,23 @@ public record Scan(String table, String prefix, @Nullable String after, int limi
   /** A store ends a page, or each shard's part of it, once it holds about this much. */
   public static final int PAGE_BYTES = 256 << 10;
 
+  /**
+   * The reserved table whose keys are the names of the others. A store may also name a table in
+   * which no key has a value, and may name one twice.
+   */
+  public static final String TABLES = "leasehold.tables";
+
   public Scan {
     if (limit < 1 || limit > MOST_KEYS) {
       throw new IllegalArgumentException("A page holds 1 to " + MOST_KEYS + " keys, not " + limit);
     }
+  }
+
+  /** Returns the item of {@link #TABLES} for a table, or none if its name lacks the prefix. */
+  public List<Item> tableNamed(String name) {
+    return name.startsWith(prefix)
+        ? List.of(new Item(name, new Row(0, 0, new byte[0], new byte[0])))
+        : List.of();
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import io.netty.buffer.ByteBuf;
@@ -18,10 +19,13 @@ final class Scans implements Lane.Work<Scans.Ask> {
   public void send(Session session, List<Ask> batch) throws SQLException {
     Ask ask = batch.get(0);
     Scan scan = ask.scan;
+    if (scan.table().equals(Scan.TABLES)) {
+      ask.answer(ask.caller, nextTable(session, scan));
+      return;
+    }
     byte[] lowest = Schema.keyBytes(new Key(scan.table(), scan.prefix()));
     // No name has the byte FF, and the least name after another is that one and a NUL.
-    byte[] above = Arrays.copyOf(lowest, lowest.length + 1);
-    above[lowest.length] = (byte) 0xFF;
+    byte[] above = above(lowest);
     if (scan.after() != null) {
       byte[] next = Schema.keyBytes(new Key(scan.table(), scan.after() + '\0'));
       lowest = Arrays.compareUnsigned(next, lowest) > 0 ? next : lowest;
@@ -38,6 +42,33 @@ final class Scans implements Lane.Work<Scans.Ask> {
       items.add(new Scan.Item(name, Columns.getRow(in)));
     }
     ask.answer(ask.caller, new Scan.Page(items, last == null ? null : name(last, skipped)));
+  }
+
+  /** Finds the next table by its first row. A full page starts with the key of its last. */
+  private static Scan.Page nextTable(Session session, Scan scan) throws SQLException {
+    // A row's key is its table's name, the byte FF and its own name, neither of which has that
+    // byte.
+    String after = scan.after();
+    byte[] lowest = after == null ? new byte[0] : above(Schema.keyBytes(new Key(after, "")));
+    byte[] answer =
+        session.call(byte[].class, "scan", lowest, above(new byte[0]), 1, Scan.PAGE_BYTES, false);
+    byte[] key = Columns.getSized(Wire.reader(answer));
+    if (key == null) {
+      return new Scan.Page(List.of(), null);
+    }
+    int length = 0;
+    while (key[length] != (byte) 0xFF) {
+      length++;
+    }
+    String table = new String(key, 0, length, StandardCharsets.UTF_8);
+    return new Scan.Page(scan.tableNamed(table), table);
+  }
+
+  /** Returns a bound above every key that continues these bytes with a name. */
+  private static byte[] above(byte[] start) {
+    byte[] above = Arrays.copyOf(start, start.length + 1);
+    above[start.length] = (byte) 0xFF;
+    return above;
   }
 
   private static String name(byte[] key, int skipped) {

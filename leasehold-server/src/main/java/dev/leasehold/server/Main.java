@@ -13,6 +13,7 @@ import dev.leasehold.server.inspect.MembersCommand;
 import dev.leasehold.server.inspect.RepairCommand;
 import dev.leasehold.server.inspect.RequestCommand;
 import dev.leasehold.server.inspect.StatusCommand;
+import dev.leasehold.server.inspect.TablesCommand;
 import dev.leasehold.server.inspect.Terminal;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
@@ -39,6 +40,7 @@ import picocli.CommandLine;
       RequestCommand.class,
       HotKeysCommand.class,
       EvictCommand.class,
+      TablesCommand.class,
       KeysCommand.class,
       RepairCommand.Put.class,
       RepairCommand.Delete.class,

@@ -59,7 +59,7 @@ public final class ScanMessages {
 
     @Override
     public @Nullable Message at(Level level) {
-      return level.has(Level.V0_4) ? this : null;
+      return level.has(scan.table().equals(Scan.TABLES) ? Level.V0_5 : Level.V0_4) ? this : null;
     }
 
     @Override

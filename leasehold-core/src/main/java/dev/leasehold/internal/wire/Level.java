@@ -7,13 +7,14 @@ package dev.leasehold.internal.wire;
 public enum Level {
   V0_3,
   V0_4,
-  V0_4_1;
+  V0_4_1,
+  V0_5;
 
   /** What every process can read, and so what is assumed of one that has not said. */
   public static final Level OLDEST = V0_3;
 
   /** This build's level. */
-  public static final Level CURRENT = V0_4_1;
+  public static final Level CURRENT = V0_5;
 
   /** Returns the level to use with a process that reports this one, which may be newer. */
   public static Level common(int ordinal) {

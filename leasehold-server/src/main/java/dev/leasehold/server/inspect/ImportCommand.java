@@ -155,6 +155,8 @@ public final class ImportCommand extends MemberCommand {
     long earlier = done(lanes);
     if (earlier > 0) {
       say("An earlier run has done " + earlier + " lines.");
+    } else {
+      warnIfNew(members.get(0).table(table, Codecs.bytes()));
     }
 
     // A changed file would count as a new import. So while one is unfinished, a key that is named
@@ -218,6 +220,13 @@ public final class ImportCommand extends MemberCommand {
       try {
         read = JsonLines.read(text);
       } catch (IllegalArgumentException e) {
+        if (good + bad == 0
+            && new String(text, StandardCharsets.UTF_8).matches("(?s)\ufeff?\\s*\\[.*")) {
+          throw new IOException(
+              file
+                  + " starts as a JSON array. Give each object a line of its own, as jq -c '.[]' does. Nothing was imported",
+              e);
+        }
         say("Line " + lines.number() + " is left out: " + e.getMessage());
         if (++bad >= MOST_BAD_BEFORE_A_GOOD_ONE && good == 0) {
           throw new IOException(

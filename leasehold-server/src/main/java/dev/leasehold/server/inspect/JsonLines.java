@@ -4,12 +4,14 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.wire.Text;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -21,8 +23,27 @@ import java.util.Base64;
  * exactly.
  */
 final class JsonLines {
-  private static final JsonFactory JSON = new JsonFactory();
+  /**
+   * It only finds where a value ends, so it has no limit but a line's own: an application's mapper
+   * may take any depth or length, and players choose the keys of maps, whose hashes may collide.
+   */
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(Limits.MAX_VALUE_BYTES)
+                  .maxNameLength(LineReader.MOST_BYTES)
+                  .maxNumberLength(LineReader.MOST_BYTES)
+                  .maxStringLength(LineReader.MOST_BYTES)
+                  .build())
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+          .build();
+
   private static final String FIELDS = "value, text, int64 or base64";
+
+  private static final int MOST_NUMBER_CHARS = 40;
+  private static final long FIRST_INEXACT_FLOAT = 1L << 53;
 
   record Line(String key, byte[] value) {}
 
@@ -103,7 +124,9 @@ final class JsonLines {
           value = given;
         }
       }
-      require(parser.nextToken() == null, "something follows its object");
+      require(
+          parser.nextToken() == null,
+          "something follows its object; each needs a line of its own, which ends in LF or CR LF");
       if (key == null || value == null) {
         throw new IllegalArgumentException("it has no " + (key == null ? "key" : FIELDS));
       }
@@ -112,8 +135,10 @@ final class JsonLines {
           "its value has over " + Limits.MAX_VALUE_BYTES + " bytes");
       return new Line(key, value);
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(
-          "it is not JSON of this form: " + e.getOriginalMessage(), e);
+      // Jackson's advice on its own settings is of no use here.
+      String reason =
+          e.getOriginalMessage().replaceFirst(": (enable `|maybe a \\(non-standard).*", "");
+      throw new IllegalArgumentException("it is not JSON of this form: " + reason, e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -136,8 +161,7 @@ final class JsonLines {
         return Text.checkWellFormed("its text", parser.getText()).getBytes(StandardCharsets.UTF_8);
       }
       case "int64" -> {
-        require(token == JsonToken.VALUE_NUMBER_INT, "its int64 must be a whole number");
-        return ByteBuffer.allocate(Long.BYTES).putLong(parser.getLongValue()).array();
+        return ByteBuffer.allocate(Long.BYTES).putLong(int64(parser)).array();
       }
       case "base64" -> {
         require(token == JsonToken.VALUE_STRING, "its base64 must be a string");
@@ -146,6 +170,24 @@ final class JsonLines {
       default ->
           throw new IllegalArgumentException(
               "it has the unknown field '" + field + "'; give a key, and " + FIELDS);
+    }
+  }
+
+  /** Tools write such a number in quotes to keep its digits, or with a point if it was a float. */
+  private static long int64(JsonParser parser) throws IOException {
+    String whole = "its int64 must be a whole number of 64 bits";
+    require(parser.getTextLength() <= MOST_NUMBER_CHARS, whole);
+    try {
+      if (parser.currentToken() != JsonToken.VALUE_NUMBER_FLOAT) {
+        return Long.parseLong(parser.getText());
+      }
+      long number = new BigDecimal(parser.getText()).longValueExact();
+      require(
+          -FIRST_INEXACT_FLOAT < number && number < FIRST_INEXACT_FLOAT,
+          "its int64 is a float that may have lost digits; write it as a whole number");
+      return number;
+    } catch (NumberFormatException | ArithmeticException e) {
+      throw new IllegalArgumentException(whole, e);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.LeaseholdException;
 import dev.leasehold.Limits;
 import dev.leasehold.NotAppliedException;
+import dev.leasehold.Page;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.DatabaseOptions;
@@ -36,6 +37,9 @@ abstract class MemberCommand extends InspectCommand {
   private static final long MOST_MEMORY_BYTES = 64 << 20;
 
   private static final int PAGE_TRIES = 3;
+
+  /** A page may count keys that have no value. */
+  private static final int KEYS_TO_LOOK_AT = 1000;
 
   @Option(
       names = "--listen",
@@ -118,6 +122,33 @@ abstract class MemberCommand extends InspectCommand {
           throw e;
         }
       }
+    }
+  }
+
+  /** Whether any key of a table has a value. */
+  static boolean hasKeys(Table<?> table) {
+    for (String after = null; ; ) {
+      String at = after;
+      Page<String> page = patiently(() -> table.keys("", at, KEYS_TO_LOOK_AT));
+      after = page.next();
+      if (after == null || !page.items().isEmpty()) {
+        return !page.items().isEmpty();
+      }
+    }
+  }
+
+  /** Tables need no creating, so nothing else tells the operator of a mistyped name. */
+  final void warnIfNew(Table<?> table) {
+    try {
+      if (!hasKeys(table.withTimeout(Calls.PATIENCE))) {
+        say(
+            "warning: the table '%s' has no keys yet. If the name is mistyped, `leasehold tables` lists those that have."
+                .formatted(table.name()));
+      }
+    } catch (NotAppliedException e) {
+      say(
+          "warning: cannot tell whether the table '%s' has keys: %s"
+              .formatted(table.name(), e.getMessage()));
     }
   }
 

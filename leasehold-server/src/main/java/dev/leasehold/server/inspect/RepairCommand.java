@@ -1,5 +1,6 @@
 package dev.leasehold.server.inspect;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.leasehold.Limits;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
@@ -28,27 +29,42 @@ public abstract class RepairCommand extends MemberCommand {
   @Parameters(index = "0", paramLabel = "TABLE/KEY", description = "Such as inventory/ada.")
   String name;
 
-  record Repaired(String key, String outcome) implements Report {
-    @Override
-    public void print(Terminal terminal) {
-      terminal.line(key + " was " + outcome + ".");
+  /** What a command did. Its name is the report's outcome. */
+  enum Effect {
+    WRITTEN("was written."),
+    DELETED("was deleted."),
+    ERASED("was erased."),
+    ABSENT("has no value, so nothing was changed."),
+    RECEIPTS_ERASED("had no value. Whatever the receipts of its requests held of it is gone."),
+    UNKNOWN_KEY("is not in the store, so there was nothing to erase. Is it spelled right?");
+
+    final String sentence;
+
+    Effect(String sentence) {
+      this.sentence = sentence;
     }
   }
 
-  /** A change of one key. */
-  interface Change {
-    void make(Table<byte[]> table, Key key) throws IOException;
+  record Repaired(String key, String outcome, @JsonIgnore String sentence) implements Report {
+    @Override
+    public void print(Terminal terminal) {
+      terminal.line(key + " " + sentence);
+    }
   }
 
-  final Report repair(Inquiry inquiry, String outcome, Change change)
-      throws IOException, InterruptedException {
+  /** A change of one key, whose row has just been read. */
+  interface Change {
+    Effect make(Table<byte[]> table, Key key, Row row) throws IOException;
+  }
+
+  final Report repair(Inquiry inquiry, Change change) throws IOException, InterruptedException {
     Key key = Names.key(name);
     return withTable(
         inquiry,
         key.table(),
         table -> {
-          change.make(table, key);
-          return new Repaired(Names.of(key), outcome);
+          Effect effect = change.make(table, key, inquiry.read(key));
+          return new Repaired(Names.of(key), Terminal.word(effect), effect.sentence);
         });
   }
 
@@ -115,10 +131,10 @@ public abstract class RepairCommand extends MemberCommand {
         throw new IllegalArgumentException("Give --if-version or --if-absent, not both");
       }
       byte[] value = value();
-      return repair(inquiry, "written", (table, key) -> put(table, key, inquiry.read(key), value));
+      return repair(inquiry, (table, key, row) -> put(table, key, row, value));
     }
 
-    private void put(Table<byte[]> table, Key key, Row row, byte[] value) throws IOException {
+    private Effect put(Table<byte[]> table, Key key, Row row, byte[] value) throws IOException {
       byte[] present = row.value();
       if (text != null
           && text.matches("-?\\d+")
@@ -128,6 +144,9 @@ public abstract class RepairCommand extends MemberCommand {
         throw new IllegalArgumentException(
             "The key holds an int64, and VALUE is stored as text. Write --int64 " + text);
       }
+      if (present == null) {
+        warnIfNew(table);
+      }
       if (version != null) {
         requireVersion(row, version);
         replace(table, key, present, value);
@@ -136,6 +155,7 @@ public abstract class RepairCommand extends MemberCommand {
       } else {
         table.put(key.name(), value);
       }
+      return Effect.WRITTEN;
     }
 
     private byte[] value() throws IOException {
@@ -170,15 +190,14 @@ public abstract class RepairCommand extends MemberCommand {
     Report ask(Inquiry inquiry) throws IOException, InterruptedException {
       return repair(
           inquiry,
-          "deleted",
-          (table, key) -> {
-            if (version == null) {
-              table.delete(key.name());
-            } else {
-              Row row = inquiry.read(key);
+          (table, key, row) -> {
+            if (version != null) {
               requireVersion(row, version);
               replace(table, key, row.value(), null);
+            } else if (row.value() != null) {
+              table.delete(key.name());
             }
+            return row.value() == null ? Effect.ABSENT : Effect.DELETED;
           });
     }
   }
@@ -190,7 +209,16 @@ public abstract class RepairCommand extends MemberCommand {
   public static final class Erase extends RepairCommand {
     @Override
     Report ask(Inquiry inquiry) throws IOException, InterruptedException {
-      return repair(inquiry, "erased", (table, key) -> table.erase(key.name()));
+      return repair(
+          inquiry,
+          (table, key, row) -> {
+            // Also without a row, since the store may not have dropped all expired receipts yet.
+            table.erase(key.name());
+            if (row.value() != null) {
+              return Effect.ERASED;
+            }
+            return row.newestRequestMillis() == 0 ? Effect.UNKNOWN_KEY : Effect.RECEIPTS_ERASED;
+          });
     }
   }
 }

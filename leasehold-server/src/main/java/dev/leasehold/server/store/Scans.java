@@ -93,8 +93,11 @@ final class Scans {
                 batch.stream()
                     .map(
                         next ->
-                            new TableScan(next.scan, key -> next.map.groupOf(key) == shard, cursor)
-                                .page())
+                            next.scan.table().equals(Scan.TABLES)
+                                ? TableNames.page(next.scan, cursor)
+                                : new TableScan(
+                                        next.scan, key -> next.map.groupOf(key) == shard, cursor)
+                                    .page())
                     .toList()),
         env,
         pages -> {

@@ -2,6 +2,7 @@ package dev.leasehold.server.inspect;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
+import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.server.config.Protection;
@@ -17,6 +19,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -74,6 +78,58 @@ class DataCommandsTest {
   }
 
   @Test
+  void documentsOfAnyShapeAreExportedAndImportedAsValues() throws IOException {
+    Map<String, byte[]> values = new HashMap<>();
+    for (int i = 0; i < 60; i++) {
+      // Names that differ only in their middle collide in the parser's table.
+      String tiles =
+          IntStream.range(i * 7, i * 7 + (i == 0 ? 20_000 : 100 << i % 5))
+              .mapToObj(
+                  n -> "\"region:eu-1:%04d%04d%04d\":1".formatted(n % 40, n / 40 % 40, n / 1600))
+              .collect(joining(",", "{", "}"));
+      values.put("tiles" + i, tiles.getBytes(UTF_8));
+    }
+    values.put("name", ("{\"" + "n".repeat(100_000) + "\":1}").getBytes(UTF_8));
+    values.put("number", ("[" + "9".repeat(5000) + ",0." + "1".repeat(5000) + "]").getBytes(UTF_8));
+    values.put("deep", ("[".repeat(5000) + "]".repeat(5000)).getBytes(UTF_8));
+    values.put("emoji", "{\"\\uD83D\\uDE00\":\"\\uD83D\"}".getBytes(UTF_8));
+    values.put("largest", ("[\"" + "x".repeat(Limits.MAX_VALUE_BYTES - 4) + "\"]").getBytes(UTF_8));
+    game.table("shapes", Codecs.bytes()).putAll(values);
+    Path file = folder.resolve("shapes.jsonl");
+
+    assertThat(cluster.run("export", "shapes", file.toString()).status()).isZero();
+    assertThat(Files.readAllLines(file)).allMatch(line -> line.contains("\",\"value\":"));
+    assertThat(cluster.run("import", "shapes2", file.toString()).status()).isZero();
+
+    Table<byte[]> copy = game.table("shapes2", Codecs.bytes());
+    values.forEach((key, value) -> assertThat(copy.get(key)).as(key).isEqualTo(value));
+  }
+
+  @Test
+  void eraseAndDeleteClaimNothingOfAKeyThatIsNotThere() {
+    game.table("people", Codecs.string()).putAll(Map.of("ada", "Ada", "bo", "Bo"));
+
+    assertThat(cluster.run("erase", "people/adda").out()).contains("nothing to erase");
+    assertThat(cluster.json("erase", "poeple/ada").get("outcome").asText())
+        .isEqualTo("unknown-key");
+    assertThat(cluster.run("delete", "people/boo").out()).contains("nothing was changed");
+    assertThat(cluster.run("delete", "people/bo").out()).contains("was deleted");
+    assertThat(cluster.run("erase", "people/bo").out()).contains("had no value", "receipts");
+    assertThat(cluster.json("erase", "people/ada").toString())
+        .isEqualTo("{\"key\":\"people/ada\",\"outcome\":\"erased\"}");
+  }
+
+  @Test
+  void writingToATableThatHasNoKeysDrawsAWarning() throws IOException {
+    assertThat(cluster.run("put", "invnetory/ada", "sword").err())
+        .contains("'invnetory' has no keys");
+    assertThat(cluster.run("put", "invnetory/bo", "axe").err()).isEmpty();
+    Path file = Files.writeString(folder.resolve("one"), "{\"key\":\"a\",\"int64\":1}");
+    assertThat(cluster.run("import", "glod", file.toString(), "--dry-run").err())
+        .contains("'glod' has no keys");
+  }
+
+  @Test
   void anImportNamesEachBadLineAndKeepsTheOthers() throws IOException {
     Path file = folder.resolve("typed.jsonl");
     Files.writeString(
@@ -109,6 +165,41 @@ class DataCommandsTest {
   }
 
   @Test
+  void anInt64MayBeWrittenAsOtherToolsDoIfItIsExact() throws IOException {
+    Path file = folder.resolve("numbers");
+    String[] numbers = {
+      "\"-9007199254740993\"",
+      "12500.0",
+      "1.25e4",
+      "1.5",
+      "9.007199254740993e15",
+      "\"1,5\"",
+      "1e999999999",
+      "9".repeat(19),
+      "null"
+    };
+    Files.write(
+        file,
+        IntStream.range(0, numbers.length)
+            .mapToObj(i -> "{\"key\":" + i + ",\"int64\":" + numbers[i] + "}")
+            .toList());
+
+    assertThat(cluster.run("import", "numbers", file.toString()).out()).contains("left out: 6");
+    assertThat(game.table("numbers", Codecs.int64()).scan("", null, 10).items())
+        .map(item -> item.value())
+        .containsExactly(-9007199254740993L, 12500L, 12500L);
+  }
+
+  @Test
+  void aJsonArrayIsRefusedWhole() throws IOException {
+    Path file = folder.resolve("array");
+    Files.writeString(file, "[\n{\"key\":\"a\",\"int64\":1},\n{\"key\":\"b\",\"int64\":1}\n]\n");
+
+    assertThat(cluster.run("import", "array", file.toString()).err()).contains("JSON array");
+    assertThat(game.table("array", Codecs.int64()).get("b")).isNull();
+  }
+
+  @Test
   void anExportKeepsNothingOfAnInterruptedOne() throws IOException {
     Table<String> names = game.table("long", Codecs.string());
     names.putAll(Map.of("a", "a long secret".repeat(9), "b", "2"));
@@ -127,6 +218,21 @@ class DataCommandsTest {
         .contains("1 keys");
     assertThat(folder.resolve("long")).hasContent("{\"key\":\"b\",\"text\":\"2\"}\n");
     assertThat(folder.toFile().list()).containsExactly("long");
+  }
+
+  @Test
+  void tablesListsThoseWithAValue() {
+    List<String> names = List.of("x", "xy", "x" + "y".repeat(127), "x\u00e9");
+    for (String name : names) {
+      game.table(name, Codecs.int64()).putAll(Map.of("a", 1L, "k".repeat(255), 1L));
+    }
+    game.table("xdeleted", Codecs.int64()).put("a", 1L);
+    game.table("xdeleted", Codecs.int64()).delete("a");
+
+    assertThat(cluster.json("tables").get("tables"))
+        .map(name -> name.asText())
+        .filteredOn(name -> name.startsWith("x"))
+        .isEqualTo(names);
   }
 
   @Test
