@@ -128,9 +128,10 @@ the id is the library's and only one attempt is in doubt, that attempt is the on
 | Let an erasure keep results of one byte | It would mend receipts of 0.4.0 too, but keeps a byte of a player's data, and changes both stores |
 | A fourth outcome | Its ordinal is stored, and older processes would fail on it |
 | Answer "unknown" after an erasure | Honest, but no retry would ever settle |
-| **Store the mismatch as a refusal** | Chosen. The outcome alone now gives the result of `put`, `delete`, `erase` and `compareAndSet`, so they never lose it |
+| Store the mismatch as a refusal (fa90e98) | Built first. The audit through an upgrade found that an old member's retry then threw `RefusedException`, where the first try had returned false |
+| **Store it as a result of nine fixed bytes, which an erasure turns into a refusal** | Chosen. Old members read any result but one as false. The outcome alone now gives the result of `put`, `delete`, `erase` and `compareAndSet`, so they never lose it |
 
-The procedure has a new name, so an older caller runs its own code and is not sent a refusal that it would throw. The simulation's checker had an allowance for
+The procedure has a new name, so that an older owner does not run it and store the old result. The simulation's checker had an allowance for
 "a compare-and-set that may have changed nothing", which was this very fault. It is gone.
 
 **A retry beside 0.3.0 was told that it had failed.** Members marked receipts as soon as a shard's *leader* was upgraded, and an old replica that led later showed the

@@ -1,6 +1,8 @@
 package dev.leasehold.store;
 
 import dev.leasehold.RequestId;
+import java.util.Arrays;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +16,23 @@ public record Receipt(RequestId id, long fingerprint, Outcome outcome, byte @Nul
   /** The fingerprint of a receipt whose key was erased. No request has it. */
   public static final long ERASED = 1L << 40;
 
-  /** Returns what {@link Commit.Write#erases} leaves of it: the id and the outcome, and no data. */
+  private static final byte[] MISMATCH = HexFormat.of().parseHex("00c4f1e09b7d52a6e3");
+
+  /** Returns the result of a compare-and-set that has found another value. */
+  public static byte[] mismatch() {
+    return MISMATCH.clone();
+  }
+
+  /** Returns the outcome, with a {@link #mismatch} as a refusal, since it changed nothing. */
+  public Outcome effect() {
+    return outcome == Outcome.APPLIED && Arrays.equals(result, MISMATCH)
+        ? Outcome.REFUSED
+        : outcome;
+  }
+
+  /** Returns what {@link Commit.Write#erases} leaves of it: the id and the effect, and no data. */
   public Receipt erased() {
-    return new Receipt(id, ERASED, outcome, null);
+    return new Receipt(id, ERASED, effect(), null);
   }
 
   /** The ways in which a request that ran can end. The ordinals are stored. */

@@ -12,10 +12,14 @@ BEGIN
   RETURN at;
 END $$;
 
--- Leaves the request and the outcome, with the fingerprint Receipt.ERASED.
+-- Leaves the request and the outcome, with the fingerprint Receipt.ERASED. A compare-and-set that
+-- returned Receipt.mismatch() is left as a refusal.
 CREATE OR REPLACE FUNCTION leasehold.erased(request bytea, receipt bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
 AS $$ SELECT request || '\x808080808020'::bytea
-  || substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 1) || '\x00'::bytea $$;
+  || CASE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 13)
+       WHEN '\x00010900c4f1e09b7d52a6e3'::bytea THEN '\x01'::bytea
+       ELSE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 1) END
+  || '\x00'::bytea $$;
 
 -- Gives a row to each key that is claimed and has none, unless the epoch is no higher than a purged
 -- one. Until the transaction ends, no row is purged.

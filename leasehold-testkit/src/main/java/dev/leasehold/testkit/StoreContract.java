@@ -309,7 +309,13 @@ public abstract class StoreContract {
     Receipt datedAhead = receipt("dated ahead", now.plusSeconds(600));
     Receipt alongside = receipt("alongside", now);
     Receipt datedBack = receipt("dated back", now.minusSeconds(600));
-    Write first = archiving(firstWrite(store, ada, "sword"), before, datedAhead);
+    Receipt mismatch =
+        new Receipt(
+            new RequestId("mismatch", 0, 0, before.id().issuedAtMillis()),
+            7,
+            Receipt.Outcome.APPLIED,
+            Receipt.mismatch());
+    Write first = archiving(firstWrite(store, ada, "sword"), before, datedAhead, mismatch);
     Write neighbour = archiving(firstWrite(store, key("bo"), "shield"), before);
     assertThat(store.commit(commit(first, neighbour))).isTrue();
 
@@ -321,6 +327,7 @@ public abstract class StoreContract {
     assertThat(store.commit(commit(reborn))).isTrue();
 
     assertArchived(store, ada, before.erased(), datedAhead.erased(), alongside, datedBack);
+    assertArchived(store, ada, mismatch.erased());
     assertArchived(store, neighbour.key(), before);
 
     // A key that is written again in the erasing commit has a value, and may share that commit.

@@ -1,10 +1,10 @@
 package dev.leasehold.internal.peer;
 
 import dev.leasehold.Codec;
-import dev.leasehold.RefusedException;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Receipt;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.Objects;
@@ -19,7 +19,7 @@ public final class Puts {
   /** The results of a {@code compareAndSet}. */
   public static final Value YES = Value.of(new byte[] {1});
 
-  public static final Value NO = Value.of(new byte[] {0});
+  public static final Value NO = Value.of(Receipt.mismatch());
 
   /** Null if the codec's model cannot be told. */
   public final @Nullable Signature put;
@@ -31,7 +31,7 @@ public final class Puts {
     this.codec = codec;
     long model = Value.model(codec);
     put = signature("=set ", model);
-    compareAndSet = signature("=setOrRefuse ", model);
+    compareAndSet = signature("=compareAndSet2 ", model);
   }
 
   private static @Nullable Signature signature(String name, long model) {
@@ -76,8 +76,7 @@ public final class Puts {
     return cells -> {
       ByteBuf in = Wire.reader(Objects.requireNonNull(pair.bytes()));
       if (!cells.value(0).matches(codec, Value.get(in))) {
-        // A mismatch is stored as a refusal, since an erasure keeps outcomes and drops results.
-        throw new RefusedException("Not the expected value");
+        return NO;
       }
       cells.put(0, Value.get(in));
       return YES;

@@ -75,7 +75,7 @@ public final class ReceiptSearch implements Call {
   private void found(Receipt receipt, Store.Reading reading) {
     cancel();
     listener.found(
-        Receipts.outcome(receipt.outcome()), Math.max(0, Timing.surelyAfter(reading.waitNanos())));
+        Receipts.outcome(receipt.effect()), Math.max(0, Timing.surelyAfter(reading.waitNanos())));
   }
 
   @Override

@@ -48,14 +48,15 @@ public final class RequestCommand extends InspectCommand {
 
     static Verdict of(Key key, Receipt receipt) {
       String meaning =
-          switch (receipt.outcome()) {
+          switch (receipt.effect()) {
             case APPLIED -> "It happened, once.";
             case REFUSED -> "It ran and refused, and changed nothing.";
             case FAILED -> "It ran and threw, and changed nothing.";
           };
-      String outcome = Terminal.word(receipt.outcome());
+      String outcome = Terminal.word(receipt.effect());
       if (!Fingerprints.lacksResult(receipt)) {
-        return new Verdict(key, receipt.id(), outcome, meaning, receipt.result());
+        byte[] result = receipt.effect() == receipt.outcome() ? receipt.result() : null;
+        return new Verdict(key, receipt.id(), outcome, meaning, result);
       }
       String why =
           receipt.result() == null
