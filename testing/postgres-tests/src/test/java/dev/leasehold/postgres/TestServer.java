@@ -44,6 +44,10 @@ final class TestServer
 
   @Override
   public void beforeEach(ExtensionContext context) throws SQLException {
+    // An index that the last test's member began goes on being built, and would deadlock with this.
+    sql(
+        "select pg_terminate_backend(pid, 60000) from pg_stat_activity"
+            + " where query like 'CREATE INDEX CONCURRENTLY%'");
     sql("drop schema if exists leasehold cascade");
   }
 
