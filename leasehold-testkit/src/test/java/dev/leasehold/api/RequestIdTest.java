@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.RequestId;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -157,6 +159,35 @@ class RequestIdTest extends ClusterTest {
         assertThatCode(() -> buy.accept(id)).doesNotThrowAnyException();
       }
     }
+  }
+
+  @Test
+  void aFailureThatLeavesNoReceiptIsUnknownWhileAnotherCopyMayRun() throws InterruptedException {
+    CountDownLatch tried = new CountDownLatch(1);
+    Command<Long, Void, Void> inDoubt =
+        new Command<>(
+            "in doubt",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (bank, unused) -> {
+              tried.countDown();
+              throw new CodecException("only a newer build can keep this", null);
+            });
+    Game owner = Game.of(cluster.member(builder -> builder.register(inDoubt)));
+    Game caller = Game.of(cluster.member(builder -> builder.timeout(Duration.ofSeconds(30))));
+    owner.banks().put("k", 0L);
+    owner.banks().prefer("k");
+    assertThat(caller.banks().apply("k", ADD, 0L)).isZero();
+    CompletableFuture<Void> call;
+    try (var unused = cluster.loseRepliesTo(caller.leasehold())) {
+      call = caller.banks().async().apply("k", inDoubt, null, order);
+      tried.await();
+      cluster.kill(owner.leasehold());
+    }
+    assertThatThrownBy(call::join)
+        .hasCauseInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("only a newer build");
   }
 
   @Test
