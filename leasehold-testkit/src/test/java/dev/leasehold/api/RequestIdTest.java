@@ -21,12 +21,14 @@ import dev.leasehold.UpdateFailedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -188,6 +190,23 @@ class RequestIdTest extends ClusterTest {
     assertThatThrownBy(call::join)
         .hasCauseInstanceOf(OutcomeUnknownException.class)
         .hasMessageContaining("only a newer build");
+  }
+
+  @Test
+  void aLookUpVoidsNoUpdateThatWasComputedWithIt() {
+    a.banks().put("k", 0L);
+    a.banks().prefer("k");
+    AtomicInteger runs = new AtomicInteger();
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      RequestId old = RequestId.of(i, Instant.now().minusSeconds(3600));
+      writes.add(b.banks().async().update("k", n -> n + Math.min(1, runs.incrementAndGet()), old));
+      writes.add(a.banks().async().apply("k", ADD, 1L));
+    }
+    writes.forEach(CompletableFuture::join);
+    assertThat(a.banks().get("k")).isEqualTo(400);
+    // A reservation may run out on a slow machine. With each look-up voiding, there are thousands.
+    assertThat(runs.get()).isLessThan(1000);
   }
 
   @Test

@@ -56,6 +56,9 @@ public final class Job extends Timer {
   /** If not, a late copy of it may still run, so no write may count on following it. */
   public boolean leavesReceipt = true;
 
+  /** Whether it waits for a look-up in its key's queue, so that no later write passes it. */
+  public boolean looksUpInQueue;
+
   /** Cancels the look-up or the run that it is waiting for, should it be answered first. */
   public @Nullable Runnable onAnswer;
 

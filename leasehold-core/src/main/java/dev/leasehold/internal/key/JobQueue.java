@@ -51,11 +51,15 @@ public final class JobQueue {
   /** Adds a lambda's result behind those at the front, and before all that could void it. */
   public void addAfterResults(Job job) {
     Deque<Job> results = new ArrayDeque<>();
-    while (jobs.peek() != null && jobs.peek().ask() instanceof Ask.Swap swap && swap.after() != 0) {
+    while (startsWithResult()) {
       results.push(jobs.remove());
     }
     jobs.addFirst(job);
     results.forEach(jobs::addFirst);
+  }
+
+  public boolean startsWithResult() {
+    return jobs.peek() != null && jobs.peek().ask() instanceof Ask.Swap swap && swap.after() != 0;
   }
 
   /** Returns the next job that has no answer yet. */

@@ -135,11 +135,15 @@ final class Dispatcher {
     boolean inTime =
         state.hold() == Hold.RESERVED && reservation.member() == job.forward.fromMember();
     Batch open = state.open();
-    boolean runs = inTime && (open == null || !open.isFull());
+    boolean runs =
+        inTime
+            && !writer.looksUpInQueue(job, state)
+            && !state.queue.startsWithResult()
+            && (open == null || !open.isFull());
     if (runs && jobs.isInOrder(job)) {
       writer.run(job, state);
     } else if (inTime && !runs) {
-      // The rest of its chain waits for room behind it, and before all that could void it.
+      // The rest of its chain waits behind it, and before all that could void it.
       state.queue.addAfterResults(job);
     }
     if (swap.endsReservation()) {
@@ -273,6 +277,9 @@ final class Dispatcher {
   }
 
   private boolean isReady(Job job, KeyState state) {
+    if (job.looksUpInQueue) {
+      return false;
+    }
     if (job.ask() instanceof Ask.Write) {
       Batch open = state.open();
       return open == null ? hasRoomToCommit(state) : !open.isFull();

@@ -81,7 +81,7 @@ final class Repeats {
     }
   }
 
-  /** One job's look-ups, on all of its keys at once. Other writes to those keys go on meanwhile. */
+  /** One job's look-ups, on all of its keys at once. */
   private final class LookUps {
     private final Job job;
     private final Stamp stamp;
@@ -110,7 +110,7 @@ final class Repeats {
       job.archived = found.receipt();
       if (job.archived != null) {
         cancel();
-        jobs.resume(job);
+        goOn();
         return;
       }
       if (Receipts.isTooLate(stamp, found, wallMillis, context.retentionMillis())) {
@@ -124,6 +124,15 @@ final class Repeats {
       job.onAnswer = null;
       if (tooLate) {
         jobs.answer(job, Result.Plain.FORGOTTEN);
+      } else {
+        goOn();
+      }
+    }
+
+    private void goOn() {
+      if (job.looksUpInQueue) {
+        job.looksUpInQueue = false;
+        jobs.unhold(job);
       } else {
         jobs.resume(job);
       }

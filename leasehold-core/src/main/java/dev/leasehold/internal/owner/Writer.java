@@ -75,9 +75,21 @@ final class Writer {
    * One thread's writes would otherwise wait for the store one after another.
    */
   boolean looksUpEarly(Job job, KeyState state) {
+    return job.waitsForEarlier() && startsLookUp(job, state);
+  }
+
+  /**
+   * Starts the look-up that a lambda's result needs, and returns whether it did. Any write that
+   * passed it would void it and all that was computed from it, so it keeps its place in the queue.
+   */
+  boolean looksUpInQueue(Job job, KeyState state) {
+    job.looksUpInQueue = startsLookUp(job, state);
+    return job.looksUpInQueue;
+  }
+
+  private boolean startsLookUp(Job job, KeyState state) {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
-    return job.waitsForEarlier()
-        && job.archived == null
+    return job.archived == null
         && repeats.startsLookUp(
             job, stamp, drafts(job, state), state, context.env.clock().wallMillis());
   }
