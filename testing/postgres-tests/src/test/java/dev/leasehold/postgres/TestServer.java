@@ -48,6 +48,12 @@ final class TestServer
     sql(
         "select pg_terminate_backend(pid, 60000) from pg_stat_activity"
             + " where query like 'CREATE INDEX CONCURRENTLY%'");
+    // The server may still be building an index for the last test's member. That waits for every
+    // statement that has a snapshot, so the wait for it must be in one that has none.
+    if (!sql("select 1 from pg_tables where schemaname = 'leasehold' and tablename = 'receipts'")
+        .isEmpty()) {
+      sql("begin; lock leasehold.receipts; drop schema leasehold cascade; commit");
+    }
     sql("drop schema if exists leasehold cascade");
   }
 
