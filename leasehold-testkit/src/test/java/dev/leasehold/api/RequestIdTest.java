@@ -201,11 +201,15 @@ class RequestIdTest extends ClusterTest {
     for (int i = 0; i < 200; i++) {
       RequestId old = RequestId.of(i, Instant.now().minusSeconds(3600));
       writes.add(b.banks().async().update("k", n -> n + Math.min(1, runs.incrementAndGet()), old));
-      writes.add(a.banks().async().apply("k", ADD, 1L));
     }
-    writes.forEach(CompletableFuture::join);
-    assertThat(a.banks().get("k")).isEqualTo(400);
-    // A reservation may run out on a slow machine. With each look-up voiding, there are thousands.
+    CompletableFuture<Void> all = CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new));
+    long others = 0;
+    for (; !all.isDone(); others++) {
+      a.banks().apply("k", ADD, 1L);
+    }
+    all.join();
+    assertThat(a.banks().get("k")).isEqualTo(200 + others);
+    // A reservation may run out on a slow machine. Voided chains take well over 1,000 runs.
     assertThat(runs.get()).isLessThan(1000);
   }
 
