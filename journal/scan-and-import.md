@@ -53,14 +53,15 @@ had been traded was in two bags. After a restore from a backup it went on from a
 
 One such key would allow one transaction at a time. So keys are hashed into 128 lanes, each with its own, which also keeps the lines of one key in order. We expected
 transactions to be slower than puts, since they span shards and claim each key before they commit. They were not. With 2 million lines of 550 B, three
-coordinators and two shards of three, on 32 virtual cores that other work had overloaded (load about 57), single runs:
+coordinators and two shards of three, on 32 virtual cores that other work had overloaded (load 57 to 79), each run by itself:
 
 | | Time | CPU of the command | CPU of the servers |
 |---|---|---|---|
-| Puts, as in 0.4.0 | 51 s | 78 s | 250 s |
-| Transactions | 27 s | 74 s | 237 s |
+| Puts, as in 0.4.0 | 51, 63 s | 78, 71 s | 250, 217 s |
+| Transactions | 27, 79, 35 s | 74, 82, 67 s | 237, 261, 213 s |
 
-On such a machine the times say little. The CPU says that being exact costs nothing that we can measure.
+On such a machine the times say little. The CPU says that being exact costs nothing that we can measure. On PostgreSQL, 300,000 lines took 9.9 s as puts and
+9.2 s as transactions. While a member kept writing 2,000 of those keys they took 11.9 and 12.6 s, and none of its writes failed (single runs, on the same machine).
 
 An import is known by a digest of its whole file, which costs one more reading, and a copy of a pipe. Its name and time of change would not survive a move to another
 machine. A chain of digests over blocks would need no first reading, but would take tomorrow's export for today's as far as the two agree, and skip those lines.
