@@ -70,8 +70,12 @@ public final class ReadCall extends PendingCall {
   @Override
   void attempt() {
     if (!askedOwner && !askedStore) {
+      // The store's answer sets no alarm, so a watch that took it would soon have to read again.
+      boolean patient = ask == Ask.Plain.WATCH && router.context.hearsCoordinator(admittedNanos);
       askOtherNanos =
-          admittedNanos + Tuning.DIRECT_READ_NANOS + router.peers.slownessNanos(admittedNanos);
+          admittedNanos
+              + (patient ? Tuning.RESEND_NANOS : Tuning.DIRECT_READ_NANOS)
+              + router.peers.slownessNanos(admittedNanos);
       Entry entry = table.entries.get(key.name());
       boolean cold = entry == null ? router.hints.uses(key) < 0 : !entry.loaded();
       if (cold && ask == Ask.Plain.READ && askStore()) {

@@ -19,7 +19,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** The alarms that watchers have left on this member's keys. Each rings once. */
+/**
+ * The alarms that watchers have left on this member's keys. Each rings once.
+ *
+ * <p>A watched key that is otherwise unused is <i>parked</i>: its value leaves the heap, but the
+ * directory goes on naming this member. Whoever wants to change the key must therefore come here
+ * first, and so its alarms stand.
+ */
 public final class Alarms {
   private static final class Alarm {
     final Key key;
@@ -36,6 +42,10 @@ public final class Alarms {
   private final Context context;
   private final Map<Long, Alarm> byCall = new LinkedHashMap<>();
   private final Map<Key, Set<Long>> byKey = new HashMap<>();
+
+  /** The epoch at which each key was parked. It means nothing while the key has an entry again. */
+  private final Map<Key, Long> parked = new HashMap<>();
+
   private final Timer sweeper = Timer.of(this::sweep);
 
   public Alarms(Context context) {
@@ -56,10 +66,25 @@ public final class Alarms {
     return !byKey.isEmpty() && byKey.containsKey(key);
   }
 
+  void park(Key key, long epoch) {
+    parked.put(key, epoch);
+  }
+
+  /** Returns the epoch at which a key that has no entry is parked, or 0. */
+  long parkedEpoch(Key key) {
+    return parked.isEmpty() ? 0 : parked.getOrDefault(key, 0L);
+  }
+
+  /** Hears that every key has left. */
+  void ringAll() {
+    byCall.values().stream().map(alarm -> alarm.key).toList().forEach(this::ring);
+  }
+
   /** Hears that a key's value has changed, or that the key has left. */
   void ring(Key key) {
     Set<Long> calls = byKey.isEmpty() ? null : byKey.remove(key);
     if (calls != null) {
+      parked.remove(key);
       for (Long call : calls) {
         Alarm alarm = Objects.requireNonNull(byCall.remove(call));
         context.env.send(alarm.watcher, new Ring(List.of(call)));
@@ -90,10 +115,14 @@ public final class Alarms {
       Map.Entry<Long, Alarm> each = all.next();
       if (nowNanos - each.getValue().checkedNanos >= Tuning.ALARM_NANOS) {
         Long call = each.getKey();
+        Key key = each.getValue().key;
         byKey.computeIfPresent(
-            each.getValue().key,
-            (key, calls) -> calls.remove(call) && calls.isEmpty() ? null : calls);
+            key, (same, calls) -> calls.remove(call) && calls.isEmpty() ? null : calls);
         all.remove();
+        Long epoch = isWatched(key) ? null : parked.remove(key);
+        if (epoch != null) {
+          context.incarnation().directory().release(key, epoch);
+        }
       }
     }
     if (!byCall.isEmpty()) {

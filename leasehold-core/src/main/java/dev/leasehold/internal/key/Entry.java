@@ -228,6 +228,11 @@ public final class Entry {
     credit = (byte) Math.min(MAX_CREDIT, credit + amount);
   }
 
+  /** Whether nothing speaks for keeping it. */
+  public boolean isUnused() {
+    return uses == 0 && credit == 0 && traffic == null;
+  }
+
   /** Spends one credit, and returns false if there was none. */
   public boolean spendCredit() {
     if (credit == 0) {

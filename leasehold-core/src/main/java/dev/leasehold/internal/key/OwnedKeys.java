@@ -73,9 +73,14 @@ public final class OwnedKeys {
   }
 
   void remove(Key key, Entry entry) {
+    unload(key, entry);
+    ring(key);
+  }
+
+  /** Removes a key's entry, and leaves its alarms standing. */
+  void unload(Key key, Entry entry) {
     entry.hide();
     table(key.table()).entries.remove(key.name());
-    ring(key);
     if (entry.loaded()) {
       counters.add(Counter.OWNED_KEYS, -1);
       counters.add(Counter.OWNED_BYTES, -entry.heapBytes);

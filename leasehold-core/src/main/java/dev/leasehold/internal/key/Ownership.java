@@ -40,6 +40,7 @@ public final class Ownership {
   private final Jobs jobs;
   private final Hints hints;
   private final Budgets budgets;
+  private final Alarms alarms;
   private final SilentOwners silentOwners;
   private int takes;
 
@@ -50,7 +51,9 @@ public final class Ownership {
       Jobs jobs,
       Peers peers,
       Hints hints,
-      Budgets budgets) {
+      Budgets budgets,
+      Alarms alarms) {
+    this.alarms = alarms;
     this.context = context;
     this.keys = keys;
     this.agenda = agenda;
@@ -273,15 +276,41 @@ public final class Ownership {
     }
   }
 
+  /**
+   * Gives up an idle key to save memory. One that is watched is only {@linkplain Alarms parked}.
+   */
+  public void evict(Key key, Entry entry, Reason reason) {
+    if (alarms.isWatched(key)) {
+      keys.unload(key, entry);
+      hints.put(key, null);
+      alarms.park(key, entry.epoch);
+    } else {
+      release(key, entry, reason);
+    }
+  }
+
+  /** Hands a key that has no entry to a member if it is parked, and returns whether it was. */
+  public boolean handOverParked(Key key, Member heir) {
+    long epoch = alarms.parkedEpoch(key);
+    if (epoch != 0) {
+      departures.note(key, epoch, Reason.IDLE, heir.id());
+      context.send(heir.address(), new PeerMessage.Offer(key, epoch, 0));
+      hints.put(key, heir);
+      alarms.ring(key);
+    }
+    return epoch != 0;
+  }
+
   /** The epoch may be one whose grant never arrived, so an older one and any acquire go first. */
   public void recalled(Key key, long epoch, Reason reason) {
     Entry entry = keys.get(key);
-    if (entry != null && entry.epoch > epoch) {
+    if ((entry == null ? alarms.parkedEpoch(key) : entry.epoch) > epoch) {
       return;
     }
     if (entry != null) {
       drop(key, entry, null, false);
     }
+    alarms.ring(key);
     departures.note(key, epoch, reason, 0);
     context.incarnation().directory().release(key, epoch);
   }
@@ -298,6 +327,7 @@ public final class Ownership {
       Key key = all.next();
       drop(key, Objects.requireNonNull(keys.get(key)), null, false);
     }
+    alarms.ringAll();
   }
 
   /** Ends an entry for good, and sends whoever waits for it to {@code next}. */

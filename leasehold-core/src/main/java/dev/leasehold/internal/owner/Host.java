@@ -78,7 +78,7 @@ public final class Host implements Directory.Listener {
     keys.ringOnChange(alarms);
     agenda = new Agenda(context, keys);
     jobs = new Jobs(context, agenda, peers);
-    ownership = new Ownership(context, keys, agenda, jobs, peers, hints, budgets);
+    ownership = new Ownership(context, keys, agenda, jobs, peers, hints, budgets, alarms);
     lender = new Lender(context, keys, agenda, ownership, peers);
     mover = new Mover(context, keys, agenda, ownership);
     evictor = new Evictor(context, keys, ownership, alarms);
@@ -124,7 +124,7 @@ public final class Host implements Directory.Listener {
     OwnedTable table = keys.table(forward.key().table());
     Entry entry = table.entries.get(forward.key().name());
     long expiresNanos = expiry(forward, nowNanos);
-    Result result = screen(forward, entry, local, nowNanos);
+    Result result = screen(from, forward, entry, local, nowNanos);
     if (result == null && expiresNanos <= nowNanos) {
       result = Result.Plain.EXPIRED;
     }
@@ -154,12 +154,20 @@ public final class Host implements Directory.Listener {
       jobs.answer(job, result);
       return;
     }
-    if (entry == null && !job.borrowsAll()) {
-      coldKeys.usedAgain(forward.key(), table);
+    start(job);
+  }
+
+  private void start(Job job) {
+    Ask ask = job.ask();
+    if (job.entry() == null && !job.borrowsAll() && context.joined()) {
+      coldKeys.usedAgain(job.key(), job.table);
       if (ask instanceof Ask.Write || ask == Ask.Plain.RESERVE) {
-        ownership.takeToWrite(forward.key());
+        ownership.takeToWrite(job.key());
+      } else if (ask == Ask.Plain.WATCH) {
+        // With no credit, it is parked as soon as it has been read.
+        ownership.take(job.key(), null).entry.spendCredit();
       } else {
-        ownership.take(forward.key(), null);
+        ownership.take(job.key(), null);
       }
     }
     dispatcher.submit(job);
@@ -181,12 +189,27 @@ public final class Host implements Directory.Listener {
 
   /** Returns why a call cannot be taken here, or null if it can. */
   private @Nullable Result screen(
-      PeerMessage.Forward forward, @Nullable Entry entry, boolean local, long nowNanos) {
+      Address from,
+      PeerMessage.Forward forward,
+      @Nullable Entry entry,
+      boolean local,
+      long nowNanos) {
     if (!isFor(forward) || (leaving && !local)) {
       return Result.Plain.GONE;
     }
     if (entry == null && forward.ask() == Ask.Plain.RELEASE) {
       return Result.Plain.OK;
+    }
+    // A watch must not decide where a key lives, so the first member that uses the key gets it.
+    if (entry == null
+        && !local
+        && forward.wantsKey()
+        && forward.ask() != Ask.Plain.WATCH
+        && context.hearsCoordinator(nowNanos)) {
+      Member caller = new Member(forward.fromMember(), from);
+      if (ownership.handOverParked(forward.key(), caller)) {
+        return new Result.Redirect(caller, false, false);
+      }
     }
     // The directory may name this member for a grant whose reply was lost. Taking the key heals
     // that.
@@ -207,7 +230,7 @@ public final class Host implements Directory.Listener {
 
   /**
    * Counts a call towards eviction and moves. A loan or a swap is part of one that was counted, and
-   * a watch moves no key.
+   * a watch neither moves a key nor keeps it.
    */
   private void account(
       Address from, PeerMessage.Forward forward, Entry entry, boolean local, long nowNanos) {
@@ -219,9 +242,10 @@ public final class Host implements Directory.Listener {
     if (!local) {
       context.count(Counters.Counter.SERVED);
     }
-    if (ask.borrows()
-        || ask == Ask.Plain.WATCH
-        || (ask instanceof Ask.Swap swap && swap.after() != 0)) {
+    if (ask == Ask.Plain.WATCH) {
+      return;
+    }
+    if (ask.borrows() || (ask instanceof Ask.Swap swap && swap.after() != 0)) {
       entry.addCredit(1);
     } else if (local) {
       entry.calledLocally();

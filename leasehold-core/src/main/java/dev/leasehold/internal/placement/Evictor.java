@@ -131,21 +131,22 @@ public final class Evictor {
       return;
     }
     entry.takeUses();
-    // A watcher would only take it again.
-    if (!entry.spendCredit() && (reason == Reason.MEMORY || !alarms.isWatched(key))) {
+    if (!entry.spendCredit()) {
       keys.table(key.table()).saw(entry.committed());
       evict(key, entry, reason);
     }
   }
 
   private void evict(Key key, Entry entry, Reason reason) {
-    ownership.release(key, entry, reason);
+    ownership.evict(key, entry, reason);
     context.count(Counters.Counter.EVICTIONS);
   }
 
-  /** Hears that a key has become idle, and lists it if it has no value. */
+  /** Hears that a key has become idle. It is parked if it was only loaded for a watch. */
   public void rested(KeyState state) {
-    if (state.entry.committed().bytes() == null && !state.entry.isListedAbsent()) {
+    if (alarms.isWatched(state.key) && state.entry.isUnused()) {
+      ownership.evict(state.key, state.entry, Reason.IDLE);
+    } else if (state.entry.committed().bytes() == null && !state.entry.isListedAbsent()) {
       long nowNanos = context.now();
       list(state.key, state.entry, nowNanos);
       context.timers.setBy(
@@ -182,8 +183,8 @@ public final class Evictor {
       }
       // The call that took or deleted it is one use.
       boolean used = entry.takeUses() > 1 || (entry.traffic != null && entry.spendCredit());
-      boolean watched = !crowded && alarms.isWatched(oldest.key);
-      if (entry.state() != null || used || watched || !context.hearsCoordinator(nowNanos)) {
+
+      if (entry.state() != null || used || !context.hearsCoordinator(nowNanos)) {
         list(oldest.key, entry, nowNanos);
       } else {
         evict(oldest.key, entry, crowded ? Reason.MEMORY : Reason.IDLE);

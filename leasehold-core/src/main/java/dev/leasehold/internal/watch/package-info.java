@@ -3,6 +3,7 @@
  * rings it once, when the value changes or the key leaves, and the watcher then reads again. So
  * every state comes from a linearizable read, and an owner never sends faster than a watcher takes.
  * Now and then a watcher asks each owner whether its alarms still stand, in case a message or the
- * owner was lost.
+ * owner was lost. A key that nobody else uses is {@linkplain dev.leasehold.internal.key.Alarms
+ * parked}.
  */
 package dev.leasehold.internal.watch;
