@@ -12,6 +12,7 @@ import dev.leasehold.LeaseholdException;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
+import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,11 +20,15 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Legal calls that are too many, too large or never end. */
 class LimitsOfWorkTest extends ClusterTest {
@@ -104,6 +109,85 @@ class LimitsOfWorkTest extends ClusterTest {
     assertThat(b.blobs().withTimeout(PATIENT).getAll(keys).values())
         .hasSize(1000)
         .allMatch(value -> value[0] == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBurstOfLargeTransfersStaysNearTheMemoryCap(boolean fromAnother) {
+    int cap = 8 << 20;
+    AtomicLong peak = new AtomicLong();
+    AtomicReference<Leasehold> runner = new AtomicReference<>();
+    Transfer<byte[], byte[], Void, Void> swap =
+        new Transfer<>(
+            "swap",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (first, second, unused) -> {
+              peak.accumulateAndGet(runner.get().stats().ownedBytes(), Math::max);
+              byte[] kept = first.get();
+              first.set(second.get());
+              second.set(kept);
+              return null;
+            });
+    Game small =
+        Game.of(
+            cluster.member(builder -> builder.register(swap).maxMemoryBytes(cap).timeout(PATIENT)));
+    runner.set(small.leasehold());
+    Game loader = fromAnother ? Game.of(a.leasehold().withTimeout(PATIENT)) : small;
+    IntStream.range(0, 1000).forEach(i -> loader.blobs().put("k" + i, new byte[100_000 + i]));
+    // The member learns that the results are small, and so lets every call start.
+    for (int i = 0; i < 20; i++) {
+      small.leasehold().transact(swap, small.blobs().key("k0"), small.blobs().key("k1"), null);
+    }
+
+    IntStream.range(0, 500)
+        .mapToObj(
+            i ->
+                small
+                    .leasehold()
+                    .transactAsync(
+                        swap, small.blobs().key("k" + i), small.blobs().key("k" + (i + 500)), null))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(peak.get()).isLessThan(4L * cap);
+    assertThat(b.blobs().withTimeout(PATIENT).get("k499")).hasSize(100_999);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeResultsAreNotMadeFasterThanTheyAreTaken(boolean atAnother) {
+    AtomicInteger runs = new AtomicInteger();
+    Command<Long, Void, byte[]> dump =
+        new Command<>(
+            "dump",
+            1,
+            Codecs.none(),
+            Codecs.bytes(),
+            (cell, unused) -> {
+              runs.incrementAndGet();
+              return new byte[1 << 20];
+            });
+    Queue<Runnable> stuck = new ConcurrentLinkedQueue<>();
+    Game caller =
+        Game.of(
+            cluster.member(
+                builder ->
+                    builder.register(dump).maxMemoryBytes(8 << 20).callbackExecutor(stuck::add)));
+    Game owner = atAnother ? Game.of(cluster.member(builder -> builder.register(dump))) : caller;
+    IntStream.range(0, 200).forEach(i -> owner.banks().put("k" + i, 0L));
+
+    for (int i = 0; i < 200; i++) {
+      var unused = caller.banks().async().apply("k" + i, dump, null);
+    }
+    while (stuck.size() < 200) {
+      LockSupport.parkNanos(1_000_000);
+    }
+
+    // 32 MiB may wait for callbacks, and 4 MiB may be on its way.
+    assertThat(runs.get()).isBetween(1, 40);
+    stuck.forEach(Runnable::run);
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.txn.Borrower;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.Objects;
 
@@ -37,6 +38,7 @@ final class BorrowCall extends PendingCall {
   void answered(Result result) {
     router.end(this);
     if (result instanceof Result.Lent lent) {
+      router.host.keys.table(key.table()).saw(Value.of(lent.loan().row().value()));
       listener.lent(Objects.requireNonNull(callee).address(), lent.loan());
 
     } else {

@@ -17,6 +17,7 @@ import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.LikelySize;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
@@ -47,6 +48,9 @@ public final class WriteCall extends PendingCall {
   private final Change change;
   private final Completion<Value> completion;
 
+  /** Null unless it calls a procedure, whose result may be of any size. */
+  private final @Nullable LikelySize resultSize;
+
   private boolean runsHere;
   private boolean turnedRound;
 
@@ -66,6 +70,9 @@ public final class WriteCall extends PendingCall {
     this.thread = thread;
     this.completion = completion;
     keys = change.keys();
+    Signature procedure = change.ifApplied() == null ? change.procedure() : null;
+    resultSize =
+        procedure == null ? null : router.host.keys.table(key.table()).resultSize(procedure);
     places = new WriteOrder.Place[keys.size()];
     runsHere = change.plain() == null && change.procedure() == null;
     Stamp stamp = change.stamp();
@@ -109,7 +116,9 @@ public final class WriteCall extends PendingCall {
   @Override
   long bytes() {
     int fetchedBytes = runsHere ? router.host.keys.table(key.table()).likelyBytes() : 0;
-    return (long) change.argument().size() + fetchedBytes;
+    return (long) change.argument().size()
+        + fetchedBytes
+        + (resultSize == null ? 0 : resultSize.bytes());
   }
 
   @Override
@@ -297,6 +306,9 @@ public final class WriteCall extends PendingCall {
     }
     endWithOutcome();
     router.context.count(Counters.Counter.WRITES);
+    if (resultSize != null) {
+      resultSize.saw(outcome == Receipt.Outcome.APPLIED ? result : Value.ABSENT);
+    }
     boolean heard =
         switch (outcome) {
           case APPLIED -> completion.succeed(result);

@@ -86,6 +86,9 @@ public final class Job extends Timer {
   /** The key that counts it while it waits, with no hold, for that write or for a loan. */
   @Nullable KeyState outside;
 
+  /** What a large transaction has taken of the room for their keys. */
+  long keysBytes;
+
   private final Jobs jobs;
   private List<Value> sideInputs = List.of();
   private @Nullable Effect sideEffect;

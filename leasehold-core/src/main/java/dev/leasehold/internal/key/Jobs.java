@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.key.Job.Stage;
 import dev.leasehold.internal.key.Transition.Hold;
+import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ public final class Jobs {
   private static final int ENDED_WRITES = 1024;
 
   public final Loans loans;
+
+  /** The keys that large transactions keep in memory, whatever the cap says. */
+  public final ByteBudget roomForKeys;
 
   private final Context context;
   private final Agenda agenda;
@@ -54,6 +59,7 @@ public final class Jobs {
     this.agenda = agenda;
     this.peers = peers;
     loans = new Loans(context);
+    roomForKeys = new ByteBudget(context.settings.bytesHeld() / 2);
   }
 
   /** Whether there is no room for another member's call. */
@@ -86,6 +92,18 @@ public final class Jobs {
       }
     }
     return job;
+  }
+
+  /** Starts a job once there is room for its keys. It must neither load nor ask for any before. */
+  public void startWithRoom(Job job, long keysBytes, Consumer<Job> start) {
+    roomForKeys.await(
+        () -> {
+          if (!job.isAnswered()) {
+            job.keysBytes = keysBytes;
+            roomForKeys.take(keysBytes);
+            start.accept(job);
+          }
+        });
   }
 
   /**
@@ -164,6 +182,7 @@ public final class Jobs {
     }
     size--;
     bytes -= carriedBytes(job);
+    roomForKeys.giveBack(job.keysBytes);
     if (job.ask() instanceof Ask.Write) {
       writes.remove(job.forward.call());
       if (job.stage == Stage.ENDED) {

@@ -2,8 +2,11 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.Codec;
 import dev.leasehold.internal.peer.Puts;
+import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.value.HeapGauge;
+import dev.leasehold.internal.value.LikelySize;
 import dev.leasehold.internal.value.Value;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys that this member has of one table, and what it has learnt of that table. */
 public final class OwnedTable {
-  /** Until a value has been seen, so few are loaded at once that the largest would fit. */
-  private static final int UNKNOWN_BYTES = 1 << 20;
+
+  /** Bounds what a program that makes up procedures' names as it goes can leave behind. */
+  private static final int MOST_PROCEDURES = 1024;
 
   public final String name;
 
@@ -28,9 +32,10 @@ public final class OwnedTable {
   /** Whether keys that this member asks for tend to be free. */
   public final Tendency granted = new Tendency();
 
+  private final LikelySize size = new LikelySize();
+  private final Map<String, LikelySize> resultSizes = new HashMap<>();
   private volatile @Nullable Codec<?> codec;
-  private volatile int likelyBytes = UNKNOWN_BYTES;
-  private boolean sawValue;
+
   private @Nullable HeapGauge gauge;
   private @Nullable Puts puts;
 
@@ -69,26 +74,23 @@ public final class OwnedTable {
 
   /** Returns the size to expect of a value that has yet to arrive. Any thread may ask. */
   public int likelyBytes() {
-    return likelyBytes;
+    return size.bytes();
+  }
+
+  /** Returns the size to expect of a procedure's results on this table. */
+  public LikelySize resultSize(Signature procedure) {
+    if (resultSizes.size() > MOST_PROCEDURES) {
+      resultSizes.clear();
+    }
+    return resultSizes.computeIfAbsent(procedure.name(), unused -> new LikelySize());
   }
 
   boolean hasSeenValue() {
-    return sawValue;
+    return size.hasSeenValue();
   }
 
   /** Learns from a value that has arrived, or that may have to be loaded again. */
   public void saw(Value value) {
-    int bytes = value.size();
-    int before = likelyBytes;
-    int after;
-    if (!sawValue) {
-      sawValue = value.bytes() != null;
-      after = sawValue ? bytes : before / 2;
-    } else {
-      after = Math.max(bytes, before - before / 16);
-    }
-    if (after != before) {
-      likelyBytes = after;
-    }
+    size.saw(value);
   }
 }

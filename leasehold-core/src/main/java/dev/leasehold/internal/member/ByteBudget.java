@@ -19,6 +19,11 @@ public final class ByteBudget {
     return usedBytes < limitBytes;
   }
 
+  /** Whether work that was let in has turned out far larger than it seemed. */
+  public boolean isOverrun() {
+    return usedBytes >= 2 * limitBytes;
+  }
+
   public void take(long bytes) {
     usedBytes += bytes;
   }

@@ -282,7 +282,7 @@ final class Dispatcher {
     }
     if (job.ask() instanceof Ask.Write) {
       Batch open = state.open();
-      return open == null ? hasRoomToCommit(state) : !open.isFull();
+      return (open == null || !open.isFull()) && hasRoomToCommit(state);
     }
     if (job.ask().borrows()) {
       return Lender.canAnswer(job, state);
@@ -292,16 +292,19 @@ final class Dispatcher {
         || (job.ask() == Ask.Plain.TAKE && context.isSelf(job.from));
   }
 
-  /** A key that has just been loaded keeps the room that its claim had, so that it can go again. */
+  /**
+   * An open batch has its room, and a key that has just been loaded keeps the room that its claim
+   * had. Neither has room for results that nobody foresaw.
+   */
   private boolean hasRoomToCommit(KeyState state) {
-    if (state.wasJustLoaded()) {
-      return true;
-    }
+
     ByteBudget budget = budgets.forSize(state.entry.committed().size());
-    if (!budget.hasRoom()) {
+    boolean fits =
+        state.open() != null || state.wasJustLoaded() ? !budget.isOverrun() : budget.hasRoom();
+    if (!fits) {
       agenda.wakeWithin(state, budget, this::advance);
     }
-    return budget.hasRoom();
+    return fits;
   }
 
   private void start(Job job, KeyState state) {

@@ -154,7 +154,23 @@ public final class Host implements Directory.Listener {
       jobs.answer(job, result);
       return;
     }
-    start(job);
+    long keysBytes = job.isTransaction() ? bytesToGather(job) : 0;
+    if (Budgets.isLarge(keysBytes)) {
+      jobs.startWithRoom(job, keysBytes, this::start);
+    } else {
+      start(job);
+    }
+  }
+
+  /** Returns the likely size of the values that a transaction will add to those in use here. */
+  private long bytesToGather(Job job) {
+    Entry entry = job.entry();
+    boolean inUse = entry != null && entry.loaded() && entry.state() != null;
+    long bytes = inUse || job.borrowsAll() ? 0 : job.table.likelyBytes();
+    for (Key key : job.missingLoans()) {
+      bytes += keys.table(key.table()).likelyBytes();
+    }
+    return bytes;
   }
 
   private void start(Job job) {
@@ -314,7 +330,8 @@ public final class Host implements Directory.Listener {
 
   /** Runs what is due, and returns whether there was anything. */
   public boolean advance() {
-    return dispatcher.advance();
+    boolean any = jobs.roomForKeys.startWaiting();
+    return dispatcher.advance() || any;
   }
 
   /** Sends the turn's commits, and evicts if memory is short. */

@@ -1,0 +1,33 @@
+package dev.leasehold.internal.value;
+
+/** The size to expect of the next value of some kind. One thread teaches it, and any may ask. */
+public final class LikelySize {
+  /** Until a value has been seen, so few are fetched at once that the largest would fit. */
+  private static final int UNKNOWN_BYTES = 1 << 20;
+
+  private volatile int likelyBytes = UNKNOWN_BYTES;
+  private boolean sawValue;
+
+  public int bytes() {
+    return likelyBytes;
+  }
+
+  public boolean hasSeenValue() {
+    return sawValue;
+  }
+
+  public void saw(Value value) {
+    int bytes = value.size();
+    int before = likelyBytes;
+    int after;
+    if (!sawValue) {
+      sawValue = value.bytes() != null;
+      after = sawValue ? bytes : before / 2;
+    } else {
+      after = Math.max(bytes, before - before / 16);
+    }
+    if (after != before) {
+      likelyBytes = after;
+    }
+  }
+}
