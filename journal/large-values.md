@@ -29,3 +29,23 @@ Commit 30396e4 passed its test and 2,000 simulated seeds, whose runs take 30 ms 
 
 I had reasoned that each case made progress, which was true, and too slow for the deadline. The guard against blocking calls had also
 missed the new thread. `LargeValueTest` covers all three.
+
+## Large transactions and large results
+
+A transaction counted only its argument against the bytes under way, and a key that is in use is never evicted. So 800 transfers between 1 MB
+values could pin 800 MB. A command's result was not counted until it existed.
+
+| Option | Outcome |
+|---|---|
+| The caller counts a transaction's keys | A caller that only transacts never sees a value, so it cannot learn their size. It also does not bound many callers at one runner |
+| The runner refuses when it is full | Callers back off and lose their order |
+| **The runner lines large transactions up before they load or borrow a key** | Chosen. A waiting one holds nothing but small loans that came with it, and the line is in arrival order, so it closes no cycle |
+| Drop a large result while callbacks are behind, and fetch it again | A hard bound, but it turns applied writes into unknown ones, and the retries read the same results from the archive |
+| **The caller learns each procedure's result size** | Chosen. It is the estimate that tables had already, and starts at 1 MiB |
+
+The owner also stops running writes while uncommitted results fill twice its budget. Keys that had just been loaded used to skip that budget.
+
+With 800 transfers at a time on a 512 MB heap and a cap of 170 MiB, the counted bytes peaked at 171 MiB (one run, on a busy machine).
+
+Two cases are still bounded only loosely. If a procedure's results jump from small to large while callbacks are stuck, the calls that have
+started all deliver theirs. And a lender keeps each lent key in memory, which is bounded for each borrower and not for all together.

@@ -41,3 +41,24 @@ state twice, which is the harmless side. Two things cannot be seen from the futu
 wanted. Such a stage stays until the key changes, as on any `CompletableFuture`.
 
 `forEach` used to end at a state that did not decode, so one bad write silenced every listener for good. It now logs the state, or gives it to a second listener, and goes on.
+
+## Quiet watches past the memory cap
+
+Evicting a watched key rang its alarms, and the watcher's next read took the key again. So 10,000 idle watches on values that did not fit
+claimed and evicted for ever. Watches on absent keys did the same past their eighth of the cap.
+
+| Option | Outcome |
+|---|---|
+| Poll the store for keys with no owner | A read for each watch and interval, and changes come late |
+| An alarm at the directory, which rings when the key is granted | No grant and no claim at all, and the first plan. But "free" in the directory does not mean that the row stands still: an expired owner that is cut off from the coordinator goes on committing until somebody claims the key, and a dead one's commit can land late. The watch would miss those for good. Not built |
+| An alarm at the store | PostgreSQL has nothing of the kind for a row. Not built |
+| **Park the key: drop the value, keep the grant** | One grant and one claim when the watch opens, which fences every earlier owner. No new message and no change to a server |
+
+Every writer must come to the member that the directory names, so its alarms are enough. It hands a parked key to the first other member that
+calls, so a watch does not decide where a key lives. The price is an entry in the directory for each watched key, and one more hop on its first write.
+
+A watch's read now waits a second, not 100 ms, before it also asks the store. The store's answer sets no alarm, so in a burst of new watches
+each would have read again half a second later, and loaded its parked key again. That was reasoned, not measured.
+
+With 10,000 watches on 20 kB values and a cap of 170 MB, the member claimed 229 keys a second in the first five seconds, and none after
+(one run, on a busy machine).

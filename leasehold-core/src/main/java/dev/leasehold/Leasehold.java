@@ -40,6 +40,12 @@ public interface Leasehold extends AutoCloseable {
   Leasehold withTimeout(Duration timeout);
 
   /**
+   * Returns a view of this member whose transactions and tables {@linkplain Table#failFast fail
+   * fast}. Closing it closes the member.
+   */
+  Leasehold failFast();
+
+  /**
    * Changes two keys, whole or not at all.
    *
    * @param id makes a retry safe through any process; null if the caller has none

@@ -1,10 +1,10 @@
 package dev.leasehold;
 
 /**
- * One member's counters, since it started. The first three are gauges.
+ * One member's counters, since it started. The first three and the last are gauges.
  *
  * @param ownedBytes the memory that owned keys take, as counted against the cap
- * @param localReads reads answered from this process's heap
+ * @param localReads reads answered from this process's heap, those from read copies included
  * @param directReads reads sent to the store because the owner did not answer
  * @param writes writes that this process's callers made
  * @param forwards calls sent to another owner
@@ -16,6 +16,11 @@ package dev.leasehold;
  * @param expiries how often this process lost its lease and joined again
  * @param notApplied calls that ended in {@link NotAppliedException}
  * @param unknown calls that ended in {@link OutcomeUnknownException}
+ * @param failed writes that ended in {@link UpdateFailedException}
+ * @param undecodable reads that ended in {@link CodecException}
+ * @param copyReads reads answered from a read copy of another member's key
+ * @param storeStallMillis for how long the store, or a shard of it, has left this member's calls
+ *     unanswered; 0 unless an answer is overdue
  */
 public record Stats(
     long ownedKeys,
@@ -35,4 +40,8 @@ public record Stats(
     long renewals,
     long expiries,
     long notApplied,
-    long unknown) {}
+    long unknown,
+    long failed,
+    long undecodable,
+    long copyReads,
+    long storeStallMillis) {}

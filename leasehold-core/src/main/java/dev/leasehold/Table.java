@@ -35,6 +35,13 @@ public interface Table<V> {
   Table<V> withTimeout(Duration timeout);
 
   /**
+   * Returns a view of this table whose writes do not wait for the lease of a silent owner to end.
+   * They throw {@link NotAppliedException} within milliseconds, or {@link OutcomeUnknownException}
+   * if they had been sent to that owner before it was found silent. It is cheap to make.
+   */
+  Table<V> failFast();
+
+  /**
    * Returns the key's value, from the heap if this process owns it.
    *
    * @throws NotAppliedException if no answer came in time

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class UpdateFailedException extends LeaseholdException {
   private static final long serialVersionUID = 1;
 
-  /** Creates one. The cause is known only if the function ran in this process. */
+  /** Creates one. If the function ran elsewhere, the cause only prints as what it threw. */
   public UpdateFailedException(String reason, @Nullable Throwable cause) {
     super(reason, cause, true);
   }

@@ -23,7 +23,11 @@ public final class LeaseholdMetrics implements MeterBinder {
       List.of(
           new Figure("owned.keys", Stats::ownedKeys, "Keys that this member owns"),
           new Figure("owned.bytes", Stats::ownedBytes, "Their memory, as counted against the cap"),
-          new Figure("in.flight", Stats::inFlight, "Calls in flight"));
+          new Figure("in.flight", Stats::inFlight, "Calls in flight"),
+          new Figure(
+              "store.stall.millis",
+              Stats::storeStallMillis,
+              "How long the store has not answered"));
 
   private static final List<Figure> COUNTERS =
       List.of(
@@ -42,7 +46,11 @@ public final class LeaseholdMetrics implements MeterBinder {
           new Figure("renewals", Stats::renewals, "Renewals of the lease"),
           new Figure("expiries", Stats::expiries, "Times that this member lost its lease"),
           new Figure("not.applied", Stats::notApplied, "Calls that ended as not applied"),
-          new Figure("unknown", Stats::unknown, "Writes that ended with an unknown outcome"));
+          new Figure("unknown", Stats::unknown, "Writes that ended with an unknown outcome"),
+          new Figure("failed", Stats::failed, "Writes whose function or value was at fault"),
+          new Figure(
+              "undecodable", Stats::undecodable, "Reads of a value that could not be decoded"),
+          new Figure("copy.reads", Stats::copyReads, "Local reads that a read copy answered"));
 
   private static final String PREFIX = "leasehold.";
 

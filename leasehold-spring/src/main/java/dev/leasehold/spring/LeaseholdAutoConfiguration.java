@@ -10,6 +10,7 @@ import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.availability.ApplicationAvailabilityAutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.availability.ApplicationAvailability;
 import org.springframework.boot.availability.ApplicationAvailabilityBean;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
@@ -50,6 +51,22 @@ public final class LeaseholdAutoConfiguration {
   @ConditionalOnMissingBean(ApplicationAvailability.class)
   ApplicationAvailabilityBean applicationAvailability(ObjectProvider<Leasehold> members) {
     return new LeaseAvailability(members);
+  }
+
+  @Bean("leaseholdHealthIndicator")
+  @ConditionalOnClass(name = StoreHealth.BOOT_3)
+  @ConditionalOnProperty(name = "management.health.leasehold.enabled", matchIfMissing = true)
+  @ConditionalOnMissingBean(name = "leaseholdHealthIndicator")
+  StoreHealth healthOnBoot3(Leasehold member) throws ClassNotFoundException {
+    return new StoreHealth(member, StoreHealth.BOOT_3);
+  }
+
+  @Bean("leaseholdHealthIndicator")
+  @ConditionalOnClass(name = StoreHealth.BOOT_4)
+  @ConditionalOnProperty(name = "management.health.leasehold.enabled", matchIfMissing = true)
+  @ConditionalOnMissingBean(name = "leaseholdHealthIndicator")
+  StoreHealth healthOnBoot4(Leasehold member) throws ClassNotFoundException {
+    return new StoreHealth(member, StoreHealth.BOOT_4);
   }
 
   @Configuration(proxyBeanMethods = false)

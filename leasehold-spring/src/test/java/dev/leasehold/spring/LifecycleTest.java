@@ -98,6 +98,25 @@ class LifecycleTest {
   }
 
   @Test
+  void healthIsDownWhileTheStoreDoesNotAnswerAndTheProbesAreNot() {
+    Leasehold member = cluster.member();
+    try (var app =
+        application()
+            .initializers(c -> c.getBeanFactory().registerSingleton("member", member))
+            .run()) {
+      await().atMost(PATIENCE).until(() -> status(app, "/actuator/health").get() == 200);
+
+      try (Fault deaf = cluster.loseRepliesTo(member)) {
+        var unused = app.getBean(Service.class).gold.withTimeout(PATIENCE).async().get("ada");
+        await().atMost(PATIENCE).until(() -> status(app, "/actuator/health").get() == 503);
+        assertThat(status(app, "/actuator/health/readiness").join()).isEqualTo(200);
+        assertThat(status(app, "/actuator/health/liveness").join()).isEqualTo(200);
+      }
+      await().atMost(PATIENCE).until(() -> status(app, "/actuator/health").get() == 200);
+    }
+  }
+
+  @Test
   void shutdownFinishesRequestsAndThenGivesKeysUp() throws Exception {
     var app = application().run("--leasehold.coordinators=" + cluster.coordinators());
     Service service = app.getBean(Service.class);

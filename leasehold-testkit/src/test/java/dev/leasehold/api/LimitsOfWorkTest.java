@@ -191,6 +191,37 @@ class LimitsOfWorkTest extends ClusterTest {
   }
 
   @Test
+  void resultsThatTurnOutLargeAreNotMadeFasterThanTheyCommit() {
+    AtomicLong runs = new AtomicLong();
+    AtomicLong mostUncommitted = new AtomicLong();
+    AtomicReference<Leasehold> runner = new AtomicReference<>();
+    Command<Long, Long, byte[]> dump =
+        new Command<>(
+            "dump",
+            1,
+            Codecs.int64(),
+            Codecs.bytes(),
+            (cell, size) -> {
+              mostUncommitted.accumulateAndGet(
+                  runs.incrementAndGet() - runner.get().stats().writes(), Math::max);
+              return new byte[size.intValue()];
+            });
+    Game small =
+        Game.of(
+            cluster.member(
+                builder -> builder.register(dump).maxMemoryBytes(8 << 20).timeout(PATIENT)));
+    runner.set(small.leasehold());
+    IntStream.range(0, 20).forEach(i -> small.banks().apply("first" + i, dump, 1L));
+
+    IntStream.range(0, 200)
+        .mapToObj(i -> small.banks().async().apply("k" + i, dump, 1L << 20).thenRun(() -> {}))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(mostUncommitted.get()).isLessThan(20);
+  }
+
+  @Test
   void callsWhoseCallbacksAreStuckCountAgainstTheLimit() {
     Queue<Runnable> stuck = new ConcurrentLinkedQueue<>();
     Game narrow =

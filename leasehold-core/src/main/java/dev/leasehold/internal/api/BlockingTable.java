@@ -2,6 +2,7 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.Command;
 import dev.leasehold.Owner;
 import dev.leasehold.Page;
@@ -52,12 +53,18 @@ final class BlockingTable<V> implements Table<V> {
   @SuppressWarnings("unchecked") // A process has one codec for each table.
   private @Nullable V local(String key) {
     Entry entry = owned.get(key);
-    if (entry == null) {
+    boolean copy = entry == null;
+    if (copy) {
       entry = copies.get(key);
     }
-    Object value = entry == null ? Entry.HIDDEN : entry.read(clock, codec);
+    Object value;
+    try {
+      value = entry == null ? Entry.HIDDEN : entry.read(clock, codec);
+    } catch (CodecException e) {
+      throw gate.calls.undecodable(calls.key(key), e);
+    }
     if (value != Entry.HIDDEN) {
-      localReads.increment();
+      (copy ? gate.calls.copyReads : localReads).increment();
     }
     return (V) value;
   }
@@ -87,7 +94,7 @@ final class BlockingTable<V> implements Table<V> {
     for (String key : keys) {
       V value = local(key);
       CallFuture<Value, Value> pending = value == Entry.HIDDEN ? gate.begin(calls.get(key)) : null;
-      reads.add(() -> pending == null ? value : gate.await(pending).decode(codec));
+      reads.add(() -> pending == null ? value : calls.decode(key, gate.await(pending)));
     }
     FutureTable.addPresent(found, keys, i -> reads.get(i).get());
   }
@@ -100,6 +107,11 @@ final class BlockingTable<V> implements Table<V> {
   @Override
   public Table<V> withTimeout(Duration timeout) {
     return new BlockingTable<>(gate.withTimeout(timeout), codec, calls.table);
+  }
+
+  @Override
+  public Table<V> failFast() {
+    return new BlockingTable<>(gate.failFast(), codec, calls.table);
   }
 
   @Override

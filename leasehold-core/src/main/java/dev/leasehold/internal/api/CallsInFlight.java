@@ -1,8 +1,13 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.member.MemberSettings;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +37,9 @@ public final class CallsInFlight {
   final LongAdder localReads = new LongAdder();
   final LongAdder notApplied = new LongAdder();
   final LongAdder unknown = new LongAdder();
+  final LongAdder updatesFailed = new LongAdder();
+  final LongAdder undecodable = new LongAdder();
+  final LongAdder copyReads = new LongAdder();
 
   public CallsInFlight(MemberSettings settings) {
     this.settings = settings;
@@ -65,12 +73,29 @@ public final class CallsInFlight {
     return tooMany ? tooManyCalls : heldBytes >= settings.bytesHeld() ? tooManyBytes : null;
   }
 
+  /** Decodes a value that a caller has read. */
+  <V> @Nullable V decode(Key key, Value value, Codec<V> codec) {
+    try {
+      return value.decode(codec);
+    } catch (CodecException e) {
+      throw undecodable(key, e);
+    }
+  }
+
+  /** Counts a stored value that a read could not decode, and adds its key to the error. */
+  CodecException undecodable(Key key, CodecException e) {
+    undecodable.increment();
+    return new CodecException("The value of " + key + " cannot be read. " + e.getMessage(), e);
+  }
+
   /** Counts a failure that a caller is told of. */
   void failed(RuntimeException failure) {
     if (failure instanceof NotAppliedException) {
       notApplied.increment();
     } else if (failure instanceof OutcomeUnknownException) {
       unknown.increment();
+    } else if (failure instanceof UpdateFailedException) {
+      updatesFailed.increment();
     }
   }
 

@@ -59,6 +59,11 @@ public final class Client implements Leasehold {
   }
 
   @Override
+  public Leasehold failFast() {
+    return new Client(gate.failFast(), owned, counters, lifecycle);
+  }
+
+  @Override
   public <V> Table<V> table(String name, Codec<V> codec) {
     Text.check("A table's name", name, Limits.MAX_NAME_BYTES);
     return new BlockingTable<>(
@@ -109,7 +114,7 @@ public final class Client implements Leasehold {
       A argument,
       @Nullable RequestId id) {
     List<Key> keys = keys(named);
-    return calls(named.get(0)).invoke(procedure, keys, argument, id);
+    return calls(named.get(0)).through(gate).invoke(procedure, keys, argument, id);
   }
 
   @Override
@@ -174,11 +179,12 @@ public final class Client implements Leasehold {
 
   @Override
   public Stats stats() {
+    long copyReads = gate.calls.copyReads.sum();
     return new Stats(
         counters.get(Counter.OWNED_KEYS),
         counters.get(Counter.OWNED_BYTES),
         gate.calls.weight(),
-        gate.calls.localReads.sum(),
+        gate.calls.localReads.sum() + copyReads,
         counters.get(Counter.DIRECT_READS),
         counters.get(Counter.WRITES),
         counters.get(Counter.FORWARDS),
@@ -192,7 +198,11 @@ public final class Client implements Leasehold {
         counters.get(Counter.RENEWALS),
         counters.get(Counter.EXPIRIES),
         gate.calls.notApplied.sum(),
-        gate.calls.unknown.sum());
+        gate.calls.unknown.sum(),
+        gate.calls.updatesFailed.sum(),
+        gate.calls.undecodable.sum(),
+        copyReads,
+        counters.get(Counter.STORE_STALL_MILLIS));
   }
 
   @Override

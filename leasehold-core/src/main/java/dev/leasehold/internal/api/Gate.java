@@ -26,7 +26,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Where calls cross from their callers' threads to the engine's. Each timeout has its own gate. */
+/** Where calls cross from their callers' threads to the engine's. Each view has its own gate. */
 public final class Gate {
   private static final long FUTURE_ID_MILLIS = TimeUnit.HOURS.toMillis(1);
 
@@ -55,6 +55,7 @@ public final class Gate {
   final MemberSettings settings;
   final Env env;
   final long timeoutNanos;
+  final boolean failsFast;
 
   public Gate(
       Env env,
@@ -62,7 +63,7 @@ public final class Gate {
       CallsInFlight calls,
       OpenWatches watches,
       Entrance entrance) {
-    this(env, settings, calls, watches, entrance, settings.timeoutNanos());
+    this(env, settings, calls, watches, entrance, settings.timeoutNanos(), false);
   }
 
   private Gate(
@@ -71,7 +72,9 @@ public final class Gate {
       CallsInFlight calls,
       OpenWatches watches,
       Entrance entrance,
-      long timeoutNanos) {
+      long timeoutNanos,
+      boolean failsFast) {
+    this.failsFast = failsFast;
     this.watches = watches;
     this.env = env;
     this.settings = settings;
@@ -83,7 +86,17 @@ public final class Gate {
 
   Gate withTimeout(Duration timeout) {
     return new Gate(
-        env, settings, calls, watches, entrance, MemberSettings.checkTimeout(timeout).toNanos());
+        env,
+        settings,
+        calls,
+        watches,
+        entrance,
+        MemberSettings.checkTimeout(timeout).toNanos(),
+        failsFast);
+  }
+
+  Gate failFast() {
+    return new Gate(env, settings, calls, watches, entrance, timeoutNanos, true);
   }
 
   /** Stamps a write. All but the id are its {@link Arguments}. */

@@ -59,7 +59,8 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
       if (lastAsync != null && waiting.contains(lastAsync) && lastAsync.reuse()) {
         return NoWaitFuture.guard(lastAsync.future());
       }
-      wait = new WatchWait<>(state -> state.decode(codec), callbacks(), this::gaveUp);
+      wait =
+          new WatchWait<>(state -> gate.calls.decode(key, state, codec), callbacks(), this::gaveUp);
       lastAsync = wait;
     }
     return NoWaitFuture.guard(start(wait));
@@ -151,7 +152,7 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
     private void show(Value state) {
       V value;
       try {
-        value = state.decode(codec);
+        value = gate.calls.decode(key, state, codec);
       } catch (CodecException e) {
         undecodable.accept(e);
         return;

@@ -8,6 +8,7 @@ import dev.leasehold.Page;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.call.Change;
+import dev.leasehold.internal.call.FailFast;
 import dev.leasehold.internal.call.LocateCall;
 import dev.leasehold.internal.call.PlaceCall;
 import dev.leasehold.internal.call.ReadCall;
@@ -46,6 +47,16 @@ final class TableCalls<V> {
     this.codec = codec;
   }
 
+  /** Returns these calls as another view of the member makes them. */
+  TableCalls<V> through(Gate view) {
+    return view == gate ? this : new TableCalls<>(view, table, codec);
+  }
+
+  /** Decodes the value that was read for a key. */
+  V decode(String name, Value value) {
+    return gate.calls.decode(new Key(table.name, name), value, codec);
+  }
+
   Key key(String name) {
     return new Key(table.name, Text.check("A key", name, Limits.MAX_KEY_BYTES));
   }
@@ -63,7 +74,7 @@ final class TableCalls<V> {
     Key key = key(name);
     return new PreparedCall<>(
         (router, done) -> new ReadCall(router, key, table, done),
-        value -> value.decode(codec),
+        value -> gate.calls.decode(key, value, codec),
         0,
         null);
   }
@@ -140,7 +151,7 @@ final class TableCalls<V> {
   PreparedCall<Scan.Page, Page<Page.Item<V>>> scan(
       String prefix, @Nullable String after, int limit) {
     return page(
-        prefix, after, limit, true, item -> new Scanned<>(item.name(), item.row().value(), codec));
+        prefix, after, limit, true, item -> new Scanned<>(item.name(), item.row().value(), this));
   }
 
   PreparedCall<Scan.Page, Page<String>> keys(String prefix, @Nullable String after, int limit) {
@@ -173,12 +184,12 @@ final class TableCalls<V> {
   private static final class Scanned<V> implements Page.Item<V> {
     private final String key;
     private final byte[] bytes;
-    private final Codec<V> codec;
+    private final TableCalls<V> calls;
 
-    Scanned(String key, byte[] bytes, Codec<V> codec) {
+    Scanned(String key, byte[] bytes, TableCalls<V> calls) {
       this.key = key;
       this.bytes = bytes;
-      this.codec = codec;
+      this.calls = calls;
     }
 
     @Override
@@ -188,7 +199,7 @@ final class TableCalls<V> {
 
     @Override
     public V value() {
-      return Value.of(bytes).decode(codec);
+      return calls.decode(key, Value.of(bytes));
     }
 
     @Override
@@ -217,7 +228,10 @@ final class TableCalls<V> {
   private <T> PreparedCall<Value, T> write(Change change, Function<Value, T> decode) {
     long thread = gate.env.callingThread();
     return new PreparedCall<>(
-        (router, done) -> new WriteCall(router, change, thread, done),
+        (router, done) -> {
+          WriteCall call = new WriteCall(router, change, thread, done);
+          return gate.failsFast ? FailFast.guard(call) : call;
+        },
         decode,
         change.argument().size(),
         change.stamp());

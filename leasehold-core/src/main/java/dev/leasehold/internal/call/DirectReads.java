@@ -59,6 +59,7 @@ final class DirectReads {
      */
     @Override
     protected void due(long nowNanos) {
+      context.troubles.storeIsLate(key, sentNanos, nowNanos);
       calls.removeIf(each -> each.done);
       if (calls.isEmpty()) {
         Objects.requireNonNull(call).cancel();

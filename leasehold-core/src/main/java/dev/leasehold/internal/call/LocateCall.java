@@ -67,6 +67,11 @@ public final class LocateCall extends PendingCall {
   }
 
   @Override
+  String awaited() {
+    return Waits.COORDINATOR;
+  }
+
+  @Override
   void giveUp(String reason) {
     completion.fail(new NotAppliedException(reason));
   }

@@ -70,6 +70,11 @@ public final class OutcomeCall extends PendingCall {
   }
 
   @Override
+  String awaited() {
+    return Waits.STORE;
+  }
+
+  @Override
   void giveUp(String reason) {
     completion.fail(new NotAppliedException(reason));
   }

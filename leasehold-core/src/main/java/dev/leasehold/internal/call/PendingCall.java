@@ -50,6 +50,9 @@ public abstract class PendingCall extends Timer {
   /** The last member that was sent a copy and then fell silent; 0 if none has. */
   long silentCallee;
 
+  /** Whether the last answer, other than that time had run out, was that the owner had no room. */
+  boolean wasRefusedRoom;
+
   boolean done;
 
   PendingCall(Router router, Key key) {
@@ -86,6 +89,11 @@ public abstract class PendingCall extends Timer {
   /** Hears that the owner has no room for the call, or could not borrow a key for it. */
   void overloaded() {
     router.backOff(this);
+  }
+
+  /** Names what it is waiting for, to finish the sentence "timed out waiting for". */
+  String awaited() {
+    return Waits.ofForward(this);
   }
 
   /** Ends the call without an answer. */

@@ -205,6 +205,11 @@ public final class ReadCall extends PendingCall {
   }
 
   @Override
+  String awaited() {
+    return askedOwner ? super.awaited() : Waits.STORE;
+  }
+
+  @Override
   void giveUp(String reason) {
     if (!answeredCaller) {
       completion.fail(new NotAppliedException(reason));

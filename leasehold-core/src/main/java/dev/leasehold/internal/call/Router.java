@@ -258,6 +258,9 @@ public final class Router {
     }
     stopWaiting(call);
     Result result = response.result();
+    if (result != Result.Plain.EXPIRED) {
+      call.wasRefusedRoom = result == Result.Plain.OVERLOADED;
+    }
     if (result instanceof Result.Redirect redirect && call.followsKey()) {
       follow(call, redirect);
     } else if (result == Result.Plain.GONE) {
@@ -350,12 +353,16 @@ public final class Router {
     call.giveUp(reason);
   }
 
+  /** Takes back a call's forward if it has not started here, and returns whether none is out. */
+  boolean withdraw(PendingCall call) {
+    if (call.number != 0 && call.peer == null && host.withdraw(call.number)) {
+      stopWaiting(call);
+    }
+    return call.number == 0;
+  }
+
   private void expire(PendingCall call) {
-    giveUp(
-        call,
-        call.admission != null && call.admittedNanos == 0
-            ? OVERLOADED
-            : "The call on " + call.key + " timed out");
+    giveUp(call, Waits.timedOut(call));
   }
 
   /** Gives up on the forward that is out, which may still run. */

@@ -64,6 +64,11 @@ public final class ScanCall extends PendingCall {
   }
 
   @Override
+  String awaited() {
+    return Waits.STORE;
+  }
+
+  @Override
   void giveUp(String reason) {
     completion.fail(new NotAppliedException(reason));
   }

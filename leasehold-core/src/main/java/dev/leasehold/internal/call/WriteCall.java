@@ -17,6 +17,7 @@ import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
+import dev.leasehold.internal.value.FailureText;
 import dev.leasehold.internal.value.LikelySize;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -301,7 +302,7 @@ public final class WriteCall extends PendingCall {
           "One try of the write to "
               + key
               + " got no answer, and the next failed: "
-              + Effect.reason(result));
+              + FailureText.headline(Effect.reason(result)));
       return;
     }
     endWithOutcome();
@@ -316,16 +317,19 @@ public final class WriteCall extends PendingCall {
               change.ifRefused() != null
                   ? completion.succeed(change.ifRefused())
                   : completion.fail(new RefusedException(Effect.reason(result)));
-          case FAILED ->
-              completion.fail(
-                  new UpdateFailedException(
-                      "The write to " + key + " failed: " + Effect.reason(result), thrown));
+          case FAILED -> completion.fail(failure(Effect.reason(result), thrown));
         };
     // The receipt must stay if another copy may still arrive, or if the caller may ask again.
     Stamp stamp = change.stamp();
     if (heard && !inDoubt && !stamp.supplied() && callee != null) {
       router.peers.sendWithNextCall(callee.address(), new PeerMessage.Settled(key, stamp.id()));
     }
+  }
+
+  private UpdateFailedException failure(String text, @Nullable Throwable thrown) {
+    return new UpdateFailedException(
+        "The write to " + key + " failed: " + FailureText.headline(text),
+        thrown != null ? thrown : FailureText.asCause(text));
   }
 
   /** The request has a receipt now, so a copy that is still on its way changes nothing. */
@@ -356,6 +360,25 @@ public final class WriteCall extends PendingCall {
     if (then != null) {
       then.run();
     }
+  }
+
+  @Override
+  String awaited() {
+    WriteCall earlier = blocked ? router.order.earlier(this) : null;
+    if (earlier != null) {
+      return "an earlier write of its thread, on " + earlier.key;
+    }
+    for (Key other : keys) {
+      String held = other.equals(key) ? null : Waits.atKey(router, other);
+      if (held != null) {
+        return other + ", which waits for " + held;
+      }
+    }
+    ReserveCall reserve = runsHere && number == 0 ? router.reserving.get(key) : null;
+    if (reserve != null) {
+      return reserve.awaited();
+    }
+    return super.awaited() + (keys.size() > 1 ? ", or for the owners of its other keys" : "");
   }
 
   @Override

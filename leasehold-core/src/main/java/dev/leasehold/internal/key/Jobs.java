@@ -130,6 +130,16 @@ public final class Jobs {
     return true;
   }
 
+  /** Turns a write away unless it has run, and returns whether it did. */
+  public boolean withdraw(long call) {
+    Job job = writes.get(call);
+    boolean waiting = job != null && job.stage == Stage.WAITING;
+    if (job != null && waiting) {
+      answer(job, Result.Plain.EXPIRED);
+    }
+    return waiting;
+  }
+
   /** Has a job that was away looked at again in this turn. */
   public void resume(Job job) {
     stopWaitingOutside(job);

@@ -27,6 +27,7 @@ public final class Context {
   public final Counters counters;
   public final TimerWheel timers = new TimerWheel();
   public final SteadyClock steadyClock;
+  public final Troubles troubles;
 
   private final Clock clock;
   private final Address address;
@@ -53,6 +54,7 @@ public final class Context {
     stepDueNanos = new AtomicLong(clock.nanos());
 
     steadyClock = new SteadyClock(clock);
+    troubles = new Troubles(this);
     // A late message for an earlier process at this address must match nothing of this one's.
     lastNumber = env.random().nextLong() >>> 2;
   }

@@ -8,6 +8,7 @@ public final class Counters {
   public enum Counter {
     OWNED_KEYS,
     OWNED_BYTES,
+    STORE_STALL_MILLIS,
     DIRECT_READS,
     WRITES,
     FORWARDS,
@@ -26,6 +27,10 @@ public final class Counters {
 
   public void add(Counter counter, long amount) {
     counts.setRelease(counter.ordinal(), counts.getPlain(counter.ordinal()) + amount);
+  }
+
+  public void set(Counter counter, long value) {
+    counts.setRelease(counter.ordinal(), value);
   }
 
   public long get(Counter counter) {

@@ -141,6 +141,9 @@ public final class Tuning {
 
   // The member.
 
+  /** The least time between two warnings about the same thing. */
+  public static final long LOG_GAP_NANOS = 10_000 * MS;
+
   /** Code that has run for this long, or an engine that is this late, is taken to hang. */
   public static final long HUNG_NANOS = 4000 * MS;
 

@@ -352,6 +352,11 @@ public final class Host implements Directory.Listener {
     }
   }
 
+  /** See {@link Jobs#withdraw}. */
+  public boolean withdraw(long call) {
+    return jobs.withdraw(call);
+  }
+
   public boolean hasJobs() {
     return !jobs.isEmpty();
   }

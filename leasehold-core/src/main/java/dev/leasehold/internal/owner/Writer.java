@@ -140,6 +140,9 @@ final class Writer {
       // The caller's build may know what this one cannot read or keep.
       jobs.answer(job, Result.Plain.NO_PROCEDURE);
     } else {
+      if (effect.cause() != null) {
+        context.troubles.threw(run.procedure().name(), job.key(), Effect.reason(effect.result()));
+      }
       Result done = new Result.Done(effect.outcome(), effect.result(), effect.cause());
       job.leavesReceipt = !run.stamp().outlives(effect.cause());
       record(job, drafts, effect, state, done);

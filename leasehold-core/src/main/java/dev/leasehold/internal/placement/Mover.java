@@ -267,6 +267,7 @@ public final class Mover {
     unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
     agenda.lookBy(state, nowNanos + Tuning.SLOW_SERVER_NANOS / 2);
     if (waitedNanos > Tuning.STUCK_STORE_NANOS) {
+      context.troubles.storeIsLate(state.key, nowNanos - waitedNanos, nowNanos);
       for (Job job : state.jobs()) {
         if (job.forward.wantsKey() && !context.isSelf(job.from)) {
           ownership.handOver(state, job.caller(), Reason.STUCK_STORE);

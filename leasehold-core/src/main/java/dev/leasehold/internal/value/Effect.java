@@ -34,18 +34,13 @@ public record Effect(
       return new Effect(
           Receipt.Outcome.REFUSED, values, reason(String.valueOf(e.getMessage())), null);
     } catch (Throwable e) {
-      return new Effect(Receipt.Outcome.FAILED, values, reason(describe(e)), e);
+      return new Effect(
+          Receipt.Outcome.FAILED,
+          values,
+          Value.of(FailureText.of(e).getBytes(StandardCharsets.UTF_8)),
+          e);
     } finally {
       UserCode.setRunning(false);
-    }
-  }
-
-  /** An exception's own methods are user code too. */
-  private static String describe(Throwable thrown) {
-    try {
-      return String.valueOf(thrown.toString());
-    } catch (Throwable e) {
-      return thrown.getClass().getName();
     }
   }
 

@@ -1,0 +1,78 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.lease.Locator;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a write once one of its keys waits for a silent owner's lease. It looks on from the side,
+ * since the write may be waiting in any of several places. The key goes on being taken, so that a
+ * later write finds it served.
+ */
+public final class FailFast extends Timer {
+  private final WriteCall write;
+  private final Router router;
+  private final Context context;
+  private @Nullable Call lookup;
+
+  private FailFast(WriteCall write) {
+    this.write = write;
+    router = write.router;
+    context = router.context;
+  }
+
+  /** Returns the write, which is looked at from now until it ends. */
+  public static WriteCall guard(WriteCall write) {
+    FailFast guard = new FailFast(write);
+    guard.context.timers.set(guard, guard.context.now() + Tuning.FIRST_PAUSE_NANOS);
+    return write;
+  }
+
+  @Override
+  protected void due(long nowNanos) {
+    if (write.done) {
+      if (lookup != null) {
+        lookup.cancel();
+      }
+      return;
+    }
+    context.timers.set(this, nowNanos + Tuning.PING_NANOS / 2);
+    for (Key key : write.keys) {
+      Member silent = Waits.silentOwner(router, key);
+      if (silent != null) {
+        check(key, silent, nowNanos);
+        return;
+      }
+    }
+  }
+
+  /** A member that has left cleanly is silent too, but the directory no longer names it. */
+  private void check(Key key, Member silent, long nowNanos) {
+    if (!context.hearsCoordinator(nowNanos)) {
+      fail(key, silent);
+    } else if (lookup == null) {
+      Locator locator = Objects.requireNonNull(context.locator());
+      lookup =
+          locator.locate(
+              key,
+              placement -> {
+                lookup = null;
+                if (placement != null && placement.owner().id() == silent.id()) {
+                  fail(key, silent);
+                }
+              });
+    }
+  }
+
+  private void fail(Key key, Member silent) {
+    if (!write.done && !context.isAbandoned() && router.withdraw(write)) {
+      router.giveUp(write, "The owner of " + key + ", " + Waits.name(silent) + ", is silent");
+    }
+  }
+}
