@@ -57,16 +57,16 @@ public final class LeaseholdAutoConfiguration {
   @ConditionalOnClass(name = StoreHealth.BOOT_3)
   @ConditionalOnProperty(name = "management.health.leasehold.enabled", matchIfMissing = true)
   @ConditionalOnMissingBean(name = "leaseholdHealthIndicator")
-  StoreHealth healthOnBoot3(Leasehold member) throws ClassNotFoundException {
-    return new StoreHealth(member, StoreHealth.BOOT_3);
+  StoreHealth healthOnBoot3(ObjectProvider<Leasehold> members) throws ClassNotFoundException {
+    return new StoreHealth(members, StoreHealth.BOOT_3);
   }
 
   @Bean("leaseholdHealthIndicator")
   @ConditionalOnClass(name = StoreHealth.BOOT_4)
   @ConditionalOnProperty(name = "management.health.leasehold.enabled", matchIfMissing = true)
   @ConditionalOnMissingBean(name = "leaseholdHealthIndicator")
-  StoreHealth healthOnBoot4(Leasehold member) throws ClassNotFoundException {
-    return new StoreHealth(member, StoreHealth.BOOT_4);
+  StoreHealth healthOnBoot4(ObjectProvider<Leasehold> members) throws ClassNotFoundException {
+    return new StoreHealth(members, StoreHealth.BOOT_4);
   }
 
   @Configuration(proxyBeanMethods = false)

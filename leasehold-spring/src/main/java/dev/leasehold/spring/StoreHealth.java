@@ -4,6 +4,7 @@ import dev.leasehold.Leasehold;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import org.springframework.beans.factory.FactoryBean;
+import org.springframework.beans.factory.ObjectProvider;
 
 /**
  * Makes a health indicator that is down while the store does not answer the member. Spring Boot 3
@@ -13,11 +14,13 @@ final class StoreHealth implements FactoryBean<Object> {
   static final String BOOT_3 = "org.springframework.boot.actuate.health.HealthIndicator";
   static final String BOOT_4 = "org.springframework.boot.health.contributor.HealthIndicator";
 
-  private final Leasehold member;
+  /** Spring makes a factory early, to ask its type, so it must not need the member yet. */
+  private final ObjectProvider<Leasehold> members;
+
   private final Class<?> indicator;
 
-  StoreHealth(Leasehold member, String indicator) throws ClassNotFoundException {
-    this.member = member;
+  StoreHealth(ObjectProvider<Leasehold> members, String indicator) throws ClassNotFoundException {
+    this.members = members;
     this.indicator = Class.forName(indicator);
   }
 
@@ -41,7 +44,8 @@ final class StoreHealth implements FactoryBean<Object> {
   }
 
   private Object health(Class<?> type) throws ReflectiveOperationException {
-    long stallMillis = member.stats().storeStallMillis();
+    long stallMillis =
+        members.stream().mapToLong(member -> member.stats().storeStallMillis()).max().orElse(0);
     Object builder = type.getMethod(stallMillis == 0 ? "up" : "down").invoke(null);
     builder
         .getClass()

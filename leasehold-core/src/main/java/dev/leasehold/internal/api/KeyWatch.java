@@ -86,7 +86,7 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
     CompletableFuture<Value> next =
         start(new WatchWait<>(state -> state, Runnable::run, this::gaveUp));
     try {
-      return next.get(nanos, TimeUnit.NANOSECONDS).decode(codec);
+      return gate.calls.decode(key, next.get(nanos, TimeUnit.NANOSECONDS), codec);
     } catch (InterruptedException | TimeoutException e) {
       next.cancel(false);
       throw e;

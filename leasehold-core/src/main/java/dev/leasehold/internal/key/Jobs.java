@@ -96,9 +96,15 @@ public final class Jobs {
 
   /** Starts a job once there is room for its keys. It must neither load nor ask for any before. */
   public void startWithRoom(Job job, long keysBytes, Consumer<Job> start) {
+    // One that leaves a long line with little time left would load its keys only to expire.
+    long lastStartNanos =
+        Math.max(
+            context.now() + Tuning.FIRST_PAUSE_NANOS, job.expiresNanos - Tuning.LONGEST_LOAN_NANOS);
     roomForKeys.await(
         () -> {
-          if (!job.isAnswered()) {
+          if (context.now() > lastStartNanos) {
+            answer(job, Result.Plain.OVERLOADED);
+          } else if (!job.isAnswered()) {
             job.keysBytes = keysBytes;
             roomForKeys.take(keysBytes);
             start.accept(job);

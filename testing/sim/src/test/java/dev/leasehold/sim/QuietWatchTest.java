@@ -29,7 +29,7 @@ class QuietWatchTest extends Stage {
   private Watch<int[]> watch(Service through, int key) {
     TableKey<int[]> named = Request.open(through.leasehold(), key);
     Watch<int[]> watch = named.table().watch(named.key());
-    finished(watch.nextAsync());
+    finished(watch.nextAsync()).join();
     return watch;
   }
 
