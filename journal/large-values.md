@@ -45,6 +45,10 @@ values could pin 800 MB. A command's result was not counted until it existed.
 
 The owner also stops running writes while uncommitted results fill twice its budget. Keys that had just been loaded used to skip that budget.
 
+The line alone bounded memory and then collapsed: 6 to 21 transfers a second with 800 at a time, against about 100 with 16. The first guess was that
+it started transactions that were nearly out of time, and refusing those did not cure it. The counters showed ten claims or more for each commit. Choosing a
+runner takes a transaction's free keys ahead, outside the line, and they were evicted before their turn. Large values are no longer taken ahead.
+
 With 800 transfers at a time on a 512 MB heap and a cap of 170 MiB, the counted bytes peaked at 171 MiB (one run, on a busy machine).
 
 Two cases are still bounded only loosely. If a procedure's results jump from small to large while callbacks are stuck, the calls that have

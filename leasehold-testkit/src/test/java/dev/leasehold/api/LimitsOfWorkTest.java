@@ -141,6 +141,7 @@ class LimitsOfWorkTest extends ClusterTest {
       small.leasehold().transact(swap, small.blobs().key("k0"), small.blobs().key("k1"), null);
     }
 
+    long claims = small.leasehold().stats().claims();
     IntStream.range(0, 500)
         .mapToObj(
             i ->
@@ -152,6 +153,8 @@ class LimitsOfWorkTest extends ClusterTest {
         .forEach(CompletableFuture::join);
 
     assertThat(peak.get()).isLessThan(4L * cap);
+    // No key is loaded ahead of its turn, only to be evicted and loaded again.
+    assertThat(small.leasehold().stats().claims() - claims).isLessThan(1400);
     assertThat(b.blobs().withTimeout(PATIENT).get("k499")).hasSize(100_999);
   }
 

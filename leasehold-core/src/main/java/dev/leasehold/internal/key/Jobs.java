@@ -104,7 +104,7 @@ public final class Jobs {
         () -> {
           if (context.now() > lastStartNanos) {
             answer(job, Result.Plain.OVERLOADED);
-          } else if (!job.isAnswered()) {
+          } else if (!job.isAnswered() && (job.waitsForEarlier() || isInOrder(job))) {
             job.keysBytes = keysBytes;
             roomForKeys.take(keysBytes);
             start.accept(job);

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.Codec;
+import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.value.HeapGauge;
@@ -83,6 +84,10 @@ public final class OwnedTable {
       resultSizes.clear();
     }
     return resultSizes.computeIfAbsent(procedure.name(), unused -> new LikelySize());
+  }
+
+  public boolean hasLargeValues() {
+    return size.hasSeenValue() && Budgets.isLarge(size.bytes());
   }
 
   boolean hasSeenValue() {

@@ -97,7 +97,8 @@ public final class RunnerChoice {
 
   private int rankElsewhere(Key key) {
     int uses = hints.uses(key);
-    if (uses < 0) {
+    // Nothing would bound these loads, and large values would be evicted again before their turn.
+    if (uses < 0 && !owned.table(key.table()).hasLargeValues()) {
       take.accept(key);
     }
     return heat[slot(key)] * LIKELY_USERS * RANKS + (uses < 0 ? UNKNOWN : ELSEWHERE + uses);
