@@ -49,7 +49,8 @@ The line alone bounded memory and then collapsed: 6 to 21 transfers a second wit
 it started transactions that were nearly out of time, and refusing those did not cure it. The counters showed ten claims or more for each commit. Choosing a
 runner takes a transaction's free keys ahead, outside the line, and they were evicted before their turn. Large values are no longer taken ahead.
 
-With 800 transfers at a time on a 512 MB heap and a cap of 170 MiB, the counted bytes peaked at 171 MiB (one run, on a busy machine).
+With 800 transfers at a time on a 512 MB heap and a cap of 170 MiB, the counted bytes peaked at 171 MiB, and 243 and 214 transfers
+a second succeeded, against 178 and 162 with 16 at a time (one run, on a busy machine).
 
 Two cases are still bounded only loosely. If a procedure's results jump from small to large while callbacks are stuck, the calls that have
 started all deliver theirs. And a lender keeps each lent key in memory, which is bounded for each borrower and not for all together.
