@@ -27,9 +27,6 @@ public final class Batch {
   @Nullable Call call;
   long sentNanos;
 
-  /** Whether it also claims its owned key. */
-  boolean claims;
-
   /** What it holds besides the owned key's value. */
   private long bytes;
 

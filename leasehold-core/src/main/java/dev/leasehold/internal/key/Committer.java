@@ -1,6 +1,7 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.key.Transition.Phase;
+import dev.leasehold.internal.key.Transition.Tenure;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
@@ -62,13 +63,14 @@ public final class Committer {
 
   private void send(Batch batch, @Nullable KeyState state) {
     List<Commit.Write> writes = new ArrayList<>(batch.loans.size() + 1);
+    boolean claims = state != null && state.tenure() == Tenure.PRESUMED;
     // A lender that gives up reloads its key, and may show this commit before we hear of it.
-    boolean showsOld = batch.loans.isEmpty() && !batch.claims;
+    boolean showsOld = batch.loans.isEmpty() && !claims;
     Value value = state == null ? Value.ABSENT : state.draft().value;
     if (state != null) {
       Entry entry = state.entry;
       Commit.Write own = seal(state.draft(), entry.epoch, entry.version, entry.committed());
-      writes.add(batch.claims ? own.claiming() : own);
+      writes.add(claims ? own.claiming() : own);
       if (showsOld) {
         entry.showBriefly(context.env.clock());
       } else {

@@ -49,9 +49,6 @@ public final class Entry {
   /** The value's traits, and above them {@link #LISTED_ABSENT}. */
   private byte flags;
 
-  /** Whether it holds an epoch that was granted to another, and so may be written but not shown. */
-  boolean standsIn;
-
   /** 0 until the key is being claimed. */
   long epoch;
 
@@ -116,13 +113,13 @@ public final class Entry {
 
   /** Whether this member may answer reads of the key, once nothing holds them back. */
   public boolean isLeased(Clock clock) {
-    return !standsIn && lease.holds(clock.nanos(), clock.wallMillis());
+    return !standsIn() && lease.holds(clock.nanos(), clock.wallMillis());
   }
 
   /** Shows a value that the store has made durable. */
   public void publish(Value committed) {
     keep(committed);
-    window = standsIn ? SHUT : OPEN;
+    window = standsIn() ? SHUT : OPEN;
   }
 
   /** Takes a value, and leaves the window as it is. */
@@ -134,7 +131,7 @@ public final class Entry {
 
   /** Limits how long the old value shows. It is called before a commit is first sent. */
   public void showBriefly(Clock clock) {
-    if (!standsIn) {
+    if (!standsIn()) {
       long nanos = Timing.surelyWithin(Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS);
       window =
           new Window(clock.nanos() + nanos, clock.wallMillis() + nanos / Timing.MILLISECOND_NANOS);
@@ -182,8 +179,9 @@ public final class Entry {
     return version;
   }
 
+  /** Whether the key may be written but not shown. Such a key is never idle. */
   public boolean standsIn() {
-    return standsIn;
+    return state != null && state.tenure() == Transition.Tenure.STANDING_IN;
   }
 
   /** Returns null if the key is idle. */

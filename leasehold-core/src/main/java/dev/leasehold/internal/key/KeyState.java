@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Transition.Hold;
 import dev.leasehold.internal.key.Transition.Phase;
+import dev.leasehold.internal.key.Transition.Tenure;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.peer.Ask;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Acquiring → Claiming → Serving ⇄ Idle        any doubt → Gone, then Acquiring anew
- * Serving has:  hold     Free | Reserved | Lent | Computing | Shared
+ * Serving has:  tenure   Granted | Presumed | StandingIn
+ *               hold     Free | Reserved | Lent | Computing | Shared
  *               commits  an open batch, a sent one, both or neither
  *               leaving  an heir, or none
  * </pre>
@@ -45,6 +47,7 @@ public final class KeyState extends Timer {
 
   private final Agenda agenda;
   private Phase phase;
+  private Tenure tenure;
   private Hold hold = Hold.FREE;
   private @Nullable Taking taking;
   private @Nullable Draft draft;
@@ -64,17 +67,21 @@ public final class KeyState extends Timer {
     this.entry = entry;
     this.taking = taking;
     phase = taking == null ? Phase.IDLE : Phase.ACQUIRING;
+    tenure = taking == null ? Tenure.GRANTED : Tenure.NONE;
     make(taking == null ? Transition.WAKE : Transition.ACQUIRE);
   }
 
   private void make(Transition step) {
+    Transition.Parts needs = step.needs;
     if (phase == Phase.GONE
-        || (step.fromPhase != null && step.fromPhase != phase)
-        || (step.fromHold != null && step.fromHold != hold)) {
+        || (needs.phase() != null && needs.phase() != phase)
+        || (needs.tenure() != null && needs.tenure() != tenure)
+        || (needs.hold() != null && needs.hold() != hold)) {
       Invariant.check(false, step + " is not allowed for " + this);
     }
-    phase = step.toPhase == null ? phase : step.toPhase;
-    hold = step.toHold == null ? hold : step.toHold;
+    phase = Objects.requireNonNullElse(step.leaves.phase(), phase);
+    tenure = Objects.requireNonNullElse(step.leaves.tenure(), tenure);
+    hold = Objects.requireNonNullElse(step.leaves.hold(), hold);
     if (phase != Phase.GONE) {
       checkInvariants();
     }
@@ -85,8 +92,12 @@ public final class KeyState extends Timer {
     boolean taken = phase == Phase.SERVING || phase == Phase.IDLE;
     boolean clean = open == null && sent == null;
     Invariant.check(entry.loaded() == taken, "a key has a row exactly while it is served");
-    Invariant.check((entry.epoch == 0) == (phase == Phase.ACQUIRING), "a claim has an epoch");
-    Invariant.check(taken || taking != null, "a key that is not served is being taken");
+    Invariant.check((entry.epoch == 0) == (tenure == Tenure.NONE), "a tenure has an epoch");
+    Invariant.check(
+        (taking != null) == (!taken || tenure == Tenure.STANDING_IN),
+        "a key is being taken until it is served under its own grant");
+    Invariant.check(tenure != Tenure.PRESUMED || !clean, "a presumed key has a claim to commit");
+    Invariant.check(tenure == Tenure.GRANTED || entry.hidden(), "only a granted key is shown");
     Invariant.check(phase == Phase.SERVING || clean, "only a served key commits");
     Invariant.check((hold == Hold.LENT) == (lent != null), "a lent key knows its loan");
     Invariant.check((hold == Hold.SHARED) == (sharing != null), "a shared key knows its readers");
@@ -101,9 +112,14 @@ public final class KeyState extends Timer {
     make(Transition.ACQUIRE);
   }
 
-  void claim(long epoch, boolean granted) {
+  void granted(long epoch) {
     entry.epoch = epoch;
-    make(granted ? Transition.GRANTED : Transition.STAND_IN);
+    make(Transition.GRANTED);
+  }
+
+  void standIn(long formerEpoch) {
+    entry.epoch = formerEpoch;
+    make(Transition.STAND_IN);
   }
 
   void outbid() {
@@ -112,8 +128,8 @@ public final class KeyState extends Timer {
   }
 
   /** A member that stands in goes on waiting for its grant. */
-  void claimed(boolean granted) {
-    if (granted) {
+  void claimed() {
+    if (tenure == Tenure.GRANTED) {
       taking = null;
     }
     justLoaded = true;
@@ -125,8 +141,8 @@ public final class KeyState extends Timer {
    */
   void presumed() {
     taking = null;
+    open = new Batch();
     make(Transition.PRESUMED);
-    openBatch().claims = true;
   }
 
   // Holds.
@@ -209,7 +225,7 @@ public final class KeyState extends Timer {
   public void batchLanded() {
     Invariant.check(sent != null, "only a commit that was sent lands");
     sent = null;
-    make(Transition.BATCH_LANDED);
+    make(tenure == Tenure.PRESUMED ? Transition.CONFIRMED : Transition.BATCH_LANDED);
   }
 
   /** Notes a new value, which voids the lambdas that are running on the one before. */
@@ -242,6 +258,10 @@ public final class KeyState extends Timer {
 
   public Phase phase() {
     return phase;
+  }
+
+  public Tenure tenure() {
+    return tenure;
   }
 
   public Hold hold() {
@@ -328,6 +348,6 @@ public final class KeyState extends Timer {
 
   @Override
   public String toString() {
-    return key + " at epoch " + entry.epoch + ", " + phase + " and " + hold;
+    return key + " at epoch " + entry.epoch + ", " + phase + ", " + tenure + " and " + hold;
   }
 }

@@ -84,7 +84,7 @@ public final class OwnedKeys {
     if (entry.loaded()) {
       counters.add(Counter.OWNED_KEYS, -1);
       counters.add(Counter.OWNED_BYTES, -entry.heapBytes);
-      if (!entry.standsIn) {
+      if (!entry.standsIn()) {
         observer.stopped(entry.member(), key, entry.epoch);
       }
     }
@@ -95,7 +95,7 @@ public final class OwnedKeys {
    */
   void load(KeyState state, Row row, boolean current) {
     Entry entry = state.entry;
-    if (!entry.standsIn) {
+    if (!entry.standsIn()) {
       observer.serving(entry.member(), state.key, entry.epoch);
     }
     counters.add(Counter.OWNED_KEYS, 1);

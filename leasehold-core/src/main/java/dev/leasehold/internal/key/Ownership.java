@@ -147,11 +147,11 @@ public final class Ownership {
     }
     state.table.granted.succeeded();
     KeyState granted = state;
-    if (state.entry.standsIn) {
+    if (state.entry.standsIn()) {
       drop(state.key, state.entry, context.self(), false);
       granted = begin(state.key);
     }
-    granted.claim(placement.epoch(), true);
+    granted.granted(placement.epoch());
     Taking taking = taking(granted);
     Store.Reading reading = taking.reading;
     cancel(taking.read);
@@ -188,15 +188,14 @@ public final class Ownership {
     if (context.isAbandoned()) {
       return;
     }
-    Entry entry = state.entry;
     Taking taking = taking(state);
     endClaim(taking);
     Row row = claim.row();
     if (row == null) {
+      boolean awaitsGrant = state.entry.standsIn();
       state.outbid();
       taking.formerEpoch = 0;
-      if (entry.standsIn) {
-        entry.standsIn = false;
+      if (awaitsGrant) {
         agenda.lookBy(state, 0);
       } else {
         acquire(state, new Directory.Terms(0, claim.epoch(), 0));
@@ -205,7 +204,7 @@ public final class Ownership {
     }
     keys.load(state, withLedger(row, claim.horizonMillis()), true);
     takes--;
-    state.claimed(!entry.standsIn);
+    state.claimed();
     agenda.wake(state);
   }
 
@@ -232,8 +231,7 @@ public final class Ownership {
     if (acquiring
         && taking.formerEpoch != 0
         && (cutOff || nowNanos - taking.acquiredNanos >= Tuning.SLOW_SERVER_NANOS)) {
-      state.entry.standsIn = true;
-      state.claim(taking.formerEpoch, false);
+      state.standIn(taking.formerEpoch);
       claimWithinBudget(state);
       return;
     }

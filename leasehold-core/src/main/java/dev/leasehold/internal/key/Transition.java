@@ -1,46 +1,48 @@
 package dev.leasehold.internal.key;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every way in which a {@link KeyState} changes, with the phase and the hold that it needs and
- * leaves. Null stands for any, or for no change.
+ * Every way in which a {@link KeyState} changes: the phase, tenure and hold that it needs, and
+ * those that it leaves. A part that is not named may be any, and stays as it is.
  */
 public enum Transition {
   /** An idle key gets a call. */
-  WAKE(Phase.IDLE, Phase.SERVING, Hold.FREE, null),
+  WAKE(state(Phase.IDLE, Tenure.GRANTED, Hold.FREE), state(Phase.SERVING)),
   /** The directory is asked for a key, or asked again on other terms. */
-  ACQUIRE(Phase.ACQUIRING, null, Hold.FREE, null),
-  GRANTED(Phase.ACQUIRING, Phase.CLAIMING, Hold.FREE, null),
-  /** The directory is away, so the key is claimed at the last epoch known, for writes alone. */
-  STAND_IN(Phase.ACQUIRING, Phase.CLAIMING, Hold.FREE, null),
+  ACQUIRE(state(Phase.ACQUIRING), state()),
+  GRANTED(state(Phase.ACQUIRING), state(Phase.CLAIMING, Tenure.GRANTED)),
+  /** The directory is away, so the key is claimed at the last epoch known. */
+  STAND_IN(state(Phase.ACQUIRING), state(Phase.CLAIMING, Tenure.STANDING_IN)),
   /** The store has a higher epoch. */
-  OUTBID(Phase.CLAIMING, Phase.ACQUIRING, Hold.FREE, null),
-  CLAIMED(Phase.CLAIMING, Phase.SERVING, Hold.FREE, null),
+  OUTBID(state(Phase.CLAIMING), state(Phase.ACQUIRING, Tenure.NONE)),
+  CLAIMED(state(Phase.CLAIMING), state(Phase.SERVING)),
 
-  /** The row was read beside the grant. Nothing is shown or lent until a commit has claimed it. */
-  PRESUMED(Phase.CLAIMING, Phase.SERVING, Hold.FREE, null),
+  /** The row was read beside the grant, and the first commit will carry the claim. */
+  PRESUMED(state(Phase.CLAIMING, Tenure.GRANTED), state(Phase.SERVING, Tenure.PRESUMED)),
+  /** That commit has landed. */
+  CONFIRMED(state(Phase.SERVING, Tenure.PRESUMED), state(Tenure.GRANTED)),
 
-  RESERVE(Phase.SERVING, null, Hold.FREE, Hold.RESERVED),
-  END_RESERVATION(Phase.SERVING, null, Hold.RESERVED, Hold.FREE),
-  LEND(Phase.SERVING, null, Hold.FREE, Hold.LENT),
-  END_LOAN(Phase.SERVING, null, Hold.LENT, Hold.FREE),
-  COMPUTE(Phase.SERVING, null, Hold.FREE, Hold.COMPUTING),
-  END_COMPUTING(Phase.SERVING, null, Hold.COMPUTING, Hold.FREE),
+  RESERVE(state(Phase.SERVING, Hold.FREE), state(Hold.RESERVED)),
+  END_RESERVATION(state(Phase.SERVING, Hold.RESERVED), state(Hold.FREE)),
+  LEND(state(Phase.SERVING, Tenure.GRANTED, Hold.FREE), state(Hold.LENT)),
+  END_LOAN(state(Phase.SERVING, Hold.LENT), state(Hold.FREE)),
+  COMPUTE(state(Phase.SERVING, Hold.FREE), state(Hold.COMPUTING)),
+  END_COMPUTING(state(Phase.SERVING, Hold.COMPUTING), state(Hold.FREE)),
+  SHARE(state(Phase.SERVING, Tenure.GRANTED, Hold.FREE), state(Hold.SHARED)),
+  END_SHARING(state(Phase.SERVING, Hold.SHARED), state(Hold.FREE)),
 
-  SHARE(Phase.SERVING, null, Hold.FREE, Hold.SHARED),
-  END_SHARING(Phase.SERVING, null, Hold.SHARED, Hold.FREE),
-
-  OPEN_BATCH(Phase.SERVING, null, null, null),
-  SEND_BATCH(Phase.SERVING, null, null, null),
-  BATCH_LANDED(Phase.SERVING, null, null, null),
+  OPEN_BATCH(state(Phase.SERVING), state()),
+  SEND_BATCH(state(Phase.SERVING), state()),
+  BATCH_LANDED(state(Phase.SERVING), state()),
 
   /** The key is to go to an heir, after the calls that are queued. */
-  BEQUEATH(null, null, null, null),
+  BEQUEATH(state(), state()),
   /** Nothing is under way any more. */
-  REST(Phase.SERVING, Phase.IDLE, Hold.FREE, null),
+  REST(state(Phase.SERVING, Tenure.GRANTED, Hold.FREE), state(Phase.IDLE)),
   /** The key is handed over, released or in doubt. If it comes back, it gets a new entry. */
-  DROP(null, Phase.GONE, null, Hold.FREE);
+  DROP(state(), state(Phase.GONE, Hold.FREE));
 
   /** How far this member has got with a key. */
   public enum Phase {
@@ -50,6 +52,20 @@ public enum Transition {
     /** Served, with nothing under way. Only the key's {@link Entry} is kept. */
     IDLE,
     GONE
+  }
+
+  /** What right this member has to its epoch. Only a granted key is shown, lent or shared. */
+  public enum Tenure {
+    /** It has no epoch yet. */
+    NONE,
+    GRANTED,
+    /** The epoch is granted but not yet claimed, so the row that was read may be out of date. */
+    PRESUMED,
+    /**
+     * The epoch was granted earlier, perhaps to another member, and nobody serves it any more. The
+     * key takes writes until this member's own grant comes, and is then loaded anew.
+     */
+    STANDING_IN
   }
 
   /** What keeps a served key's queue from running. */
@@ -65,19 +81,25 @@ public enum Transition {
     SHARED
   }
 
-  final @Nullable Phase fromPhase;
-  final @Nullable Phase toPhase;
-  final @Nullable Hold fromHold;
-  final @Nullable Hold toHold;
+  /** Some parts of a key's state. */
+  record Parts(@Nullable Phase phase, @Nullable Tenure tenure, @Nullable Hold hold) {}
 
-  Transition(
-      @Nullable Phase fromPhase,
-      @Nullable Phase toPhase,
-      @Nullable Hold fromHold,
-      @Nullable Hold toHold) {
-    this.fromPhase = fromPhase;
-    this.toPhase = toPhase;
-    this.fromHold = fromHold;
-    this.toHold = toHold;
+  @SuppressWarnings("ImmutableEnumChecker") // A record of enums is immutable.
+  final Parts needs;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  final Parts leaves;
+
+  Transition(Parts needs, Parts leaves) {
+    this.needs = needs;
+    this.leaves = leaves;
+  }
+
+  private static Parts state(Enum<?>... parts) {
+    return new Parts(find(Phase.class, parts), find(Tenure.class, parts), find(Hold.class, parts));
+  }
+
+  private static <T> @Nullable T find(Class<T> kind, Enum<?>[] parts) {
+    return Arrays.stream(parts).filter(kind::isInstance).map(kind::cast).findAny().orElse(null);
   }
 }

@@ -18,6 +18,11 @@ public final class TestEnv implements Env, Clock {
 
   /** Returns a member's context in this world, with the builder's defaults on a heap of 3 GiB. */
   public Context newContext() {
+    return newContext(Observer.NONE);
+  }
+
+  /** As {@link #newContext()}, for a member that is watched. */
+  public Context newContext(Observer observer) {
     MemberSettings settings =
         new MemberSettings(
             3 * Timing.SECOND_NANOS,
@@ -27,7 +32,7 @@ public final class TestEnv implements Env, Clock {
             List.of(),
             Runnable::run,
             Runnable::run,
-            Observer.NONE,
+            observer,
             MemberSettings.READS_BEFORE_COPIES);
     return new Context(this, settings, new Counters());
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import dev.leasehold.internal.key.Transition;
 import dev.leasehold.sim.world.AllocationLoader;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,9 @@ import picocli.CommandLine.Option;
     description =
         "Simulates a whole cluster under faults, once for each seed, and checks every promise.")
 public final class Main implements Callable<Integer> {
+  /** A run of this many seeds fails unless they take some key through each of its transitions. */
+  private static final int SEEDS_FOR_EVERY_TRANSITION = 1000;
+
   @Option(names = "--first", description = "The first seed.")
   private long first = 1;
 
@@ -118,6 +122,19 @@ public final class Main implements Callable<Integer> {
             + " seeds failed, in "
             + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds()
             + " s");
-    return failed.get() == 0 ? 0 : 1;
+    if (failed.get() > 0) {
+      return 1;
+    }
+    List<Transition> missed = missedTransitions(totals);
+    if (!missed.isEmpty()) {
+      System.out.println("No seed reached the transitions " + missed);
+    }
+    return missed.isEmpty() || seeds < SEEDS_FOR_EVERY_TRANSITION ? 0 : 1;
+  }
+
+  private static List<Transition> missedTransitions(Map<String, Long> totals) {
+    return Stream.of(Transition.values())
+        .filter(transition -> !totals.containsKey(Service.countOf(transition)))
+        .toList();
   }
 }

@@ -286,7 +286,12 @@ final class Service implements Observer {
 
   @Override
   public void transition(Enum<?> transition) {
-    cluster.count("transition " + transition, 1);
+    cluster.count(countOf(transition), 1);
+  }
+
+  /** Names the count of a transition. */
+  static String countOf(Enum<?> transition) {
+    return "transition " + transition;
   }
 
   @Override

@@ -4,12 +4,16 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.key.Transition;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.Network.Packet;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +45,32 @@ class OutageScenarioTest extends Stage {
     world.runFor(15 * SECOND);
     write(b);
     assertThat(cluster.ownerOf(0)).isSameAs(b);
+  }
+
+  /** An earlier loan of the same epoch could be in the borrower's commit too. */
+  @Test
+  void aMemberThatStandsInLendsNothing() {
+    cluster.await(c, cluster.request(Kind.PUT, Temper.WILLING, 1), null);
+    cluster.await(b, cluster.request(Kind.COMMAND, Temper.WILLING, 1), null);
+    write(b);
+    cutOffCoordinator(10 * SECOND);
+    start(b, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    world.runFor(2 * SECOND);
+    write(b);
+    assertThat(cluster.counts).containsKey(Service.countOf(Transition.STAND_IN));
+
+    List<Packet> borrows = new ArrayList<>();
+    cluster.network.watch(
+        packet -> {
+          if (packet.body() instanceof Forward forward && forward.ask().borrows()) {
+            borrows.add(packet);
+          }
+        },
+        5 * SECOND);
+    cluster.await(b, cluster.request(Kind.TRANSFER, Temper.WILLING, 0, 1), null);
+
+    assertThat(b.leasehold().stats().loans()).isZero();
+    assertThat(borrows).anyMatch(packet -> packet.to().equals(b.machine()));
   }
 
   @Test
