@@ -55,6 +55,9 @@ public final class WriteCall extends PendingCall {
   private boolean runsHere;
   private boolean turnedRound;
 
+  /** Whether it is a transaction that another member could not run, though this one may. */
+  private boolean sentBack;
+
   /** What its code did here in this attempt, and what it threw. */
   private Ask.@Nullable Swap swap;
 
@@ -126,6 +129,11 @@ public final class WriteCall extends PendingCall {
   void attempt() {
     endAttempt();
     dropSwap();
+    if (sentBack) {
+      // On a key of this member's it shares loans and commits. With every key borrowed it cannot.
+      key = keys.stream().filter(router.host.keys::serves).findFirst().orElse(key);
+      runsHere = !router.host.keys.serves(key);
+    }
     WriteCall earlier = router.order.earlier(this);
     if (!router.context.joined()) {
       router.backOff(this);
@@ -137,7 +145,7 @@ public final class WriteCall extends PendingCall {
     } else if (runsHere) {
       ReserveCall.join(router, this);
     } else {
-      if (keys.size() > 1) {
+      if (keys.size() > 1 && !sentBack) {
         key = router.runnerChoice.choose(keys);
       }
       router.route(this);
@@ -272,6 +280,7 @@ public final class WriteCall extends PendingCall {
       attempt();
     } else if (result == Result.Plain.NO_PROCEDURE && change.logic() != null) {
       runsHere = true;
+      sentBack = keys.size() > 1 && peer != null;
       attempt();
     } else if (result == Result.Plain.NO_PROCEDURE) {
       router.giveUp(
