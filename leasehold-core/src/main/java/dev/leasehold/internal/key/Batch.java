@@ -1,12 +1,16 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
+import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Call;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +36,22 @@ public final class Batch {
 
   private @Nullable ByteBudget budget;
   private long budgetBytes;
+
+  /** The ids of its first {@link #indexed} jobs. It is filled only when a request comes again. */
+  private @Nullable Set<RequestId> ids;
+
+  private int indexed;
+
+  /** Whether a request gets its result with this batch. */
+  boolean answers(RequestId id) {
+    if (ids == null) {
+      ids = new HashSet<>();
+    }
+    for (; indexed < jobs.size(); indexed++) {
+      ids.add(((Ask.Write) jobs.get(indexed).ask()).stamp().id());
+    }
+    return ids.contains(id);
+  }
 
   void add(Job job, Result result) {
     jobs.add(job);

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Transition.Hold;
@@ -304,6 +305,19 @@ public final class KeyState extends Timer {
       draft.name = (entry.epoch * 0x9E3779B97F4A7C15L + entry.version) | Long.MIN_VALUE;
     }
     return draft;
+  }
+
+  /** Returns the batch that lands last, or null if the store has all that is known of the key. */
+  public @Nullable Batch newest() {
+    return open != null ? open : sent;
+  }
+
+  /** Returns the batch that must land before a receipt of this key's is durable, if any must. */
+  public @Nullable Batch committing(RequestId id) {
+    if (sent != null && sent.answers(id)) {
+      return sent;
+    }
+    return tenure == Tenure.PRESUMED || (open != null && open.answers(id)) ? newest() : null;
   }
 
   /** Whether nothing has been written since its claim. */

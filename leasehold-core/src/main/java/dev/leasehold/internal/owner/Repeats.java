@@ -9,6 +9,7 @@ import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.receipt.ArchiveCache;
 import dev.leasehold.internal.receipt.Receipts;
 import dev.leasehold.store.Call;
@@ -47,7 +48,7 @@ final class Repeats {
       Receipt receipt =
           drafts.get(i).ledger.find(stamp.id(), wallMillis, context.retentionMillis());
       if (receipt != null) {
-        replay(job, Receipts.replay(stamp, receipt, drafts.get(i).value), state);
+        replay(job, receipt, Receipts.replay(stamp, receipt, drafts.get(i).value), state);
         return false;
       }
     }
@@ -71,13 +72,20 @@ final class Repeats {
     return lookUps != null;
   }
 
-  /** The receipt may be as uncommitted as the state that it came with. */
-  private void replay(Job job, Result result, @Nullable KeyState state) {
-    Batch newest = state == null ? null : state.open() != null ? state.open() : state.sent();
-    if (newest == null) {
+  /**
+   * Answers once the receipt is durable, and no later: on a busy key, a caller that sends its
+   * request again every second would otherwise never hear. That a result is gone may be the doing
+   * of any write, so it is told only after the newest.
+   */
+  private void replay(Job job, Receipt receipt, Result result, @Nullable KeyState state) {
+    Batch awaited = null;
+    if (state != null) {
+      awaited = Fingerprints.lacksResult(receipt) ? state.newest() : state.committing(receipt.id());
+    }
+    if (awaited == null) {
       jobs.answer(job, result);
     } else {
-      jobs.answerAfter(newest, job, result);
+      jobs.answerAfter(awaited, job, result);
     }
   }
 
