@@ -95,6 +95,7 @@ public final class Committer {
                   if (context.isAbandoned()) {
                     return;
                   }
+                  ownership.storePace.answered(batch.sentNanos);
                   if (landed) {
                     landed(batch, state, value, writes);
                   } else if (state == null) {

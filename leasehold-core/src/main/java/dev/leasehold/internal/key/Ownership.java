@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ownership {
   public final Departures departures;
+  public final StorePace storePace;
   private final Context context;
   private final OwnedKeys keys;
   private final Agenda agenda;
@@ -61,6 +62,7 @@ public final class Ownership {
     this.hints = hints;
     this.budgets = budgets;
     departures = new Departures(context);
+    storePace = new StorePace(context);
     silentOwners = new SilentOwners(context, peers);
   }
 
@@ -190,6 +192,7 @@ public final class Ownership {
     }
     Taking taking = taking(state);
     endClaim(taking);
+    storePace.answered(taking.claimedNanos);
     Row row = claim.row();
     if (row == null) {
       boolean awaitsGrant = state.entry.standsIn();

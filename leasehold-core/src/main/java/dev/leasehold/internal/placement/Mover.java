@@ -269,7 +269,9 @@ public final class Mover {
     if (waitedNanos > Tuning.STUCK_STORE_NANOS) {
       context.troubles.storeIsLate(state.key, nowNanos - waitedNanos, nowNanos);
       for (Job job : state.jobs()) {
-        if (job.forward.wantsKey() && !context.isSelf(job.from)) {
+        // A caller that finds the store as slow says so when it sends its call again.
+        boolean current = job.ask().borrows() || nowNanos - job.queuedNanos <= Tuning.RESEND_NANOS;
+        if (current && job.forward.wantsKey() && !context.isSelf(job.from)) {
           ownership.handOver(state, job.caller(), Reason.STUCK_STORE);
           return;
         }
