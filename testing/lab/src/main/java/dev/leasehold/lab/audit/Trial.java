@@ -127,6 +127,8 @@ final class Trial {
     long endMicros = Call.nowMicros() + seconds * 1_000_000L;
     Set<Fault> deck = Fault.mixed();
     deck.add(Fault.HIDE_SHARD);
+    // It is made inside the members, and these use only the public API.
+    deck.remove(Fault.SLOW_STORE);
     if (partitions) {
       deck.add(Fault.DROP_PACKETS);
     }

@@ -1,13 +1,14 @@
 package dev.leasehold.lab.cluster;
 
 import dev.leasehold.LeaseholdBuilder;
+import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.runtime.Hooks;
 import dev.leasehold.lab.member.Watch;
 import dev.leasehold.store.Key;
 
-/** Lets the lab watch a member of this build. */
+/** Lets the lab watch a member of this build, and delay its messages. */
 final class OwnHooks implements Hooks, Observer {
   private final Watch watch;
 
@@ -22,6 +23,11 @@ final class OwnHooks implements Hooks, Observer {
   @Override
   public Observer observer() {
     return this;
+  }
+
+  @Override
+  public Actor wrap(Actor actor) {
+    return new DelayedActor(actor);
   }
 
   @Override

@@ -32,6 +32,7 @@ public enum Fault {
   COORDINATOR_OUTAGE(Target.SERVERS),
   KILL_ALL(Target.EVERYTHING),
   OVERLOAD(Target.EVERYTHING),
+  SLOW_STORE(Target.ALONE),
   RESHARD(Target.SHAPE),
   KILL_HOST(Target.OTHER),
   UPGRADE(Target.OTHER),
@@ -46,6 +47,8 @@ public enum Fault {
     DISKS,
     SHAPE,
     EVERYTHING,
+    /** Nothing else goes on, not even a change of shape, since its effect is judged. */
+    ALONE,
     OTHER
   }
 

@@ -163,6 +163,7 @@ public final class Injector {
           case SHAPE -> List.of(reshaping);
           case DISKS -> List.of(reshaping, harmingServers);
           case EVERYTHING -> List.of(harmingServers, harmingMembers);
+          case ALONE -> List.of(reshaping, harmingServers, harmingMembers);
           default -> List.of(harmingMembers);
         };
     turns.forEach(Lock::lock);

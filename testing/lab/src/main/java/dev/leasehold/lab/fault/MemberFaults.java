@@ -102,7 +102,7 @@ final class MemberFaults implements Members {
         cutSome(victims, Cut.ALL.oneWay(out), how);
       }
       case PARTIAL_PARTITION -> partition(victims, random);
-
+      case SLOW_STORE -> SlowStore.inflict(fleet, storePorts(), mixed, random, say);
       case OVERLOAD -> Overload.inflict(fleet, say);
       default -> throw new IllegalArgumentException(fault + " is not a fault of members");
     }
@@ -112,14 +112,20 @@ final class MemberFaults implements Members {
     Cluster own = Objects.requireNonNull(cluster);
     Set<Integer> coordinators = own.ports(own.coordinators());
     Set<Integer> servers = own.ports(own.servers());
-    Set<Integer> store = new HashSet<>(servers);
-    store.removeAll(coordinators);
+    Set<Integer> store = storePorts();
     switch (random.nextInt(4)) {
       case 0 -> cutSome(victims, Cut.from(coordinators), "cutting the coordinator from");
       case 1 -> cutSome(victims, Cut.from(store), "cutting the store from");
       case 2 -> cutSome(victims, Cut.fromAllBut(servers), "cutting other members from");
       default -> cutSome(victims, Cut.fromAllBut(store), "cutting all but the store from");
     }
+  }
+
+  private Set<Integer> storePorts() {
+    Cluster own = Objects.requireNonNull(cluster);
+    Set<Integer> ports = new HashSet<>(own.ports(own.servers()));
+    ports.removeAll(own.ports(own.coordinators()));
+    return ports;
   }
 
   @Override

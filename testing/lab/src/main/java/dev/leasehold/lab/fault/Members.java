@@ -12,7 +12,7 @@ public interface Members {
 
   int count();
 
-  /** Inflicts a fault of members, or an overload. */
+  /** Inflicts a fault of members, an overload or a slow store. */
   void inflict(Fault fault, boolean mixed, Random random) throws IOException, InterruptedException;
 
   /** Runs {@code first}, kills every member at once, and runs {@code then} before any is back. */

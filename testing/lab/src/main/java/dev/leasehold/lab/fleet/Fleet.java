@@ -8,6 +8,7 @@ import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.member.Worker;
 import dev.leasehold.lab.process.Child;
 import dev.leasehold.lab.process.Cut;
+import dev.leasehold.lab.process.Delay;
 import dev.leasehold.lab.process.JvmOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -303,6 +304,11 @@ public final class Fleet {
   /** Drops some of the members' messages, until it is called again. */
   public void cut(Set<Integer> members, Cut cut) {
     tell(awake(members), worker -> cut.install());
+  }
+
+  /** Has every member hold some messages back, until it is called again. */
+  public void delay(Delay delay) {
+    tell(awake.values(), worker -> delay.install());
   }
 
   /** Sends the members' players to the others, and then shuts the members down cleanly. */

@@ -57,6 +57,11 @@ public final class Tally {
     return timeline.sum(second, second + 1, Series.values()).answered();
   }
 
+  /** Returns the writes that were due in the seconds from {@code from} up to {@code until}. */
+  public synchronized Latencies writes(int from, int until) {
+    return timeline.writes(from, until);
+  }
+
   /** Returns the latencies of the seconds from {@code from} up to {@code until}, counted from 0. */
   public synchronized List<Timeline.Slice> latencies(int from, int until) {
     return timeline.slices(from, until, 0);

@@ -37,6 +37,11 @@ public enum Workload {
     return transfers > 0;
   }
 
+  /** Whether it has transfers, or most of its writes go to keys that many members use. */
+  public boolean isContended() {
+    return hasTransfers() || shared > 0.5;
+  }
+
   /** Returns how many keys, beyond its players and banks, it needs for that many operations. */
   public int extraKeys(long operations) {
     return switch (this) {
