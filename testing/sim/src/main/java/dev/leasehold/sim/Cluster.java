@@ -15,7 +15,7 @@ import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
 import dev.leasehold.sim.game.Trails;
-import dev.leasehold.sim.log.Group;
+import dev.leasehold.sim.log.Stalls;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.World;
@@ -46,6 +46,7 @@ final class Cluster implements AutoCloseable {
   final Network network;
   final Servers servers;
   final History history;
+  final Stalls stalls;
 
   /** One for each member's address: the latest process that was started there. */
   final List<Service> services = new ArrayList<>();
@@ -69,6 +70,7 @@ final class Cluster implements AutoCloseable {
             : MemberSettings.READS_BEFORE_COPIES;
     network = new Network(world, READER);
     servers = new Servers(world, network, mix);
+    stalls = new Stalls(world);
     history = new History(world, servers.durable);
     for (int i = 0; i < mix.members(); i++) {
       services.add(
@@ -77,7 +79,9 @@ final class Cluster implements AutoCloseable {
     boolean ready = world.runUntil(() -> services.stream().allMatch(Service::up), 5 * World.SECOND);
     world.require(ready, "recovery", () -> "the members did not join");
     // A stalled round can take 2 s, which is a fault, and the limit above is for a start with none.
-    servers.groups.forEach(Group::letRoundsStall);
+    // No call waits for the leases' log, so its stalls excuse none.
+    servers.groups.get(0).letRoundsStall(new Stalls(world));
+    servers.groups.stream().skip(1).forEach(group -> group.letRoundsStall(stalls));
   }
 
   /** Starts a new process on the address of one that has ended, unless that has been done. */
@@ -119,6 +123,19 @@ final class Cluster implements AutoCloseable {
 
   List<Machine> memberMachines() {
     return services.stream().map(Service::machine).toList();
+  }
+
+  /** Holds back all of the store's answers to members, for a time. */
+  void slowStore(long byNanos, long nanos) {
+    world.trace(
+        () ->
+            "FAULT the store is %d ms slower, for %d ms"
+                .formatted(byNanos / World.MILLISECOND, nanos / World.MILLISECOND));
+    List<Machine> members = memberMachines();
+    network.delay(
+        packet -> servers.storeMachines.contains(packet.from()) && members.contains(packet.to()),
+        byNanos,
+        nanos);
   }
 
   List<Machine> machines() {

@@ -29,6 +29,7 @@ final class Faults {
     THROW,
     CUT_MEMBER,
     DELAY_MEMBER,
+    SLOW_STORE,
     SPLIT,
     ELECT,
     CRASH_SERVER,
@@ -98,6 +99,9 @@ final class Faults {
             nanos / 2,
             world.between(MILLISECOND, nanos / 2));
       }
+      case SLOW_STORE ->
+          cluster.slowStore(
+              world.between(100 * MILLISECOND, cluster.mix.timeoutNanos() * 9 / 10), nanos);
       case SPLIT -> cutSomehow(someMachines(), someMachines(), nanos);
       case ELECT -> group.elect();
       case CRASH_SERVER -> restart(server, nanos);

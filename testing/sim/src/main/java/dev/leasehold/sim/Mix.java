@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retention how long the store keeps receipts
  * @param bulky whether some values are hundreds of kilobytes
+ * @param roomy whether members have room for thousands of keys even so
  * @param drift whether clocks run as far apart as {@link Timing} allows
  * @param oldBuilds the share of members that lack the game's procedures
  * @param oldReleases the share of members that speak as release 0.3.0, drawn anew at each start
@@ -41,6 +42,7 @@ record Mix(
     long roundNanos,
     long timeoutNanos,
     boolean bulky,
+    boolean roomy,
     boolean drift,
     double oldBuilds,
     double oldReleases,
@@ -90,6 +92,7 @@ record Mix(
         world.between(MILLISECOND / 2, 20 * MILLISECOND),
         world.chance(0.2) ? world.between(200 * MILLISECOND, 8 * SECOND) : TIMEOUT_NANOS,
         world.chance(0.01),
+        false,
         world.chance(0.7),
         world.chance(0.2) ? 0.5 : 0,
         world.chance(0.2) ? 0.5 : 0,
@@ -107,6 +110,10 @@ record Mix(
   }
 
   static Mix plain(int members, int keys, MovePolicy policy) {
+    return plain(members, keys, policy, false);
+  }
+
+  static Mix plain(int members, int keys, MovePolicy policy, boolean roomy) {
     return new Mix(
         members,
         keys,
@@ -117,6 +124,7 @@ record Mix(
         MILLISECOND,
         TIMEOUT_NANOS,
         false,
+        roomy,
         false,
         0,
         0,
@@ -134,10 +142,15 @@ record Mix(
         && faults.isEmpty()
         && weather.equals(Network.Weather.CALM)
         && smallMembers == 0
-        && (oldReleases == 0 || !(bulky || calls.contains(Request.Kind.ERASE)))
+        && (oldReleases == 0 || !calls.contains(Request.Kind.ERASE))
         && timeoutNanos >= TIMEOUT_NANOS
         && retention.equals(DAY)
         && policy != MovePolicy.ALWAYS_MOVE;
+  }
+
+  /** Returns the memory cap of a member that is not small. */
+  long memoryBytes() {
+    return bulky || roomy ? 4 << 20 : 32_000;
   }
 
   /** Whether nearly all calls are transfers. */

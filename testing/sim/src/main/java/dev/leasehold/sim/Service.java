@@ -78,7 +78,7 @@ final class Service implements Observer {
     MemberSettings settings =
         new MemberSettings(
             cluster.mix.timeoutNanos(),
-            small ? world.random().nextInt(100, 1000) : cluster.mix.bulky() ? 4 << 20 : 32_000,
+            small ? world.random().nextInt(100, 1000) : cluster.mix.memoryBytes(),
             small ? world.random().nextInt(2, 10) : 1000,
             cluster.mix.policy(),
             oldBuild ? List.of() : List.copyOf(Rules.ALL),
@@ -339,7 +339,7 @@ final class Service implements Observer {
 
   private final class Waiting {
     final Request request;
-
+    final Availability availability;
     final Consumer<@Nullable Answer> then;
 
     private final boolean hasCallersId;
@@ -350,7 +350,7 @@ final class Service implements Observer {
     Waiting(Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
       this.hasCallersId = id != null && !id.generated();
       this.request = request;
-
+      availability = new Availability(cluster, request);
       this.then = then;
     }
 
@@ -374,10 +374,7 @@ final class Service implements Observer {
       if (waiting.remove(this)) {
         world.trace(() -> "CALL " + request + " at " + machine + " ends: " + answer);
         cluster.count("calls " + answer.outcome().name().toLowerCase(Locale.ROOT), 1);
-        world.require(
-            answer.settled() || !cluster.mix.gentle(),
-            "availability",
-            () -> request + " ended in " + answer + " with no fault");
+        availability.ended(answer);
         if (answer.untold() && !reused && answer.outcome() == Answer.Outcome.APPLIED) {
           cluster.history.requireCauseForNoResult(request);
         }

@@ -10,6 +10,7 @@ import dev.leasehold.Limits;
 import dev.leasehold.RequestIdReusedException;
 import dev.leasehold.TableKey;
 import dev.leasehold.UpdateFailedException;
+import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
@@ -82,6 +83,49 @@ class GameScenarioTest extends Stage {
         .isEqualTo(Arrays.stream(stored()).skip(1).boxed().toList());
     assertThat(cluster.ownerOf(0)).isSameAs(old);
     assertThat(old.leasehold().stats().claims()).isOne();
+  }
+
+  @Test
+  void aThreadsTransfersShareCommitsThoughOneKeysOwnerLacksTheProcedure() {
+    a.close(() -> cluster.replace(a, true));
+    assertThat(world.runUntil(() -> cluster.services.get(0).up(), World.SECOND)).isTrue();
+    write(cluster.services.get(0));
+    write(b);
+    cluster.await(b, cluster.request(Request.Kind.PUT, Rules.Temper.WILLING, 1), null);
+    cluster.slowStore(100 * World.MILLISECOND, 5 * World.SECOND);
+    long commits = b.leasehold().stats().commits();
+
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      b.call(
+          cluster.request(Request.Kind.TRANSFER, Rules.Temper.WILLING, 0, 1), null, answers::add);
+    }
+    world.runFor(4 * World.SECOND);
+
+    assertThat(answers).hasSize(40).allMatch(Answer::settled);
+    assertThat(b.leasehold().stats().commits() - commits).isLessThan(10);
+  }
+
+  @Test
+  void theOldestReleaseHearsUnknownOfALargeUpdateUntilItIsUpgraded() {
+    for (int i = 0; i < 150; i++) {
+      write(a);
+    }
+    Request update = cluster.request(Request.Kind.LAMBDA, Rules.Temper.WILLING, 0);
+    assertThat(cluster.await(a, update, order("large")).settled()).isTrue();
+    write(a);
+    cluster.oldReleases = 1;
+    b.crash();
+    Service old = cluster.replace(b, false);
+    assertThat(world.runUntil(old::up, World.SECOND)).isTrue();
+
+    assertThat(cluster.await(old, update, order("large")).outcome())
+        .isEqualTo(Answer.Outcome.UNKNOWN);
+
+    cluster.finishUpgrade();
+    assertThat(cluster.await(cluster.services.get(1), update, order("large")).outcome())
+        .isEqualTo(Answer.Outcome.APPLIED);
+    assertThat(stored()).containsOnlyOnce(update.number());
   }
 
   @Test

@@ -89,6 +89,21 @@ class OutageScenarioTest extends Stage {
   }
 
   @Test
+  void aWriteThatTwoStallsOfTheStoreKeepFromItsTurnIsNotApplied() {
+    cluster.slowStore(1600 * MILLISECOND, 3 * SECOND);
+    for (int commits = 0; commits < 2; commits++) {
+      start(a, purchase(), null);
+      world.runFor(10 * MILLISECOND);
+    }
+    Request last = cluster.request(Kind.LAMBDA, Temper.WILLING, 0);
+
+    assertThat(cluster.await(a, last, null).outcome()).isEqualTo(Outcome.NOT_APPLIED);
+    world.runFor(5 * SECOND);
+    assertThat(stored()).hasSize(3).doesNotContain(last.number());
+    assertThat(cluster.await(a, last, null).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
   void aLogoutHintGivesNoKeyUpWhileTheCoordinatorIsAway() {
     cutOffCoordinator(20 * SECOND);
     world.runFor(2 * SECOND);

@@ -42,7 +42,7 @@ public final class Group<T> {
   private long term;
   private long electionAtNanos;
   private boolean roundComing;
-  private boolean roundsMayStall;
+  private @Nullable Stalls stalls;
   private int highestApplied;
   private boolean applyingFirst;
 
@@ -86,8 +86,8 @@ public final class Group<T> {
   }
 
   /** From now on one round in a hundred is slow, by up to a hundred times, as on a busy disk. */
-  public void letRoundsStall() {
-    roundsMayStall = true;
+  public void letRoundsStall(Stalls counted) {
+    stalls = counted;
   }
 
   public List<Replica<T>> replicas() {
@@ -185,11 +185,15 @@ public final class Group<T> {
   private void startRound() {
     if (!roundComing) {
       roundComing = true;
-      long nanos =
-          world.chance(0.01) && roundsMayStall
+      long mostNanos =
+          world.chance(0.01) && stalls != null
               ? world.between(roundNanos, 100 * roundNanos)
               : roundNanos;
-      world.after(world.random().nextLong(nanos / 10, nanos), this::endRound);
+      long nanos = world.random().nextLong(mostNanos / 10, mostNanos);
+      if (stalls != null && nanos > roundNanos) {
+        stalls.begin(nanos);
+      }
+      world.after(nanos, this::endRound);
     }
   }
 
