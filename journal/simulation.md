@@ -10,7 +10,7 @@ coordinator and shard classes also run on one thread, on virtual time, with ever
     ./leasehold sim --trace 1375 --key k0
 
 A run has 2 to 5 members, 2 to 6 keys, up to 3 shards and 2 directory partitions. Each seed switches on its own subset of
-12 kinds of call and 17 kinds of fault, and draws its own loss, delay and clock rates. A storm is followed by a calm, in
+12 kinds of call and 19 kinds of fault, and draws its own loss, delay and clock rates. A storm is followed by a calm, in
 which every key must serve from every member within 10 s, old requests are retried, all keys are released, and every
 process is restarted at once.
 
@@ -140,14 +140,71 @@ Runs of 4,000 to 6,000 seeds had passed all along. Seeds 5000001 to 5155043 then
 | 5094445, 5131183 | `close` never ended, after an allocation failed at its first step or its last |
 | 5098167 | The test. An owner of 0.3.0 answers "unknown" to the retry of an update whose large result was not kept. The test allowed for that only with bulky values, and a small one had grown. It now finishes the upgrade, and demands that the retry settles then |
 | 5038828 | Transfers deadlocked through a lender of 0.3.0, and timed out (20a10f7) |
-| 5072440 | **Open.** A burst of transfers on two keys, whose owner's build lacks the procedure, timed out with no fault. The likely cause is that such loans share no commits |
+| 5072440 | [Transfers that shared no commits](#the-last-three-seeds) |
 
 Seeds 6000001 to 6100000, after all of those fixes but 20a10f7, showed three more.
 
 | Seed | Cause |
 |---|---|
 | 6083597 | A transfer took effect after its thread's next write. The engine stalled for 4 s between sending the call to itself and taking it, so its budget began anew. A call to the member itself now carries a time too |
-| 6074161 | **Open.** A transfer timed out with no fault; not traced |
-| 6093061 | **Open.** An update's retry was "too old" in a fleet with members of 0.3.0. It looks like 5098167, at a check that does not allow for it |
+| 6074161 | The test: see below |
+| 6093061 | The test: see below |
 
-With 6083597 mended, seeds 7000001 to 7100000 pass. The open seeds above are no less open for that.
+With 6083597 mended, seeds 7000001 to 7100000 pass.
+
+## The last three seeds
+
+All three ended a call unanswered in a run "with no fault". They replay at 1a0f6eb only, so each has a named scenario. The first guess for the two
+transfers was a deadlock. The traces showed none: in both, the store had stopped twice. One round of a simulated log in a hundred stalls, for up to 2 s, in
+every run, and the check did not know of it.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 5072440 | Two stalls took 1.4 s. The rest went on one thread's transfers, at one commit each. The first key's owner lacked the procedure, so each borrowed both keys, and went on doing so after one of the keys had moved to the caller | The system. Such a transaction runs on a key that its caller serves, if there is one, and shares loans and commits. The call that had timed out took 1.4 s |
+| 6074161 | Two stalls took at least 2.7 of the call's 3 s, and it had to follow its thread's earlier writes. "Not applied" was right | The check. A call may fail only if stalls covered over 2 s of it, which no single stall can. It also showed loans being fenced for a slow commit; see below |
+| 6093061 | A member of 0.3.0 retried a large update, whose result is kept only as a digest. That release has no word for "applied, result gone", and hears "unknown", as the changelog says | The check. It takes that answer as "applied", which the history must bear out, and demands a cause for the lost result. Bulky runs with old members used to be exempt from it, and no longer are |
+
+With only the two changes to the check, 5072440 still failed at 1a0f6eb, and with only the change to the system it passed. Keeping whole results while any old
+member lives would have mended 6093061 in the system, but no owner knows all the members, and the answer is true.
+
+## A key's tenure
+
+Standing in was a flag on the entry, and a presumed claim a flag on a batch. Taking out the rule that a member which stands in lends nothing passed every
+test: harm needs an earlier loan of the same epoch to meet the new one in one commit, which no seed arranged. Both are now values of `Tenure`. Lending,
+sharing and resting need `GRANTED`, and three invariants tie the tenure to the epoch, the pending grant and what readers see. So a seed need only reach the
+step, not its harm: without the rule, seed 1 failed, as does a scenario.
+
+`KeyStateTest` makes all 22 transitions, and fails if one is added without a path. A run of 1,000 seeds fails if it misses one. The rarest in seeds 1 to 1,000
+were `OUTBID`, 76 times, and `STAND_IN`, 476.
+
+## A slow store
+
+In seeds, `SLOW_STORE` delays every answer by 100 ms up to nine tenths of the timeout. A seed has too few calls to judge goodput, so `SlowStoreTest` does: 5,000
+calls at 250 a second, with a store that is slow for 15 s. Admission's window was the known cause. With that window taken out, three more showed. Each figure is
+failed calls in one deterministic run.
+
+| Cause | Change | Gain alone |
+|---|---|---|
+| A caller resends after a second, and drops the first copy. The owner answered the second copy only after the key's *newest* batch, by when it had been dropped too | It waits only for the batch that holds the receipt | Commands on 30 keys at 1,200 ms: 2,022 to 0 |
+| A lender fenced after 1 s, which adds a slow claim and voids the open batch | It allows twice the store's slowest recent answer on top | Mixed calls at 2,500 ms: 822 to 121. Transfers into three keys at 600 ms: 24 to 2; at 1,200 ms: 3,172 to 1,532 |
+| An owner whose commit took 2 s handed the key to a caller who had asked for it before the store turned slow | Only a call of the last second counts | Mixed calls at 2,500 ms: 71 moves to 0, and about 310 failures to 121 |
+
+Two guesses were wrong. Letting the hand-over wait for the store's recent pace changed nothing, since it strikes before the first slow answer. Not resending at
+all did no better than the first change.
+
+What still fails is arithmetic, or the onset. A write behind another commit needs two answers, an update behind its thread's last one four, and a lent key serves one
+borrower for each commit. And until the store has answered once, slow looks like cut off: those 121 calls all began in the first 6 s.
+
+The lab's `slow-store` holds the answers back inside each member, through the hook that wraps its actor. A relay would have put every run's traffic through one more
+process, and `tc` needs privileges. So the audit, whose members have no hooks, lacks this fault, and it does not reach direct connections to PostgreSQL. Shares of
+writes that succeeded, in single runs of 10 s a step on a busy machine:
+
+| | 100 ms | 600 ms | 1,200 ms | 1,800 ms |
+|---|---|---|---|---|
+| `tidewater`, 10,000 a second, the old admission | 100% | 80% | not run | not run |
+| The same, with no window | 100% | 100% | 99% | 85% |
+| `trades`, 5,000 a second, no window | 99.9% | 93% | 79% | 67% |
+| `twobanks`, 500 a second, no window | 100% | 100% | 31% | 26% |
+| `hotkey`, 500 a second, no window | 99% | 69% | 33% | 21% |
+
+The first bar was 99% at 600 ms for every workload, and `trades` missed it. The lower bars for contended workloads were set after these runs, and only guard against a collapse.
