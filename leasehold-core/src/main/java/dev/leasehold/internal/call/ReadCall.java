@@ -77,7 +77,8 @@ public final class ReadCall extends PendingCall {
               + (patient ? Tuning.RESEND_NANOS : Tuning.DIRECT_READ_NANOS)
               + router.peers.slownessNanos(admittedNanos);
       Entry entry = table.entries.get(key.name());
-      boolean cold = entry == null ? router.hints.uses(key) < 0 : !entry.loaded();
+      boolean cold =
+          entry == null ? router.hints.uses(key) < 0 : !entry.loaded() || entry.standsIn();
       if (cold && ask == Ask.Plain.READ && askStore()) {
         return;
       }
@@ -128,7 +129,7 @@ public final class ReadCall extends PendingCall {
     table.saw(value);
     if (!askedOwner && fromNanos <= nowNanos) {
       if (!table.entries.containsKey(key.name())) {
-        router.host.coldKeys.read(key, table, value.bytes() != null);
+        router.host.coldKeys.used(key, table, value.bytes() != null);
       }
       succeed(value);
       return;

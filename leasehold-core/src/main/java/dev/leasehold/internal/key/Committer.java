@@ -63,9 +63,9 @@ public final class Committer {
 
   private void send(Batch batch, @Nullable KeyState state) {
     List<Commit.Write> writes = new ArrayList<>(batch.loans.size() + 1);
-    boolean claims = state != null && state.tenure() == Tenure.PRESUMED;
+    boolean claims = state != null && ownership.unowned.commits(state);
     // A lender that gives up reloads its key, and may show this commit before we hear of it.
-    boolean showsOld = batch.loans.isEmpty() && !claims;
+    boolean showsOld = batch.loans.isEmpty() && state != null && state.tenure() == Tenure.GRANTED;
     Value value = state == null ? Value.ABSENT : state.draft().value;
     if (state != null) {
       Entry entry = state.entry;

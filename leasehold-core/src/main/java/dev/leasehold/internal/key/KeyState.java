@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Acquiring → Claiming → Serving ⇄ Idle        any doubt → Gone, then Acquiring anew
- * Serving has:  tenure   Granted | Presumed | StandingIn
+ * Serving has:  tenure   Granted | StandingIn
  *               hold     Free | Reserved | Lent | Computing | Shared
  *               commits  an open batch, a sent one, both or neither
  *               leaving  an heir, or none
@@ -97,7 +97,7 @@ public final class KeyState extends Timer {
     Invariant.check(
         (taking != null) == (!taken || tenure == Tenure.STANDING_IN),
         "a key is being taken until it is served under its own grant");
-    Invariant.check(tenure != Tenure.PRESUMED || !clean, "a presumed key has a claim to commit");
+
     Invariant.check(tenure == Tenure.GRANTED || entry.hidden(), "only a granted key is shown");
     Invariant.check(phase == Phase.SERVING || clean, "only a served key commits");
     Invariant.check((hold == Hold.LENT) == (lent != null), "a lent key knows its loan");
@@ -129,21 +129,12 @@ public final class KeyState extends Timer {
   }
 
   /** A member that stands in goes on waiting for its grant. */
-  void claimed() {
+  void loaded() {
     if (tenure == Tenure.GRANTED) {
       taking = null;
     }
     justLoaded = true;
-    make(Transition.CLAIMED);
-  }
-
-  /**
-   * Opens a batch at once, so that the key does nothing that needs a clean state until it lands.
-   */
-  void presumed() {
-    taking = null;
-    open = new Batch();
-    make(Transition.PRESUMED);
+    make(Transition.LOADED);
   }
 
   // Holds.
@@ -226,7 +217,7 @@ public final class KeyState extends Timer {
   public void batchLanded() {
     Invariant.check(sent != null, "only a commit that was sent lands");
     sent = null;
-    make(tenure == Tenure.PRESUMED ? Transition.CONFIRMED : Transition.BATCH_LANDED);
+    make(Transition.BATCH_LANDED);
   }
 
   /** Notes a new value, which voids the lambdas that are running on the one before. */
@@ -317,7 +308,7 @@ public final class KeyState extends Timer {
     if (sent != null && sent.answers(id)) {
       return sent;
     }
-    return tenure == Tenure.PRESUMED || (open != null && open.answers(id)) ? newest() : null;
+    return open != null && open.answers(id) ? open : null;
   }
 
   /** Whether nothing has been written since its claim. */
@@ -335,11 +326,14 @@ public final class KeyState extends Timer {
   }
 
   public boolean isIdle() {
+    return taking == null && isQuiet();
+  }
+
+  boolean isQuiet() {
     return isClean()
         && hold == Hold.FREE
         && queue.isIdle()
         && heir == null
-        && taking == null
         && (reservation == null || reservation.resultDueNanos() == 0);
   }
 

@@ -90,10 +90,8 @@ public final class OwnedKeys {
     }
   }
 
-  /**
-   * Starts serving a key that has been granted. Its row is shown only if it is known to be current.
-   */
-  void load(KeyState state, Row row, boolean current) {
+  /** Starts serving a key. */
+  void load(KeyState state, Row row) {
     Entry entry = state.entry;
     if (!entry.standsIn()) {
       observer.serving(entry.member(), state.key, entry.epoch);
@@ -102,11 +100,7 @@ public final class OwnedKeys {
     entry.ledger = row.ledger();
     entry.version = row.version();
     Value value = Value.of(row.value());
-    if (current) {
-      entry.publish(value);
-    } else {
-      entry.keep(value);
-    }
+    entry.publish(value);
     weigh(state, value);
     state.table.saw(value);
   }

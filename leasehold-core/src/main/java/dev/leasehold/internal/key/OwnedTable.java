@@ -31,7 +31,7 @@ public final class OwnedTable {
   public final Tendency reused = new Tendency();
 
   /** Whether keys that this member asks for tend to be free. */
-  public final Tendency granted = new Tendency();
+  public final Tendency vacant = new Tendency();
 
   private final LikelySize size = new LikelySize();
   private final Map<String, LikelySize> resultSizes = new HashMap<>();

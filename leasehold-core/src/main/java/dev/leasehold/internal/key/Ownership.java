@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ownership {
   public final Departures departures;
+  public final UnownedWrites unowned;
   public final StorePace storePace;
   private final Context context;
   private final OwnedKeys keys;
@@ -62,6 +63,7 @@ public final class Ownership {
     this.hints = hints;
     this.budgets = budgets;
     departures = new Departures(context);
+    unowned = new UnownedWrites(context, this);
     storePace = new StorePace(context);
     silentOwners = new SilentOwners(context, peers);
   }
@@ -82,17 +84,24 @@ public final class Ownership {
     return state;
   }
 
-  /**
-   * Starts to take a key for a write. If it is likely to be free, its row is read meanwhile, so
-   * that the write can carry the claim: two synced rounds in place of three.
-   */
-  public void takeToWrite(Key key) {
-    KeyState state = take(key, null);
-    int bytes = state.table.likelyBytes();
-    if (state.table.granted.isLikely() && !Budgets.isLarge(bytes)) {
-      Taking taking = taking(state);
-      taking.read = context.store().read(key, reading -> taking.reading = reading);
+  /** Asks for the grant of a key that was only being written, if it is such a key. */
+  public void wantGrant(KeyState state) {
+    Taking taking = state.taking();
+    if (taking != null && !taking.wantsGrant) {
+      acquire(state, Directory.Terms.PLAIN);
     }
+  }
+
+  /**
+   * Forgets a key that was only being written, once nothing is under way. Returns whether it was.
+   */
+  public boolean forgetIfOnlyWritten(KeyState state) {
+    Taking taking = state.taking();
+    boolean done = taking != null && !taking.wantsGrant && state.isQuiet();
+    if (done) {
+      drop(state.key, state.entry, null, false);
+    }
+    return done;
   }
 
   public void offered(PeerMessage.Offer offer) {
@@ -119,7 +128,7 @@ public final class Ownership {
     acquire(next, Directory.Terms.PLAIN);
   }
 
-  private KeyState begin(Key key) {
+  KeyState begin(Key key) {
     OwnedTable table = keys.table(key.table());
     Entry entry = new Entry(context.incarnation().lease());
     table.entries.put(key.name(), entry);
@@ -130,44 +139,47 @@ public final class Ownership {
   private void acquire(KeyState state, Directory.Terms terms) {
     Taking taking = taking(state);
     cancel(taking.acquire);
+    stopOnlyWriting(taking);
+    asked(
+        state,
+        context.incarnation().directory().acquire(state.key, terms, found -> placed(state, found)));
+  }
+
+  private static void stopOnlyWriting(Taking taking) {
+    cancel(taking.read);
+    taking.read = null;
+    taking.reading = null;
+    taking.wantsGrant = true;
+  }
+
+  /** Notes a question to the directory. */
+  void asked(KeyState state, Call question) {
+    Taking taking = taking(state);
     context.count(Counters.Counter.LOOKUPS);
     long nowNanos = context.now();
     taking.acquiredNanos = nowNanos;
-    taking.acquire =
-        context.incarnation().directory().acquire(state.key, terms, found -> placed(state, found));
+    taking.acquire = question;
     agenda.lookBy(
         state, nowNanos + (context.hearsCoordinator(nowNanos) ? Tuning.SLOW_SERVER_NANOS : 0));
   }
 
-  private void placed(KeyState state, Directory.Placement placement) {
+  void placed(KeyState state, Directory.Placement placement) {
     taking(state).acquire = null;
+    stopOnlyWriting(taking(state));
     silentOwners.remove(state);
-    state.table.granted.tried();
+    state.table.vacant.tried();
     if (!placement.granted()) {
       drop(state.key, state.entry, placement.owner(), true);
       return;
     }
-    state.table.granted.succeeded();
+    state.table.vacant.succeeded();
     KeyState granted = state;
     if (state.entry.standsIn()) {
       drop(state.key, state.entry, context.self(), false);
       granted = begin(state.key);
     }
     granted.granted(placement.epoch());
-    Taking taking = taking(granted);
-    Store.Reading reading = taking.reading;
-    cancel(taking.read);
-    taking.read = null;
-    taking.reading = null;
-    if (reading != null && reading.claimable() && granted.queue.first() != null) {
-      context.count(Counters.Counter.CLAIMS);
-      keys.load(granted, withLedger(reading.row(), reading.horizonMillis()), false);
-      takes--;
-      granted.presumed();
-      agenda.wake(granted);
-    } else {
-      claimWithinBudget(granted);
-    }
+    claimWithinBudget(granted);
   }
 
   private void claimWithinBudget(KeyState state) {
@@ -205,16 +217,18 @@ public final class Ownership {
       }
       return;
     }
-    keys.load(state, withLedger(row, claim.horizonMillis()), true);
-    takes--;
-    state.claimed();
-    agenda.wake(state);
+    load(state, row, claim.horizonMillis());
   }
 
-  private static Row withLedger(Row row, long horizonMillis) {
-    return row.ledger().length > 0
-        ? row
-        : new Row(row.version(), 0, Ledger.blank(horizonMillis), row.value());
+  void load(KeyState state, Row row, long horizonMillis) {
+    keys.load(
+        state,
+        row.ledger().length > 0
+            ? row
+            : new Row(row.version(), 0, Ledger.blank(horizonMillis), row.value()));
+    takes--;
+    state.loaded();
+    agenda.wake(state);
   }
 
   private void endClaim(Taking taking) {
@@ -232,6 +246,7 @@ public final class Ownership {
     boolean acquiring = state.phase() == Phase.ACQUIRING;
     boolean cutOff = !context.hearsCoordinator(nowNanos);
     if (acquiring
+        && taking.wantsGrant
         && taking.formerEpoch != 0
         && (cutOff || nowNanos - taking.acquiredNanos >= Tuning.SLOW_SERVER_NANOS)) {
       state.standIn(taking.formerEpoch);
@@ -365,7 +380,7 @@ public final class Ownership {
     }
   }
 
-  private static Taking taking(KeyState state) {
+  static Taking taking(KeyState state) {
     return Objects.requireNonNull(state.taking());
   }
 

@@ -18,7 +18,16 @@ public final class Taking {
   @Nullable Call claim;
   long claimedNanos;
 
-  /** A read of the row beside the acquire, for a write that will carry its own claim. */
+  /** False while the key is only {@linkplain UnownedWrites written}, and no grant is asked for. */
+  boolean wantsGrant = true;
+
+  /** Whether its next commit must claim its epoch. */
+  boolean unclaimed;
+
+  /** The commits that it has sent while it stood in. */
+  int commits;
+
+  /** The read that loads a vacant key, in place of a claim. */
   @Nullable Call read;
 
   Store.@Nullable Reading reading;

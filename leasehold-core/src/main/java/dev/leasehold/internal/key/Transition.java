@@ -13,16 +13,11 @@ public enum Transition {
   /** The directory is asked for a key, or asked again on other terms. */
   ACQUIRE(state(Phase.ACQUIRING), state()),
   GRANTED(state(Phase.ACQUIRING), state(Phase.CLAIMING, Tenure.GRANTED)),
-  /** The directory is away, so the key is claimed at the last epoch known. */
+  /** The key is vacant, or the directory is away, so it is written at an epoch that has ended. */
   STAND_IN(state(Phase.ACQUIRING), state(Phase.CLAIMING, Tenure.STANDING_IN)),
   /** The store has a higher epoch. */
   OUTBID(state(Phase.CLAIMING), state(Phase.ACQUIRING, Tenure.NONE)),
-  CLAIMED(state(Phase.CLAIMING), state(Phase.SERVING)),
-
-  /** The row was read beside the grant, and the first commit will carry the claim. */
-  PRESUMED(state(Phase.CLAIMING, Tenure.GRANTED), state(Phase.SERVING, Tenure.PRESUMED)),
-  /** That commit has landed. */
-  CONFIRMED(state(Phase.SERVING, Tenure.PRESUMED), state(Tenure.GRANTED)),
+  LOADED(state(Phase.CLAIMING), state(Phase.SERVING)),
 
   RESERVE(state(Phase.SERVING, Hold.FREE), state(Hold.RESERVED)),
   END_RESERVATION(state(Phase.SERVING, Hold.RESERVED), state(Hold.FREE)),
@@ -59,11 +54,10 @@ public enum Transition {
     /** It has no epoch yet. */
     NONE,
     GRANTED,
-    /** The epoch is granted but not yet claimed, so the row that was read may be out of date. */
-    PRESUMED,
+
     /**
      * The epoch was granted earlier, perhaps to another member, and nobody serves it any more. The
-     * key takes writes until this member's own grant comes, and is then loaded anew.
+     * key takes writes until it is forgotten or this member's own grant comes.
      */
     STANDING_IN
   }

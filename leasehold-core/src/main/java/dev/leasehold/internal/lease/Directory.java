@@ -4,6 +4,7 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The directory, as one incarnation of a member uses it, on the engine's thread. Each request is
@@ -17,6 +18,12 @@ public interface Directory {
    * reply names the owner, as a hint that may be stale. An expired member may get no reply.
    */
   Call acquire(Key key, Terms terms, Consumer<Placement> reply);
+
+  /**
+   * As {@link #acquire}, but a key that is free may be left so. {@code vacant} then gets an epoch
+   * such that nobody will ever show the key under it or an earlier one.
+   */
+  Call look(Key key, Consumer<Placement> reply, LongConsumer vacant);
 
   /** Frees a key if it is still at this epoch. The member must have stopped serving it. */
   void release(Key key, long epoch);

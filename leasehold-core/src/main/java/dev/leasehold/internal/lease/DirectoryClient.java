@@ -5,10 +5,12 @@ import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.Directory.Terms;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.lease.DirectoryMessages.Crowded;
+import dev.leasehold.internal.lease.DirectoryMessages.Look;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.lease.DirectoryMessages.Recall;
 import dev.leasehold.internal.lease.DirectoryMessages.Release;
 import dev.leasehold.internal.lease.DirectoryMessages.StopWaiting;
+import dev.leasehold.internal.lease.DirectoryMessages.Vacant;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Tier;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation's calls to the directory's partitions, on the engine's thread. */
@@ -68,6 +71,22 @@ public final class DirectoryClient implements Directory {
         tell(partitions, key, new StopWaiting(key, self.id(), terms.silentMember()));
       }
     };
+  }
+
+  @Override
+  public Call look(Key key, Consumer<Placement> reply, LongConsumer vacant) {
+    return start(
+        partitions,
+        key,
+        Rpc.Group::call,
+        new Look(new Acquire(key, self, Terms.PLAIN)),
+        answer -> {
+          if (answer instanceof Vacant free) {
+            vacant.accept(free.epoch());
+          } else {
+            reply.accept(Objects.requireNonNull(((Placed) answer).placement()));
+          }
+        });
   }
 
   @Override

@@ -26,6 +26,8 @@ public final class DirectoryMessages {
   private static final int KEY_COUNTS = 72;
   private static final int CROWDED = 73;
   private static final int GUESS = 74;
+  private static final int LOOK = 75;
+  private static final int VACANT = 76;
 
   private DirectoryMessages() {}
 
@@ -44,6 +46,8 @@ public final class DirectoryMessages {
       case RECALL -> new Recall(getKey(in), Wire.getNumber(in), Wire.getNumber(in));
       case CROWDED -> new Crowded(Wire.getNumber(in), Wire.getNumber(in));
       case GUESS -> new Guess(getKey(in));
+      case LOOK -> new Look(Acquire.get(in));
+      case VACANT -> new Vacant(Wire.getNumber(in));
       case COUNT_KEYS -> new CountKeys();
       case KEY_COUNTS ->
           new KeyCounts(
@@ -87,6 +91,37 @@ public final class DirectoryMessages {
       Wire.putNumber(out, terms.replacing());
       Wire.putNumber(out, terms.above());
       Wire.putNumber(out, terms.silentMember());
+    }
+  }
+
+  /** See {@link Directory#look}. It is answered with {@link Vacant}, or as its acquire. */
+  public record Look(Acquire acquire) implements Message {
+    @Override
+    public int tag() {
+      return LOOK;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      acquire.write(out);
+    }
+
+    @Override
+    public Message at(Level level) {
+      return level.has(Level.V0_5) ? this : acquire;
+    }
+  }
+
+  /** The key was free when this was the partition's last epoch. */
+  public record Vacant(long epoch) implements Message {
+    @Override
+    public int tag() {
+      return VACANT;
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+      Wire.putNumber(out, epoch);
     }
   }
 

@@ -22,6 +22,7 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.placement.ColdKeys;
 import dev.leasehold.internal.placement.Evictor;
 import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.Lender;
@@ -41,6 +42,7 @@ final class Dispatcher {
   private final Borrower borrower;
   private final Writer writer;
   private final Evictor evictor;
+  private final ColdKeys coldKeys;
   private final CopyGrants copyGrants;
   private final Alarms alarms;
   private final Committer committer;
@@ -58,11 +60,13 @@ final class Dispatcher {
       Writer writer,
       Committer committer,
       Evictor evictor,
+      ColdKeys coldKeys,
       CopyGrants copyGrants,
       Alarms alarms) {
     this.alarms = alarms;
     this.copyGrants = copyGrants;
     this.evictor = evictor;
+    this.coldKeys = coldKeys;
     this.context = context;
     this.hints = hints;
     this.agenda = agenda;
@@ -95,6 +99,9 @@ final class Dispatcher {
   private void enqueue(Job job, KeyState state) {
     long nowNanos = context.now();
     job.queuedNanos = nowNanos;
+    if (!job.ask().writes()) {
+      ownership.wantGrant(state);
+    }
     if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && takeResult(job, swap, state)) {
       return;
     }
@@ -207,6 +214,8 @@ final class Dispatcher {
       toCommit.add(state);
     } else if (state.isIdle()) {
       agenda.rest(state);
+    } else if (ownership.forgetIfOnlyWritten(state)) {
+      coldKeys.used(state.key, state.table, state.entry.committed().bytes() != null);
     }
   }
 

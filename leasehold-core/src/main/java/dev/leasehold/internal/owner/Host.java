@@ -101,6 +101,7 @@ public final class Host implements Directory.Listener {
             writer,
             committer,
             evictor,
+            coldKeys,
             copyGrants,
             alarms);
     agenda.onRest(evictor::rested);
@@ -176,14 +177,15 @@ public final class Host implements Directory.Listener {
   private void start(Job job) {
     Ask ask = job.ask();
     if (job.entry() == null && !job.borrowsAll() && context.joined()) {
-      coldKeys.usedAgain(job.key(), job.table);
-      if (ask instanceof Ask.Write || ask == Ask.Plain.RESERVE) {
-        ownership.takeToWrite(job.key());
-      } else if (ask == Ask.Plain.WATCH) {
-        // With no credit, it is parked as soon as it has been read.
-        ownership.take(job.key(), null).entry.spendCredit();
+      if (context.isSelf(job.from) && ask.writes()) {
+        ownership.unowned.start(job.key(), job.table);
       } else {
-        ownership.take(job.key(), null);
+        coldKeys.usedAgain(job.key(), job.table);
+        Entry taken = ownership.take(job.key(), null).entry;
+        if (ask == Ask.Plain.WATCH) {
+          // With no credit, it is parked as soon as it has been read.
+          taken.spendCredit();
+        }
       }
     }
     dispatcher.submit(job);

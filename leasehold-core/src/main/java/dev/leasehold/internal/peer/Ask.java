@@ -24,6 +24,11 @@ public sealed interface Ask {
     return this == Plain.READ || this == Plain.WATCH;
   }
 
+  /** Whether it is a write, or the first half of one. */
+  default boolean writes() {
+    return this instanceof Write || this == Plain.RESERVE;
+  }
+
   /** Whether it asks for a loan. */
   default boolean borrows() {
     return this == Plain.BORROW || this == Plain.TRY_BORROW;

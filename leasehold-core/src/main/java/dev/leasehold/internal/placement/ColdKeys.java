@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Decides which keys that were read from the store are worth taking. A key is taken, behind the
- * call, on its second read; or on its first if the table's keys tend to be used again. So a key
- * that is read once, or has no value, costs the directory nothing and the store no write.
+ * Decides which keys that were read or written at the store are worth taking. A key is taken,
+ * behind the call, on its second use; or on its first if the table's keys tend to be used again. So
+ * a key that is used once, or has no value, costs no grant and no claim.
  */
 public final class ColdKeys {
   /** One key in this many always waits for its second use, to show how often that comes. */
@@ -41,8 +41,8 @@ public final class ColdKeys {
     rounds = new Rounds(context, this::takeWanted);
   }
 
-  /** Hears that a key with no known owner was read from the store. */
-  public void read(Key key, OwnedTable table, boolean present) {
+  /** Hears that a key with no known owner was read or written at the store. */
+  public void used(Key key, OwnedTable table, boolean present) {
     if (usedAgain(key, table)) {
       want(key);
       return;

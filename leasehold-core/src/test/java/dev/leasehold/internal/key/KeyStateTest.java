@@ -33,7 +33,7 @@ class KeyStateTest {
   private static final String TABLE =
       """
       acquire,                        acquire grant standIn bequeath drop
-      grant,                          outbid load presume bequeath drop
+      grant,                          outbid load bequeath drop
       grant outbid,                   acquire grant standIn bequeath drop
       grant load,                     reserve lend compute share open bequeath rest drop
       grant load reserve,             unreserve open bequeath drop
@@ -51,9 +51,6 @@ class KeyStateTest {
       grant load bequeath,            reserve lend compute share open bequeath drop
       grant load rest wake,           reserve lend compute share open bequeath rest drop
       grant load drop,                computed
-      grant presume,                  reserve compute open send bequeath drop
-      grant presume send,             reserve compute open land bequeath drop
-      grant presume send land,        reserve lend compute share open bequeath rest drop
       standIn,                        outbid load bequeath drop
       standIn outbid,                 acquire grant standIn bequeath drop
       standIn outbid grant load,      reserve lend compute share open bequeath rest drop
@@ -83,7 +80,6 @@ class KeyStateTest {
     steps.put("standIn", state -> state.standIn(6));
     steps.put("outbid", KeyState::outbid);
     steps.put("load", this::load);
-    steps.put("presume", this::presume);
     steps.put("reserve", state -> state.reserve(2, 1, 2));
     steps.put("unreserve", state -> state.endReservation(1));
     steps.put("lend", state -> state.lend(new KeyState.Lent(1, SELF.address(), 1)));
@@ -102,13 +98,8 @@ class KeyStateTest {
   }
 
   private void load(KeyState state) {
-    keys.load(state, ROW, true);
-    state.claimed();
-  }
-
-  private void presume(KeyState state) {
-    keys.load(state, ROW, false);
-    state.presumed();
+    keys.load(state, ROW);
+    state.loaded();
   }
 
   private KeyState after(String path) {
@@ -161,9 +152,9 @@ class KeyStateTest {
   }
 
   @Test
-  void aPresumedKeyThatShowsItsValueBreaksAnInvariant() {
-    KeyState state = after("grant presume");
-    state.entry.publish(Value.ABSENT);
+  void aStandInThatShowsItsValueBreaksAnInvariant() {
+    KeyState state = after("standIn load open");
+    state.entry.showUntil(Value.ABSENT, 1, 1);
 
     assertThatIllegalStateException()
         .isThrownBy(state::sendBatch)

@@ -10,9 +10,11 @@ import dev.leasehold.internal.lease.DirectoryMessages.Done;
 import dev.leasehold.internal.lease.DirectoryMessages.Guess;
 import dev.leasehold.internal.lease.DirectoryMessages.KeyCounts;
 import dev.leasehold.internal.lease.DirectoryMessages.Locate;
+import dev.leasehold.internal.lease.DirectoryMessages.Look;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.lease.DirectoryMessages.Release;
 import dev.leasehold.internal.lease.DirectoryMessages.StopWaiting;
+import dev.leasehold.internal.lease.DirectoryMessages.Vacant;
 import dev.leasehold.internal.lease.LeaseMessages.AskRoster;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Layout;
@@ -102,6 +104,8 @@ final class DirectoryLeader {
       caller.busy(env);
     } else if (body instanceof Acquire acquire) {
       acquire(caller, acquire);
+    } else if (body instanceof Look look) {
+      look(caller, look.acquire());
     } else if (body instanceof Release release) {
       release(caller, release);
     } else if (body instanceof Locate locate) {
@@ -149,6 +153,24 @@ final class DirectoryLeader {
   private void acquire(Caller caller, Acquire acquire) {
     if (mayProceed(caller, acquire)) {
       decide(caller, acquire, table.find(acquire.key()));
+    }
+  }
+
+  /**
+   * "Vacant" needs no quorum, since it stays true: the key's grants up to this epoch have all
+   * ended, and its later ones are higher, here or in a partition that it moves to.
+   */
+  private void look(Caller caller, Acquire acquire) {
+    if (!mayProceed(caller, acquire)) {
+      return;
+    }
+    Placement placement = table.find(acquire.key());
+    // Until its first entry, a partition has no epoch that is above an earlier coordinator's.
+    if (placement == null && table.lastEpoch() > 0) {
+      lookups++;
+      caller.reply(env, new Vacant(table.lastEpoch()));
+    } else {
+      decide(caller, acquire, placement);
     }
   }
 

@@ -1,0 +1,108 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.lease.DirectoryMessages;
+import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.sim.game.Answer;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules.Temper;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Writes to a key that its last owner has released. */
+class UnownedWritesTest extends Stage {
+  /** The requests that B sends. */
+  private final List<Class<?>> sent = new ArrayList<>();
+
+  @BeforeEach
+  void letEveryMemberSeeAValueAndFreeTheKey() {
+    for (Service service : List.of(b, c)) {
+      read(service);
+      cluster.await(service, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    }
+    release(a);
+    world.runFor(SECOND);
+    cluster.network.watch(
+        packet -> {
+          if (packet.from().equals(b.machine())) {
+            sent.add(packet.body().getClass());
+          }
+        },
+        10 * SECOND);
+  }
+
+  private void release(Service through) {
+    cluster.await(through, cluster.request(Kind.RELEASE, Temper.WILLING, 0), null);
+  }
+
+  @Test
+  void aFirstWriteNeedsNoGrantAndTheKeyIsTakenBehindIt() {
+    int written = write(b);
+
+    assertThat(sent)
+        .containsOnlyOnce(DirectoryMessages.Look.class, ShardMessages.CommitWrites.class)
+        .doesNotContain(DirectoryMessages.Acquire.class, ShardMessages.ClaimKey.class);
+    world.runFor(SECOND);
+    long localReads = b.leasehold().stats().localReads();
+    assertThat(read(b)).containsExactly(first, written);
+    assertThat(b.leasehold().stats().localReads()).isEqualTo(localReads + 1);
+  }
+
+  @Test
+  void twoWritersAtTheSameEpochBothApplyOnce() {
+    Request ofB = purchase();
+    Request ofC = purchase();
+    List<Answer> atB = start(b, ofB, null);
+    List<Answer> atC = start(c, ofC, null);
+    world.runFor(SECOND);
+
+    assertThat(List.of(atB.get(0), atC.get(0)))
+        .allMatch(answer -> answer.outcome() == Answer.Outcome.APPLIED);
+    assertThat(stored()).containsExactlyInAnyOrder(first, ofB.number(), ofC.number());
+  }
+
+  @Test
+  void aCommitThatANewOwnersClaimHasPassedIsRunAgainAtThatOwner() {
+    delay(b, ShardMessages.CommitWrites.class, 80 * MILLISECOND, 20 * MILLISECOND);
+    Request late = purchase();
+    List<Answer> answers = start(b, late, null);
+    world.runFor(20 * MILLISECOND);
+    cluster.await(c, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    assertThat(read(c)).containsExactly(first);
+
+    assertThat(world.runUntil(() -> !answers.isEmpty(), SECOND)).isTrue();
+    assertThat(read(c)).containsExactly(first, late.number());
+  }
+
+  @Test
+  void aRowThatAnOwnerMayNotBeShowingYetIsNotTrusted() {
+    delay(b, ShardMessages.ReadKey.class, 40 * MILLISECOND, 5 * MILLISECOND);
+    List<Answer> answers = start(b, purchase(), null);
+    world.runFor(5 * MILLISECOND);
+    cluster.await(c, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    write(c);
+
+    assertThat(world.runUntil(() -> !answers.isEmpty(), SECOND)).isTrue();
+    assertThat(sent)
+        .contains(DirectoryMessages.Look.class, DirectoryMessages.Acquire.class)
+        .doesNotContain(ShardMessages.CommitWrites.class);
+  }
+
+  @Test
+  void aKeyThatStaysBusyIsTaken() {
+    for (int i = 0; i < 60; i++) {
+      start(b, purchase(), null);
+      world.runFor(MILLISECOND / 2);
+    }
+
+    assertThat(sent).contains(DirectoryMessages.Look.class, DirectoryMessages.Acquire.class);
+    world.runFor(SECOND);
+    assertThat(stored()).hasSize(61);
+  }
+}
