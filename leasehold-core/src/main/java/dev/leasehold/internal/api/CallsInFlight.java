@@ -5,6 +5,7 @@ import dev.leasehold.CodecException;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.UpdateFailedException;
+import dev.leasehold.internal.call.Callers;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The calls that a process has made and not yet had back, which any thread may start and end. It
  * bounds their number and their bytes, until their callbacks begin.
  */
-public final class CallsInFlight {
+public final class CallsInFlight implements Callers {
   private final MemberSettings settings;
   private final String tooManyCalls;
   private final String tooManyBytes;
@@ -128,8 +129,13 @@ public final class CallsInFlight {
     return bytes >= MemberSettings.BYTES_PER_CALL / 4;
   }
 
-  /** Whether the answers that wait for their callbacks leave room for more. */
-  public boolean callersKeepUp() {
+  @Override
+  public boolean areNearLimit() {
+    return weight.get() > settings.maxInFlight() / 4 * 3;
+  }
+
+  @Override
+  public boolean keepUp() {
     return answerBytes.get() < settings.bytesHeld();
   }
 

@@ -6,7 +6,6 @@ import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -34,7 +33,7 @@ final class Admission {
 
   private final Context context;
   private final Consumer<PendingCall> start;
-  private final BooleanSupplier callersKeepUp;
+  private final Callers callers;
   private final ByteBudget bytes;
   private final Queue<PendingCall> line = new ArrayDeque<>();
   private final Timer recheck = Timer.of(unused -> {});
@@ -68,10 +67,10 @@ final class Admission {
   /** How long the quickest calls take when this member's own calls form no queue. */
   private long usualNanos;
 
-  Admission(Context context, Consumer<PendingCall> start, BooleanSupplier callersKeepUp) {
+  Admission(Context context, Consumer<PendingCall> start, Callers callers) {
     this.context = context;
     this.start = start;
-    this.callersKeepUp = callersKeepUp;
+    this.callers = callers;
     bytes = new ByteBudget(context.settings.bytesUnderWay());
   }
 
@@ -128,7 +127,7 @@ final class Admission {
 
   private boolean hasRoom() {
     held |= young + old >= window;
-    return young + old < window && bytes.hasRoom() && callersKeepUp.getAsBoolean();
+    return young + old < window && bytes.hasRoom() && callers.keepUp();
   }
 
   private void start(PendingCall call, long nowNanos) {
@@ -173,6 +172,10 @@ final class Admission {
     heldRounds =
         held && elapsedNanos < SHEDDING_ROUNDS * Tuning.ADMISSION_ROUND_NANOS ? heldRounds + 1 : 0;
     held = false;
+    // A queue goes on answering. After a silence, a slow round is the first of its kind.
+    if (ends == 0 || elapsedNanos >= 2 * Tuning.ADMISSION_ROUND_NANOS) {
+      slowRounds = 0;
+    }
     if (ends > 0) {
       adjust(elapsedNanos);
     }
@@ -205,7 +208,7 @@ final class Admission {
     long riseNanos = quickestNanos - lastQuickestNanos;
     boolean level = riseNanos <= Math.max(Tuning.STANDING_QUEUE_NANOS / 4, quickestNanos / 16);
     // A queue stops growing too when a limit stops it.
-    boolean unlimited = heldRounds == 0 && underWay < context.settings.maxInFlight() / 4;
+    boolean unlimited = heldRounds == 0 && !callers.areNearLimit();
     // Calls as few as the least window are no queue either.
     boolean few = Math.min(window, underWay) <= LEAST_WINDOW;
     if (quickestNanos < usualNanos || (level && (few || (leapt && unlimited)))) {

@@ -28,7 +28,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +60,7 @@ public final class Router {
   /** The calls that wait for a response, by the numbers of their forwards. */
   private final Map<Long, PendingCall> out = new HashMap<>();
 
-  /** {@code callersKeepUp} says whether the answers that callers have yet to take are few. */
-  public Router(Context context, OwnedKeys keys, BooleanSupplier callersKeepUp) {
+  public Router(Context context, OwnedKeys keys, Callers callers) {
     this.context = context;
     peers = new Peers(context, this::waitOutAll);
     hints = new Hints(context.settings.maxMemoryBytes() / 32);
@@ -70,9 +68,9 @@ public final class Router {
     directReads = new DirectReads(context);
     host = new Host(context, keys, peers, hints, sideThread, this::borrow);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
-    reads = new Admission(context, this::start, callersKeepUp);
-    writes = new Admission(context, this::start, callersKeepUp);
-    large = new Admission(context, this::start, callersKeepUp);
+    reads = new Admission(context, this::start, callers);
+    writes = new Admission(context, this::start, callers);
+    large = new Admission(context, this::start, callers);
   }
 
   /** Whether new writes, or new reads, should be turned away. Any thread may ask. */

@@ -2,6 +2,7 @@ package dev.leasehold.internal.runtime;
 
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.call.Callers;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.copy.Copies;
@@ -27,7 +28,6 @@ import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.watch.Watches;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Store;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,9 +67,9 @@ public final class Engine implements Actor {
   /** One incarnation's calls to the directory, which end with it. */
   private record DirectoryLink(Rpc rpc, DirectoryClient client) {}
 
-  Engine(Context context, OwnedKeys keys, BooleanSupplier callersKeepUp) {
+  Engine(Context context, OwnedKeys keys, Callers callers) {
     this.context = context;
-    router = new Router(context, keys, callersKeepUp);
+    router = new Router(context, keys, callers);
     host = router.host;
     watches = new Watches(context, router);
     copies = new Copies(context, keys);

@@ -59,7 +59,7 @@ final class Supervisor implements Actor {
   }
 
   private Engine newEngine() {
-    return new Engine(new Context(env, settings, counters), keys, calls::callersKeepUp);
+    return new Engine(new Context(env, settings, counters), keys, calls);
   }
 
   /** Hears that a turn has thrown. It allocates nothing, since memory may be what was lacking. */

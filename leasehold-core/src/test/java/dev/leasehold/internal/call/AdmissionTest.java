@@ -24,13 +24,26 @@ class AdmissionTest {
   private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
   private static final long TIMEOUT = 3 * Timing.SECOND_NANOS;
 
+  private static final Callers FEW_CALLERS =
+      new Callers() {
+        @Override
+        public boolean keepUp() {
+          return true;
+        }
+
+        @Override
+        public boolean areNearLimit() {
+          return false;
+        }
+      };
+
   private final TestEnv env = new TestEnv();
   private final Context context = env.newContext();
   private final Router router =
-      new Router(context, new OwnedKeys(context.counters, Observer.NONE), () -> true);
+      new Router(context, new OwnedKeys(context.counters, Observer.NONE), FEW_CALLERS);
   private final Queue<Sent> server = new ArrayDeque<>();
   private final List<Sent> lost = new ArrayList<>();
-  private final Admission admission = new Admission(context, this::send, () -> true);
+  private final Admission admission = new Admission(context, this::send, FEW_CALLERS);
   private long delayNanos;
   private long answeredInTime;
   private long refused;

@@ -44,7 +44,7 @@ class OutageScenarioTest extends Stage {
 
     world.runFor(15 * SECOND);
     write(b);
-    assertThat(cluster.ownerOf(0)).isSameAs(b);
+    assertThat(world.runUntil(() -> b.equals(cluster.ownerOf(0)), 100 * MILLISECOND)).isTrue();
   }
 
   /** An earlier loan of the same epoch could be in the borrower's commit too. */

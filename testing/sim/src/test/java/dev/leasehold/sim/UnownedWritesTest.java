@@ -22,11 +22,10 @@ class UnownedWritesTest extends Stage {
 
   @BeforeEach
   void letEveryMemberSeeAValueAndFreeTheKey() {
-    for (Service service : List.of(b, c)) {
-      read(service);
+    for (Service service : List.of(c, b)) {
       cluster.await(service, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
     }
-    release(a);
+    cluster.await(b, cluster.request(Kind.RELEASE, Temper.WILLING, 0), null);
     world.runFor(SECOND);
     cluster.network.watch(
         packet -> {
@@ -35,10 +34,6 @@ class UnownedWritesTest extends Stage {
           }
         },
         10 * SECOND);
-  }
-
-  private void release(Service through) {
-    cluster.await(through, cluster.request(Kind.RELEASE, Temper.WILLING, 0), null);
   }
 
   @Test

@@ -1,0 +1,10 @@
+package dev.leasehold.internal.call;
+
+/** What admission needs to know of the calls that are outside the engine. */
+public interface Callers {
+  /** Whether the answers that wait for their callbacks leave room for more. */
+  boolean keepUp();
+
+  /** Whether the calls in flight are at their limit, or nearly. */
+  boolean areNearLimit();
+}
