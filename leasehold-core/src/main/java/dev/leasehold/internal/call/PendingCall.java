@@ -29,6 +29,9 @@ public abstract class PendingCall extends Timer {
 
   long lastNumber;
 
+  /** The first forward that was sent again because it was slow; 0 if none was. */
+  long slowNumber;
+
   /** Where the last forward went. The peer is null if that was this member. */
   @Nullable Member callee;
 

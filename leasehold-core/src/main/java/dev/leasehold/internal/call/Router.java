@@ -147,6 +147,9 @@ public final class Router {
     call.done = true;
     context.timers.cancel(call);
     forget(call);
+    if (call.slowNumber != 0) {
+      out.remove(call.slowNumber);
+    }
     if (call.admission != null) {
       call.admission.ended(call);
     }
@@ -247,14 +250,18 @@ public final class Router {
 
   public void receive(PeerMessage.Response response, long nowNanos) {
     PendingCall call = out.get(response.call());
-    if (call == null) {
+    // A copy that was only slow may still bring the outcome, which holds for every copy.
+    if (call == null
+        || (response.call() != call.number && !(response.result() instanceof Result.Done))) {
       return;
     }
-    if (call.peer != null) {
+    if (call.peer != null && response.call() == call.number) {
       long member = Objects.requireNonNull(call.callee).id();
       call.peer.clockShowed(member, response.clockMillis(), nowNanos);
     }
-    stopWaiting(call);
+    if (call.number != 0) {
+      stopWaiting(call);
+    }
     Result result = response.result();
     if (result != Result.Plain.EXPIRED) {
       call.wasRefusedRoom = result == Result.Plain.OVERLOADED;
@@ -420,7 +427,12 @@ public final class Router {
       call.retryNanos = 0;
       call.attempt();
     } else if (isResent(call) && nowNanos >= resendNanos(call)) {
+      long slow = call.number;
       forget(call);
+      if (call.slowNumber == 0) {
+        call.slowNumber = slow;
+        out.put(slow, call);
+      }
       call.attempt();
     }
     setTimer(call);

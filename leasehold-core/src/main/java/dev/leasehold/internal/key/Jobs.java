@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +96,7 @@ public final class Jobs {
   }
 
   /** Starts a job once there is room for its keys. It must neither load nor ask for any before. */
-  public void startWithRoom(Job job, long keysBytes, Consumer<Job> start) {
+  public void startWithRoom(Job job, ToLongFunction<Job> keysBytes, Consumer<Job> start) {
     // One that leaves a long line with little time left would load its keys only to expire.
     long lastStartNanos =
         Math.max(
@@ -105,8 +106,9 @@ public final class Jobs {
           if (context.now() > lastStartNanos) {
             answer(job, Result.Plain.OVERLOADED);
           } else if (!job.isAnswered() && (job.waitsForEarlier() || isInOrder(job))) {
-            job.keysBytes = keysBytes;
-            roomForKeys.take(keysBytes);
+            // Its tables' sizes may have been learned while it waited.
+            job.keysBytes = keysBytes.applyAsLong(job);
+            roomForKeys.take(job.keysBytes);
             start.accept(job);
           }
         });
@@ -198,7 +200,7 @@ public final class Jobs {
     }
     size--;
     bytes -= carriedBytes(job);
-    roomForKeys.giveBack(job.keysBytes);
+
     if (job.ask() instanceof Ask.Write) {
       writes.remove(job.forward.call());
       if (job.stage == Stage.ENDED) {
@@ -210,6 +212,9 @@ public final class Jobs {
 
   private void leaveWaiting(Job job, Stage next) {
     job.stage = next;
+    // From here on its batch counts its keys, at their real size.
+    roomForKeys.giveBack(job.keysBytes);
+    job.keysBytes = 0;
     job.earlier = null;
     stopWaitingOutside(job);
     context.timers.cancel(job);

@@ -155,9 +155,8 @@ public final class Host implements Directory.Listener {
       jobs.answer(job, result);
       return;
     }
-    long keysBytes = job.isTransaction() ? bytesToGather(job) : 0;
-    if (Budgets.isLarge(keysBytes)) {
-      jobs.startWithRoom(job, keysBytes, this::start);
+    if (job.isTransaction() && Budgets.isLarge(bytesToGather(job))) {
+      jobs.startWithRoom(job, this::bytesToGather, this::start);
     } else {
       start(job);
     }

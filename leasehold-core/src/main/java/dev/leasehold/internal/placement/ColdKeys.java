@@ -79,11 +79,13 @@ public final class ColdKeys {
   }
 
   private void takeWanted() {
-    if (context.hearsCoordinator(context.now())) {
-      for (Key key : wanted) {
-        if (ownership.takes() < MOST_UNDER_WAY && keys.get(key) == null && hints.uses(key) < 0) {
-          ownership.take(key, null);
-        }
+    if (!context.hearsCoordinator(context.now())) {
+      rounds.joinNext();
+      return;
+    }
+    for (Key key : wanted) {
+      if (ownership.takes() < MOST_UNDER_WAY && keys.get(key) == null && hints.uses(key) < 0) {
+        ownership.take(key, null);
       }
     }
     wanted.clear();

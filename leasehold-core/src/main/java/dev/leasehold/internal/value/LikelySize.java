@@ -2,11 +2,13 @@ package dev.leasehold.internal.value;
 
 /** The size to expect of the next value of some kind. One thread teaches it, and any may ask. */
 public final class LikelySize {
-  /** Until a value has been seen, so few are fetched at once that the largest would fit. */
-  private static final int UNKNOWN_BYTES = 1 << 20;
-
-  private volatile int likelyBytes = UNKNOWN_BYTES;
+  private volatile int likelyBytes;
   private boolean sawValue;
+
+  /** Expects {@code firstBytes} until a value has been seen. */
+  public LikelySize(int firstBytes) {
+    likelyBytes = firstBytes;
+  }
 
   public int bytes() {
     return likelyBytes;

@@ -22,10 +22,13 @@ class UnownedWritesTest extends Stage {
 
   @BeforeEach
   void letEveryMemberSeeAValueAndFreeTheKey() {
-    for (Service service : List.of(c, b)) {
-      cluster.await(service, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
-    }
+    cluster.await(b, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
     cluster.await(b, cluster.request(Kind.RELEASE, Temper.WILLING, 0), null);
+    world.runFor(SECOND);
+
+    cluster.await(c, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    world.runFor(SECOND);
+    cluster.await(c, cluster.request(Kind.RELEASE, Temper.WILLING, 0), null);
     world.runFor(SECOND);
     cluster.network.watch(
         packet -> {
@@ -82,7 +85,6 @@ class UnownedWritesTest extends Stage {
     world.runFor(5 * MILLISECOND);
     cluster.await(c, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
     write(c);
-
     assertThat(world.runUntil(() -> !answers.isEmpty(), SECOND)).isTrue();
     assertThat(sent)
         .contains(DirectoryMessages.Look.class, DirectoryMessages.Acquire.class)
