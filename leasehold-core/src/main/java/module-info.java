@@ -7,8 +7,6 @@ module dev.leasehold {
   requires transitive com.fasterxml.jackson.databind;
   requires com.fasterxml.jackson.datatype.jdk8;
   requires com.fasterxml.jackson.datatype.jsr310;
-  requires io.netty.buffer;
-  requires io.netty.common;
   requires transitive org.jspecify;
   requires org.slf4j;
 

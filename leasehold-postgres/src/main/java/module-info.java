@@ -2,7 +2,6 @@
 module dev.leasehold.postgres {
   requires transitive dev.leasehold;
   requires transitive java.sql;
-  requires io.netty.buffer;
   requires org.postgresql.jdbc;
   requires org.slf4j;
   requires static org.checkerframework.checker.qual;

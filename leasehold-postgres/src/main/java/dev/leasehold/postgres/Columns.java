@@ -1,8 +1,7 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Row;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -38,13 +37,13 @@ final class Columns {
     return bytes;
   }
 
-  static Row getRow(ByteBuf in) {
+  static Row getRow(Buffer in) {
     return new Row(
         in.readLong(), in.readLong(), Objects.requireNonNull(getSized(in)), getSized(in));
   }
 
-  static byte @Nullable [] getSized(ByteBuf in) {
+  static byte @Nullable [] getSized(Buffer in) {
     int length = in.readInt();
-    return length < 0 ? null : ByteBufUtil.getBytes(in.readSlice(length));
+    return length < 0 ? null : in.readSlice(length).toArray();
   }
 }

@@ -3,11 +3,10 @@ package dev.leasehold.postgres;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.IssueTimes;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -32,7 +31,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
   static Ask claim(Key key, long epoch, Consumer<Store.Claim> caller) {
     return new Ask(key, epoch, null, true) {
       @Override
-      void read(ByteBuf in, long horizonMillis, long oldNanos) {
+      void read(Buffer in, long horizonMillis, long oldNanos) {
         answer(
             caller,
             in.readBoolean()
@@ -46,7 +45,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
   static Ask read(Key key, Consumer<Store.Reading> caller) {
     return new Ask(key, 0, null, false) {
       @Override
-      void read(ByteBuf in, long horizonMillis, long oldNanos) {
+      void read(Buffer in, long horizonMillis, long oldNanos) {
         long ageNanos = in.skipBytes(1).readBoolean() ? oldNanos : 0;
         long waitNanos = Math.max(0, TimeUnit.MILLISECONDS.toNanos(in.readInt()) - ageNanos);
         answer(caller, new Store.Reading(Columns.getRow(in), waitNanos, horizonMillis));
@@ -58,10 +57,9 @@ final class Loads implements Lane.Work<Loads.Ask> {
     long number = id.generated() ? id.issuedAtMillis() : -id.issuedAtMillis();
     return new Ask(key, number, Schema.requestBytes(id), false) {
       @Override
-      void read(ByteBuf in, long horizonMillis, long oldNanos) {
+      void read(Buffer in, long horizonMillis, long oldNanos) {
         byte[] found = Columns.getSized(in);
-        Receipt receipt =
-            found == null ? null : Encodings.getReceipt(Unpooled.wrappedBuffer(found));
+        Receipt receipt = found == null ? null : Encodings.getReceipt(new Buffer(found));
         // A receipt may stay for a while after its time, and must not hold its name meanwhile.
         boolean expiredNamesake =
             receipt != null
@@ -83,8 +81,8 @@ final class Loads implements Lane.Work<Loads.Ask> {
             .toList();
     RowAges.Old old = ages.old();
     RowAges.Moment sent = ages.now();
-    ByteBuf in =
-        Unpooled.wrappedBuffer(
+    Buffer in =
+        new Buffer(
             session.call(
                 byte[].class,
                 "load_2",
@@ -97,7 +95,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
                 Columns.bytes(batch, ask -> ask.request),
                 Columns.flags(batch, ask -> ask.isClaim)));
     long horizonMillis = in.readLong();
-    ages.saw(in.readString(in.readInt(), StandardCharsets.US_ASCII), sent);
+    ages.saw(new String(in.readBytes(in.readInt()), StandardCharsets.US_ASCII), sent);
     for (int i = 0; in.isReadable(); i++) {
       batch.get(i).read(in, horizonMillis, old.nanos());
     }
@@ -121,7 +119,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
     /**
      * Takes its part of the procedure's answer. A row that it calls old is {@code oldNanos} old.
      */
-    abstract void read(ByteBuf in, long horizonMillis, long oldNanos);
+    abstract void read(Buffer in, long horizonMillis, long oldNanos);
 
     @Override
     final long bytes() {

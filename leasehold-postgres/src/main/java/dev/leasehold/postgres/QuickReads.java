@@ -1,10 +1,9 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +36,7 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
   @Override
   public void send(Session session, List<Read> batch) throws SQLException {
     RowAges.Old old = database.ages.old();
-    ByteBuf in = Unpooled.EMPTY_BUFFER;
+    Buffer in = new Buffer(0);
     if (database.ages.isStillPrimary(old)) {
       byte[] answer =
           session.query(
@@ -49,7 +48,7 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
               old.snapshot(),
               MAX_ROW_BYTES,
               Columns.bytes(batch, read -> Schema.keyBytes(read.key)));
-      in = database.ages.isStillPrimary(old) ? Unpooled.wrappedBuffer(answer) : in;
+      in = database.ages.isStillPrimary(old) ? new Buffer(answer) : in;
     }
     long horizonMillis = in.isReadable() ? in.readLong() : 0;
     for (Read read : batch) {

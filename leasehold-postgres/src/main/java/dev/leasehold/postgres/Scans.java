@@ -1,10 +1,8 @@
 package dev.leasehold.postgres;
 
-import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -30,8 +28,8 @@ final class Scans implements Lane.Work<Scans.Ask> {
       byte[] next = Schema.keyBytes(new Key(scan.table(), scan.after() + '\0'));
       lowest = Arrays.compareUnsigned(next, lowest) > 0 ? next : lowest;
     }
-    ByteBuf in =
-        Unpooled.wrappedBuffer(
+    Buffer in =
+        new Buffer(
             session.call(
                 byte[].class, "scan", lowest, above, scan.limit(), Scan.PAGE_BYTES, scan.values()));
     int skipped = Schema.keyBytes(new Key(scan.table(), "")).length;
@@ -52,7 +50,7 @@ final class Scans implements Lane.Work<Scans.Ask> {
     byte[] lowest = after == null ? new byte[0] : above(Schema.keyBytes(new Key(after, "")));
     byte[] answer =
         session.call(byte[].class, "scan", lowest, above(new byte[0]), 1, Scan.PAGE_BYTES, false);
-    byte[] key = Columns.getSized(Wire.reader(answer));
+    byte[] key = Columns.getSized(new Buffer(answer));
     if (key == null) {
       return new Scan.Page(List.of(), null);
     }

@@ -4,12 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -63,7 +62,7 @@ class MessageFuzzTest {
       byte[] bytes = input(accepted, random);
       Message message;
       try {
-        message = reader.read(tag, Unpooled.wrappedBuffer(bytes));
+        message = reader.read(tag, new Buffer(bytes));
       } catch (MalformedException
           | IndexOutOfBoundsException
           | IllegalArgumentException
@@ -75,7 +74,7 @@ class MessageFuzzTest {
         break;
       }
       byte[] written = Wire.toBytes(out -> Messages.put(out, message));
-      ByteBuf in = Unpooled.wrappedBuffer(written);
+      Buffer in = new Buffer(written);
       Message again = Messages.get(in, reader);
       assertThat(in.isReadable()).as("bytes left after %s", message).isFalse();
       assertThat(again.tag()).isEqualTo(tag);
@@ -89,8 +88,7 @@ class MessageFuzzTest {
   private static long allocatedByRejecting(Message.Reader reader, int tag, byte[] bytes) {
     long before = THREADS.getCurrentThreadAllocatedBytes();
     try {
-      throw new AssertionError(
-          "Read this time: " + reader.read(tag, Unpooled.wrappedBuffer(bytes)));
+      throw new AssertionError("Read this time: " + reader.read(tag, new Buffer(bytes)));
     } catch (RuntimeException expected) {
       return THREADS.getCurrentThreadAllocatedBytes() - before;
     }

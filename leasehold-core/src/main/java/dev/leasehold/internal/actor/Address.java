@@ -1,7 +1,7 @@
 package dev.leasehold.internal.actor;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +54,12 @@ public record Address(String host, int port) {
     return host.substring(host.indexOf(NAME_END) + 1);
   }
 
-  public static void put(ByteBuf out, Address address) {
+  public static void put(Buffer out, Address address) {
     Wire.putString(out, address.host);
     out.writeShort(address.port);
   }
 
-  public static Address get(ByteBuf in) {
+  public static Address get(Buffer in) {
     return new Address(Wire.getString(in), in.readUnsignedShort());
   }
 

@@ -3,11 +3,11 @@ package dev.leasehold.internal.copy;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public sealed interface CopyMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, owner);
       Encodings.putKey(out, key);
     }
@@ -51,7 +51,7 @@ public sealed interface CopyMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out.writeLong(number), owner);
       Member.put(out, gatherer);
       Wire.putList(
@@ -82,14 +82,14 @@ public sealed interface CopyMessage extends Message {
       NEVER
     }
 
-    static void put(ByteBuf out, Grant grant) {
+    static void put(Buffer out, Grant grant) {
       out.writeByte(grant.kind.ordinal());
       if (grant.kind == Kind.CHANGED) {
         Value.put(out.writeLong(grant.version), grant.value);
       }
     }
 
-    static Grant get(ByteBuf in) {
+    static Grant get(Buffer in) {
       return switch (Wire.getEnum(in, KINDS)) {
         case SAME -> SAME;
         case CHANGED -> new Grant(Kind.CHANGED, in.readLong(), Value.get(in));
@@ -114,7 +114,7 @@ public sealed interface CopyMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out.writeLong(number), leaseMillis);
       Wire.putList(out.writeBoolean(gathers), grants, Grant::put);
     }
@@ -130,7 +130,7 @@ public sealed interface CopyMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       out.writeLong(number);
     }
@@ -146,7 +146,7 @@ public sealed interface CopyMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       out.writeLong(number);
     }

@@ -1,7 +1,7 @@
 package dev.leasehold.internal.inspect;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
@@ -30,14 +30,14 @@ public record Departure(long member, long epoch, Reason reason, long heir, long 
     NO_PROCEDURE
   }
 
-  static void put(ByteBuf out, Departure departure) {
+  static void put(Buffer out, Departure departure) {
     out.writeLong(departure.member)
         .writeLong(departure.epoch)
         .writeByte(departure.reason.ordinal());
     out.writeLong(departure.heir).writeLong(departure.wallMillis);
   }
 
-  static Departure get(ByteBuf in) {
+  static Departure get(Buffer in) {
     return new Departure(
         in.readLong(), in.readLong(), Wire.getEnum(in, REASONS), in.readLong(), in.readLong());
   }

@@ -1,8 +1,8 @@
 package dev.leasehold.internal.inspect;
 
 import dev.leasehold.MovePolicy;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
@@ -39,14 +39,14 @@ public record Holding(
     LEASE_LAPSED
   }
 
-  static void put(ByteBuf out, Holding holding) {
+  static void put(Buffer out, Holding holding) {
     out.writeByte(holding.state.ordinal()).writeLong(holding.epoch).writeLong(holding.version);
     out.writeInt(holding.queued).writeInt(holding.committing);
     out.writeByte(holding.policy.ordinal()).writeBoolean(holding.calledByOthers);
     out.writeLong(holding.contender).writeInt(holding.lead).writeInt(holding.leadNeeded);
   }
 
-  static Holding get(ByteBuf in) {
+  static Holding get(Buffer in) {
     return new Holding(
         Wire.getEnum(in, STATES),
         in.readLong(),

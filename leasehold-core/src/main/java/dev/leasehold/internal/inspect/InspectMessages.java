@@ -1,10 +1,10 @@
 package dev.leasehold.internal.inspect;
 
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ public final class InspectMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {}
+    public void write(Buffer out) {}
   }
 
   /**
@@ -68,7 +68,7 @@ public final class InspectMessages {
       long evictions,
       long expiries)
       implements Message {
-    static Description get(ByteBuf in) {
+    static Description get(Buffer in) {
       return new Description(
           in.readLong(),
           in.readLong(),
@@ -86,7 +86,7 @@ public final class InspectMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeLong(member).writeLong(keys).writeLong(bytes).writeLong(maxBytes);
       out.writeLong(busyKeys).writeLong(moves).writeLong(evictions).writeLong(expiries);
     }
@@ -100,7 +100,7 @@ public final class InspectMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
     }
   }
@@ -116,7 +116,7 @@ public final class InspectMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeBoolean(holding != null);
       if (holding != null) {
         Holding.put(out, holding);
@@ -133,7 +133,7 @@ public final class InspectMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {}
+    public void write(Buffer out) {}
   }
 
   /** A member's busiest keys, the busiest first. */
@@ -144,7 +144,7 @@ public final class InspectMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putList(out, rates, KeyRate::put);
     }
   }
@@ -159,7 +159,7 @@ public final class InspectMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       out.writeLong(member).writeLong(epoch);
     }

@@ -1,8 +1,8 @@
 package dev.leasehold.internal.inspect;
 
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
 
 /** One key's calls and commits a second, as its owner counted them. */
 public record KeyRate(Key key, long local, long forwarded, long commits) {
@@ -10,12 +10,12 @@ public record KeyRate(Key key, long local, long forwarded, long commits) {
     return local + forwarded;
   }
 
-  static void put(ByteBuf out, KeyRate rate) {
+  static void put(Buffer out, KeyRate rate) {
     Encodings.putKey(out, rate.key);
     out.writeLong(rate.local).writeLong(rate.forwarded).writeLong(rate.commits);
   }
 
-  static KeyRate get(ByteBuf in) {
+  static KeyRate get(Buffer in) {
     return new KeyRate(Encodings.getKey(in), in.readLong(), in.readLong(), in.readLong());
   }
 }

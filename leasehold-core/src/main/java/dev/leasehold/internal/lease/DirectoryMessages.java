@@ -5,12 +5,12 @@ import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.Directory.Terms;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** What members and operators say to a directory partition, and what it says to them. */
@@ -31,7 +31,7 @@ public final class DirectoryMessages {
 
   private DirectoryMessages() {}
 
-  static @Nullable Message read(int tag, ByteBuf in) {
+  static @Nullable Message read(int tag, Buffer in) {
     return switch (tag) {
       case ACQUIRE -> Acquire.get(in);
       case LOCATE -> new Locate(getKey(in));
@@ -61,7 +61,7 @@ public final class DirectoryMessages {
   }
 
   /** An oversized key must be turned away here: in the log, it would stop every replica. */
-  private static Key getKey(ByteBuf in) {
+  private static Key getKey(Buffer in) {
     int start = in.readerIndex();
     Key key = Encodings.getKey(in);
     if (in.readerIndex() - start > Limits.MAX_KEY_BYTES + Limits.MAX_NAME_BYTES + 4) {
@@ -72,7 +72,7 @@ public final class DirectoryMessages {
 
   /** See {@link Directory#acquire}. It is answered with {@link Placed}. */
   public record Acquire(Key key, Member member, Terms terms) implements Message {
-    static Acquire get(ByteBuf in) {
+    static Acquire get(Buffer in) {
       return new Acquire(
           getKey(in),
           Member.get(in),
@@ -85,7 +85,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Member.put(out, member);
       Wire.putNumber(out, terms.replacing());
@@ -102,7 +102,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       acquire.write(out);
     }
 
@@ -120,7 +120,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, epoch);
     }
   }
@@ -133,7 +133,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
     }
   }
@@ -146,7 +146,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
     }
 
@@ -164,7 +164,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeBoolean(placement != null);
       if (placement != null) {
         Member.put(out, placement.owner());
@@ -176,7 +176,7 @@ public final class DirectoryMessages {
 
   /** See {@link Directory#release}. It is answered with {@link Done}. */
   public record Release(Key key, long epoch) implements Message {
-    static Release get(ByteBuf in) {
+    static Release get(Buffer in) {
       return new Release(getKey(in), Wire.getNumber(in));
     }
 
@@ -186,7 +186,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Wire.putNumber(out, epoch);
     }
@@ -200,7 +200,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {}
+    public void write(Buffer out) {}
   }
 
   /**
@@ -214,7 +214,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Wire.putNumber(out, member);
       Wire.putNumber(out, silentMember);
@@ -229,7 +229,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Wire.putNumber(out, member);
       Wire.putNumber(out, epoch);
@@ -244,7 +244,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, member);
       Wire.putNumber(out, keys);
     }
@@ -263,7 +263,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {}
+    public void write(Buffer out) {}
   }
 
   /**
@@ -278,7 +278,7 @@ public final class DirectoryMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, keys);
       Wire.putNumber(out, waiters);
       Wire.putNumber(out, grants);

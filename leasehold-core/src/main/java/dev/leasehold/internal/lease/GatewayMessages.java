@@ -1,10 +1,10 @@
 package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ public final class GatewayMessages {
 
   private GatewayMessages() {}
 
-  static @Nullable Message read(int tag, ByteBuf in) {
+  static @Nullable Message read(int tag, Buffer in) {
     return switch (tag) {
       case ANNOUNCE -> new Announce();
       case LIST_GATEWAYS -> new ListGateways();
@@ -33,7 +33,7 @@ public final class GatewayMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {}
+    public void write(Buffer out) {}
 
     @Override
     public @Nullable Message at(Level level) {
@@ -49,7 +49,7 @@ public final class GatewayMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {}
+    public void write(Buffer out) {}
 
     /** A leader that knows of no gateways is asked something harmless. */
     @Override
@@ -75,7 +75,7 @@ public final class GatewayMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putList(out, serving, Address::put);
       out.writeBoolean(expected);
     }

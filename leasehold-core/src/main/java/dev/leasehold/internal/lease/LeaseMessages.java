@@ -5,11 +5,11 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ public final class LeaseMessages {
 
   private LeaseMessages() {}
 
-  static @Nullable Message read(int tag, ByteBuf in) {
+  static @Nullable Message read(int tag, Buffer in) {
     return switch (tag) {
       case JOIN -> new Join(Wire.getString(in), in.readLong(), Address.get(in));
       case JOINED -> new Joined(Wire.getNumber(in), Layout.get(in));
@@ -48,7 +48,7 @@ public final class LeaseMessages {
     };
   }
 
-  private static Joined getJoinedWithMaps(ByteBuf in) {
+  private static Joined getJoinedWithMaps(Buffer in) {
     Joined joined =
         new Joined(
             Wire.getNumber(in),
@@ -74,7 +74,7 @@ public final class LeaseMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putString(out, clusterId);
       Address.put(out.writeLong(nonce), address);
     }
@@ -88,7 +88,7 @@ public final class LeaseMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, member);
       Layout.put(out, layout);
       if (!layout.isFounding()) {
@@ -105,12 +105,12 @@ public final class LeaseMessages {
 
   /** Names one lease. The join's nonce keeps it apart from any other that got the same id. */
   public record Identity(String clusterId, long member, long nonce) {
-    void put(ByteBuf out) {
+    void put(Buffer out) {
       Wire.putString(out, clusterId);
       out.writeLong(member).writeLong(nonce);
     }
 
-    static Identity get(ByteBuf in) {
+    static Identity get(Buffer in) {
       return new Identity(Wire.getString(in), in.readLong(), in.readLong());
     }
   }
@@ -123,7 +123,7 @@ public final class LeaseMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       identity.put(out);
     }
   }
@@ -136,7 +136,7 @@ public final class LeaseMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       identity.put(out);
     }
   }
@@ -149,7 +149,7 @@ public final class LeaseMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeBoolean(renewed);
     }
   }
@@ -162,7 +162,7 @@ public final class LeaseMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {}
+    public void write(Buffer out) {}
   }
 
   /**
@@ -178,7 +178,7 @@ public final class LeaseMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putList(out, members, MemberAge::put);
       Wire.putNumber(out, renewals);
       Wire.putNumber(out, expiries);
@@ -187,12 +187,12 @@ public final class LeaseMessages {
 
   /** A member, and how much of its lease has passed since its last renewal. */
   public record MemberAge(Member member, long leaseAgeMillis) {
-    static void put(ByteBuf out, MemberAge age) {
+    static void put(Buffer out, MemberAge age) {
       Member.put(out, age.member);
       Wire.putNumber(out, age.leaseAgeMillis);
     }
 
-    static MemberAge get(ByteBuf in) {
+    static MemberAge get(Buffer in) {
       return new MemberAge(Member.get(in), Wire.getNumber(in));
     }
   }
@@ -205,7 +205,7 @@ public final class LeaseMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, knownVersion);
     }
   }
@@ -216,7 +216,7 @@ public final class LeaseMessages {
    * replica. No envelope.
    */
   public record Roster(long version, long nextMember, List<Long> live) implements Message {
-    public static Roster get(ByteBuf in) {
+    public static Roster get(Buffer in) {
       return new Roster(Wire.getNumber(in), Wire.getNumber(in), Wire.getList(in, Wire::getNumber));
     }
 
@@ -230,7 +230,7 @@ public final class LeaseMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, version);
       Wire.putNumber(out, nextMember);
       Wire.putList(out, live, Wire::putNumber);
@@ -245,7 +245,7 @@ public final class LeaseMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, member);
     }
   }

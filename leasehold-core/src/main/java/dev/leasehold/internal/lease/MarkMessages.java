@@ -1,11 +1,11 @@
 package dev.leasehold.internal.lease;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.ClusterMemory;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** How a store reads and replaces its {@linkplain ClusterMemory mark} at the lease group. */
@@ -15,7 +15,7 @@ public final class MarkMessages {
 
   private MarkMessages() {}
 
-  static @Nullable Message read(int tag, ByteBuf in) {
+  static @Nullable Message read(int tag, Buffer in) {
     return switch (tag) {
       case SWAP_MARK -> new SwapMark(getMark(in), getMark(in));
       case MARK -> new Mark(getMark(in));
@@ -23,7 +23,7 @@ public final class MarkMessages {
     };
   }
 
-  private static byte[] getMark(ByteBuf in) {
+  private static byte[] getMark(Buffer in) {
     byte[] mark = Wire.getBytes(in);
     if (mark.length > ClusterMemory.MAX_MARK_BYTES) {
       throw new MalformedException("a store's mark of " + mark.length + " bytes");
@@ -39,7 +39,7 @@ public final class MarkMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putBytes(out, expected);
       Wire.putBytes(out, next);
     }
@@ -59,7 +59,7 @@ public final class MarkMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putBytes(out, bytes);
     }
   }

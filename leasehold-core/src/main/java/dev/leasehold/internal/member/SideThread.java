@@ -4,7 +4,6 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -71,7 +70,11 @@ public final class SideThread {
         10,
         TimeUnit.SECONDS,
         new SynchronousQueue<>(),
-        new DefaultThreadFactory("leasehold-side", true));
+        task -> {
+          Thread thread = new Thread(task, "leasehold-side");
+          thread.setDaemon(true);
+          return thread;
+        });
   }
 
   /** Whether code on so many bytes is too slow for the engine's thread. */

@@ -6,7 +6,6 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Message;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -97,7 +96,7 @@ final class ActorLoop implements Executor {
   }
 
   void startThread() {
-    Thread thread = new FastThreadLocalThread(this::run, settings.name);
+    Thread thread = new Thread(this::run, settings.name);
     thread.setDaemon(true);
     thread.start();
   }

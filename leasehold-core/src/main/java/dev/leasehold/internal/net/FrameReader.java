@@ -1,10 +1,9 @@
 package dev.leasehold.internal.net;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,7 +26,7 @@ final class FrameReader {
   }
 
   /** Reads one frame, or reads nothing and returns false if only a part of one has arrived. */
-  boolean read(ByteBuf in) {
+  boolean read(Buffer in) {
     if (in.readableBytes() < Frame.HEADER_BYTES) {
       return false;
     }
@@ -53,7 +52,7 @@ final class FrameReader {
       case PIECE -> addPiece(in, length);
       case LAST_PIECE -> {
         addPiece(in, length);
-        ByteBuf whole = Unpooled.wrappedBuffer(pieces.toArray(byte[][]::new));
+        Buffer whole = Buffer.joining(pieces);
         pieces.clear();
         pieceBytes = 0;
         listener.message(decode(whole, whole.readableBytes()));
@@ -63,14 +62,12 @@ final class FrameReader {
     return true;
   }
 
-  private void addPiece(ByteBuf in, int length) {
-    byte[] piece = new byte[length];
-    in.readBytes(piece);
-    pieces.add(piece);
+  private void addPiece(Buffer in, int length) {
+    pieces.add(in.readBytes(length));
     pieceBytes += length;
   }
 
-  private Message decode(ByteBuf in, int length) {
+  private Message decode(Buffer in, int length) {
     int arrived = in.writerIndex();
     // Hiding the later frames bounds the reader as a slice would, with no allocation.
     Message message = Messages.get(in.writerIndex(in.readerIndex() + length), reader);

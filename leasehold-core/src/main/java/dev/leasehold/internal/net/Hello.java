@@ -1,11 +1,12 @@
 package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Release;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,41 +30,41 @@ record Hello(String clusterId, Address sender, String refusal, String release, L
     this(clusterId, sender, refusal, Release.NAME, Level.CURRENT);
   }
 
-  void write(ByteBuf out) {
-    out.writeInt(MAGIC).writeByte(WIRE_VERSION).writeShort(0);
-    int start = out.writerIndex();
+  void write(Buffer out) {
+    out.writeInt(MAGIC);
+    int start = out.writeByte(WIRE_VERSION).writeShort(0).writerIndex();
     Wire.putString(out, clusterId);
     Address.put(out, sender);
     Wire.putString(out, refusal);
     Wire.putString(out, release);
     out.writeByte(level.ordinal());
-    out.setShort(start - Short.BYTES, out.writerIndex() - start);
+    ByteBuffer.wrap(out.array()).putShort(start - Short.BYTES, (short) (out.writerIndex() - start));
   }
 
   /** Reads a hello, or reads nothing and returns null if only a part of one has arrived. */
-  static @Nullable Hello read(ByteBuf in) {
+  static @Nullable Hello read(Buffer in) {
     if (in.readableBytes() < HEADER_BYTES) {
       return null;
     }
-    int start = in.readerIndex();
-    if (in.getByte(start) == TLS_HANDSHAKE || in.getByte(start) == TLS_ALERT) {
+    ByteBuffer header = in.nioBuffer();
+    if (header.get(0) == TLS_HANDSHAKE || header.get(0) == TLS_ALERT) {
       throw new MalformedException("the other end uses TLS, and this process does not");
     }
-    if (in.getInt(start) != MAGIC) {
+    if (header.getInt() != MAGIC) {
       throw new MalformedException("the other end is not a Leasehold process");
     }
-    int version = in.getUnsignedByte(start + Integer.BYTES);
+    int version = Byte.toUnsignedInt(header.get());
     if (version != WIRE_VERSION) {
       throw new MalformedException("wire version " + version + ", not " + WIRE_VERSION);
     }
-    int length = in.getUnsignedShort(start + HEADER_BYTES - Short.BYTES);
+    int length = header.getChar();
     if (length > MAX_BODY_BYTES) {
       throw new MalformedException("a greeting of " + length + " bytes");
     }
     if (in.readableBytes() < HEADER_BYTES + length) {
       return null;
     }
-    ByteBuf body = in.skipBytes(HEADER_BYTES).readSlice(length);
+    Buffer body = in.skipBytes(HEADER_BYTES).readSlice(length);
     String clusterId = Wire.getString(body);
     Address sender = Address.get(body);
     String refusal = Wire.getString(body);

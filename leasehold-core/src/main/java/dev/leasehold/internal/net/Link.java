@@ -4,9 +4,9 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.socket.Buffers;
 import dev.leasehold.internal.socket.Connection;
 import dev.leasehold.internal.socket.Poller;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
-import io.netty.buffer.ByteBuf;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
@@ -30,7 +30,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
   private final Silence silence = new Silence();
 
   private @Nullable Hello hello;
-  private @Nullable ByteBuf large;
+  private @Nullable Buffer large;
   private boolean closed;
   private boolean retiring;
   private boolean otherRetired;
@@ -71,14 +71,14 @@ final class Link implements Connection.Listener, FrameReader.Listener {
   }
 
   private void greet(String refusal) {
-    ByteBuf out = buffers.take();
+    Buffer out = buffers.take();
     board.hello(refusal).write(out);
     connection.add(out);
     connection.flush();
   }
 
   @Override
-  public void received(ByteBuf in) {
+  public void received(Buffer in) {
     silence.heard();
     try {
       if (hello == null && !closed) {
@@ -97,7 +97,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     }
   }
 
-  private void readHello(ByteBuf in) {
+  private void readHello(Buffer in) {
     Hello other = Hello.read(in);
     if (other == null) {
       return;
@@ -144,7 +144,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
    * false if the other end has been silent for so long that another connection is worth a try.
    */
   boolean flush(Outbox outbox, long nowNanos) {
-    ByteBuf small = outbox.takeFrames();
+    Buffer small = outbox.takeFrames();
     if (small != null) {
       connection.add(small);
     }
@@ -163,7 +163,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     return step != Silence.Step.TRY_ANOTHER;
   }
 
-  private void addPiece(ByteBuf message) {
+  private void addPiece(Buffer message) {
     int length = Math.min(message.readableBytes(), Outbox.PIECE_BYTES);
     boolean last = length == message.readableBytes();
     connection.add(
@@ -195,7 +195,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     closeIfRetired();
   }
 
-  private ByteBuf header(Frame kind, int length) {
+  private Buffer header(Frame kind, int length) {
     return buffers.take().writeInt(kind.header(length));
   }
 

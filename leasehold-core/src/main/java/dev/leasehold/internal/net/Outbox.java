@@ -1,10 +1,10 @@
 package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.socket.Buffers;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +16,8 @@ final class Outbox {
   static final int PIECE_BYTES = 64 << 10;
 
   private final Buffers buffers;
-  private final ArrayDeque<ByteBuf> large = new ArrayDeque<>(0);
-  private @Nullable ByteBuf frames;
+  private final ArrayDeque<Buffer> large = new ArrayDeque<>(0);
+  private @Nullable Buffer frames;
   private long largeBytes;
 
   /** The newest level that a waiting message was encoded for. */
@@ -77,7 +77,7 @@ final class Outbox {
     if (frames == null) {
       frames = buffers.take();
     }
-    ByteBuf out = frames;
+    Buffer out = frames;
     int start = out.writerIndex();
     int end = start;
     try {
@@ -89,7 +89,7 @@ final class Outbox {
       }
       if (length > PIECE_BYTES && message.mayBeOvertaken()) {
         // The small frames before it are copied, and the large message stays where it is.
-        frames = start == 0 ? null : buffers.take().writeBytes(out, 0, start);
+        frames = start == 0 ? null : buffers.take().writeBytes(out.array(), 0, start);
         end = out.writerIndex();
         large.add(out.readerIndex(start + Frame.HEADER_BYTES));
         largeBytes += length;
@@ -103,15 +103,15 @@ final class Outbox {
   }
 
   /** Hands over the frames of the small messages, if there are any. */
-  @Nullable ByteBuf takeFrames() {
-    ByteBuf taken = frames;
+  @Nullable Buffer takeFrames() {
+    Buffer taken = frames;
     frames = null;
     return taken;
   }
 
   /** Hands over the oldest large message, without a frame header, if there is one. */
-  @Nullable ByteBuf takeLarge() {
-    ByteBuf taken = large.poll();
+  @Nullable Buffer takeLarge() {
+    Buffer taken = large.poll();
     if (taken != null) {
       largeBytes -= taken.readableBytes();
     }

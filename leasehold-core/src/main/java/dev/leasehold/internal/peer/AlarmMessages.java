@@ -1,9 +1,9 @@
 package dev.leasehold.internal.peer;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +12,8 @@ public final class AlarmMessages {
   public static final Message.Reader READER =
       (tag, in) ->
           switch (tag) {
-            case Ring.TAG -> new Ring(Wire.getList(in, ByteBuf::readLong));
-            case Check.TAG -> new Check(Wire.getList(in, ByteBuf::readLong));
+            case Ring.TAG -> new Ring(Wire.getList(in, Buffer::readLong));
+            case Check.TAG -> new Check(Wire.getList(in, Buffer::readLong));
             default -> null;
           };
 
@@ -23,8 +23,8 @@ public final class AlarmMessages {
     List<Long> alarms();
 
     @Override
-    default void write(ByteBuf out) {
-      Wire.putList(out, alarms(), ByteBuf::writeLong);
+    default void write(Buffer out) {
+      Wire.putList(out, alarms(), Buffer::writeLong);
     }
 
     @Override

@@ -3,16 +3,16 @@ package dev.leasehold.internal.peer;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link PeerMessage.Forward} asks of a key's owner. */
 public sealed interface Ask {
-  void put(ByteBuf out);
+  void put(Buffer out);
 
   /** Returns what an owner of release 0.3.0 is asked in its place. */
   default Ask plain() {
@@ -34,7 +34,7 @@ public sealed interface Ask {
     return this == Plain.BORROW || this == Plain.TRY_BORROW;
   }
 
-  static Ask get(ByteBuf in) {
+  static Ask get(Buffer in) {
     int kind = in.readUnsignedByte();
     return switch (kind) {
       case Run.KIND ->
@@ -76,7 +76,7 @@ public sealed interface Ask {
     }
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       out.writeByte(ordinal());
     }
   }
@@ -110,7 +110,7 @@ public sealed interface Ask {
     }
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       Stamp.put(out.writeByte(KIND), stamp);
       Signature.put(out, procedure);
       Value.put(out, argument);
@@ -152,7 +152,7 @@ public sealed interface Ask {
     }
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       Stamp.put(out.writeByte(KIND), stamp);
       out.writeLong(after).writeBoolean(endsReservation).writeByte(outcome.ordinal());
       Value.put(out, value);
@@ -162,7 +162,7 @@ public sealed interface Ask {
       }
     }
 
-    private static Swap get(ByteBuf in) {
+    private static Swap get(Buffer in) {
       Stamp stamp = Stamp.get(in);
       long after = in.readLong();
       boolean endsReservation = in.readBoolean();
@@ -184,7 +184,7 @@ public sealed interface Ask {
     }
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       Stamp.put(out.writeByte(KIND), stamp);
     }
   }

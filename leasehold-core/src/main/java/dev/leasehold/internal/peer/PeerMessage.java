@@ -2,13 +2,13 @@ package dev.leasehold.internal.peer;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** What members say to each other. A member also sends these to itself, without encoding them. */
@@ -83,7 +83,7 @@ public sealed interface PeerMessage extends Message {
     /** The form without the last three fields, which release 0.3.0 reads. Most calls need none. */
     static final int TAG_0_3 = 16;
 
-    static Forward get(ByteBuf in, boolean whole) {
+    static Forward get(Buffer in, boolean whole) {
       return new Forward(
           in.readLong(),
           Wire.getNumber(in),
@@ -126,7 +126,7 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeLong(call);
       Wire.putNumber(out, sequence);
       Wire.putNumber(out, fromMember);
@@ -164,7 +164,7 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       result.put(out.writeLong(call));
       if (clockMillis != 0) {
         Wire.putNumber(out, clockMillis);
@@ -186,7 +186,7 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Wire.putNumber(out, epoch);
       Wire.putNumber(out, recentCalls);
@@ -209,7 +209,7 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Wire.putNumber(out, epoch);
       out.writeLong(loan).writeBoolean(inDoubt).writeBoolean(committed != null);
@@ -238,7 +238,7 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Wire.putNumber(out, member);
       Wire.putNumber(out, calls);
@@ -260,7 +260,7 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       out.writeLong(loan);
     }
@@ -276,7 +276,7 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Encodings.putRequestId(out, id);
     }
@@ -292,7 +292,7 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {}
+    public void write(Buffer out) {}
   }
 
   /** Names the member that takes calls at the sender's address; 0 if none does. */
@@ -305,7 +305,7 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, member);
     }
   }

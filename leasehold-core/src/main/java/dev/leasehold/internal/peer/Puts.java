@@ -3,9 +3,9 @@ package dev.leasehold.internal.peer;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Receipt;
-import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,7 @@ public final class Puts {
 
   public Logic comparing(Value pair) {
     return cells -> {
-      ByteBuf in = Wire.reader(Objects.requireNonNull(pair.bytes()));
+      Buffer in = new Buffer(Objects.requireNonNull(pair.bytes()));
       if (!cells.value(0).matches(codec, Value.get(in))) {
         return NO;
       }

@@ -3,15 +3,15 @@ package dev.leasehold.internal.peer;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Receipt;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link PeerMessage.Response} says. */
 public sealed interface Result {
-  void put(ByteBuf out);
+  void put(Buffer out);
 
   /** Returns what a caller of release 0.3.0 is told in its place. */
   default Result plain() {
@@ -26,7 +26,7 @@ public sealed interface Result {
         || this instanceof ResultGone;
   }
 
-  static Result get(ByteBuf in) {
+  static Result get(Buffer in) {
     int kind = in.readUnsignedByte();
     return switch (kind) {
       case Found.KIND -> new Found(Value.get(in));
@@ -70,7 +70,7 @@ public sealed interface Result {
     private static final List<Plain> ALL = List.of(values());
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       out.writeByte(ordinal());
     }
   }
@@ -80,7 +80,7 @@ public sealed interface Result {
     static final int KIND = 64;
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       Value.put(out.writeByte(KIND), value);
     }
   }
@@ -90,7 +90,7 @@ public sealed interface Result {
     static final int KIND = 65;
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       Value.put(out.writeByte(KIND).writeByte(outcome.ordinal()), result);
     }
   }
@@ -100,7 +100,7 @@ public sealed interface Result {
     static final int KIND = 66;
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       Value.put(out.writeByte(KIND).writeLong(lastWrite), value);
     }
   }
@@ -109,7 +109,7 @@ public sealed interface Result {
     static final int KIND = 67;
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       Loan.put(out.writeByte(KIND), loan);
     }
   }
@@ -125,7 +125,7 @@ public sealed interface Result {
     static final int KIND = 68;
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       out.writeByte(KIND).writeBoolean(owner != null);
       if (owner != null) {
         Member.put(out, owner);
@@ -144,7 +144,7 @@ public sealed interface Result {
     }
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       out.writeByte(KIND).writeByte(first.ordinal());
     }
   }
@@ -159,7 +159,7 @@ public sealed interface Result {
     }
 
     @Override
-    public void put(ByteBuf out) {
+    public void put(Buffer out) {
       Value.put(out.writeByte(KIND), digest);
     }
   }

@@ -3,8 +3,8 @@ package dev.leasehold.internal.peer;
 import dev.leasehold.Command;
 import dev.leasehold.Procedure;
 import dev.leasehold.Transfer;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** Names a procedure between processes. A command and a transfer of one name are not the same. */
@@ -42,13 +42,13 @@ public record Signature(String name, int version, Kind kind) {
   }
 
   /** The kind goes above the version's 32 bits, which is all that 0.3.0 reads of that number. */
-  static void put(ByteBuf out, Signature signature) {
+  static void put(Buffer out, Signature signature) {
     Wire.putString(out, signature.name);
     Wire.putNumber(
         out, (long) signature.kind.ordinal() << 32 | Integer.toUnsignedLong(signature.version));
   }
 
-  static Signature get(ByteBuf in) {
+  static Signature get(Buffer in) {
     String name = Wire.getString(in);
     long number = Wire.getNumber(in);
     long kind = number >>> 32;

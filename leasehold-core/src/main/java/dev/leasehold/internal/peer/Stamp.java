@@ -4,8 +4,8 @@ import dev.leasehold.CodecException;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +37,12 @@ public record Stamp(RequestId id, boolean supplied, long fingerprint) {
     return new Stamp(id, supplied, Fingerprints.plain(fingerprint));
   }
 
-  static void put(ByteBuf out, Stamp stamp) {
+  static void put(Buffer out, Stamp stamp) {
     Encodings.putRequestId(out, stamp.id);
     Wire.putNumber(out.writeBoolean(stamp.supplied), stamp.fingerprint);
   }
 
-  static Stamp get(ByteBuf in) {
+  static Stamp get(Buffer in) {
     return new Stamp(Encodings.getRequestId(in), in.readBoolean(), Wire.getNumber(in));
   }
 }

@@ -1,12 +1,12 @@
 package dev.leasehold.internal.protocol;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** How the store's types are written, on the wire and on disk alike. */
@@ -15,16 +15,16 @@ public final class Encodings {
 
   private Encodings() {}
 
-  public static void putKey(ByteBuf out, Key key) {
+  public static void putKey(Buffer out, Key key) {
     Wire.putString(out, key.table());
     Wire.putString(out, key.name());
   }
 
-  public static Key getKey(ByteBuf in) {
+  public static Key getKey(Buffer in) {
     return new Key(Wire.getString(in), Wire.getString(in));
   }
 
-  public static void putRequestId(ByteBuf out, RequestId id) {
+  public static void putRequestId(Buffer out, RequestId id) {
     Wire.putNumber(out, id.issuedAtMillis());
     Wire.putNumber(out, id.member());
     if (id.generated()) {
@@ -34,7 +34,7 @@ public final class Encodings {
     }
   }
 
-  public static RequestId getRequestId(ByteBuf in) {
+  public static RequestId getRequestId(Buffer in) {
     long issuedAtMillis = Wire.getNumber(in);
     long member = Wire.getNumber(in);
     return member != 0
@@ -42,39 +42,39 @@ public final class Encodings {
         : new RequestId(Wire.getString(in), 0, 0, issuedAtMillis);
   }
 
-  public static void putReceipt(ByteBuf out, Receipt receipt) {
+  public static void putReceipt(Buffer out, Receipt receipt) {
     putRequestId(out, receipt.id());
     Wire.putNumber(out, receipt.fingerprint());
     out.writeByte(receipt.outcome().ordinal());
     Wire.putOptionalBytes(out, receipt.result());
   }
 
-  public static Receipt getReceipt(ByteBuf in) {
+  public static Receipt getReceipt(Buffer in) {
     return new Receipt(
         getRequestId(in), Wire.getNumber(in), getOutcome(in), Wire.getOptionalBytes(in));
   }
 
-  public static Receipt.Outcome getOutcome(ByteBuf in) {
+  public static Receipt.Outcome getOutcome(Buffer in) {
     return Wire.getEnum(in, OUTCOMES);
   }
 
-  public static void putMargins(ByteBuf out, Margins margins) {
+  public static void putMargins(Buffer out, Margins margins) {
     Wire.putNumber(out, margins.head());
     Wire.putNumber(out, margins.tail());
   }
 
-  public static Margins getMargins(ByteBuf in) {
+  public static Margins getMargins(Buffer in) {
     return new Margins(Math.toIntExact(Wire.getNumber(in)), Math.toIntExact(Wire.getNumber(in)));
   }
 
-  public static void putRow(ByteBuf out, Row row) {
+  public static void putRow(Buffer out, Row row) {
     Wire.putNumber(out, row.version());
     Wire.putNumber(out, row.newestRequestMillis());
     Wire.putBytes(out, row.ledger());
     Wire.putOptionalBytes(out, row.value());
   }
 
-  public static Row getRow(ByteBuf in) {
+  public static Row getRow(Buffer in) {
     return new Row(
         Wire.getNumber(in), Wire.getNumber(in), Wire.getBytes(in), Wire.getOptionalBytes(in));
   }

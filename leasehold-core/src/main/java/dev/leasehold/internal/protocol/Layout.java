@@ -1,8 +1,8 @@
 package dev.leasehold.internal.protocol;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
 
@@ -78,7 +78,7 @@ public record Layout(
   }
 
   /** Writes all but the maps' ranges and versions. */
-  public static void put(ByteBuf out, Layout layout) {
+  public static void put(Buffer out, Layout layout) {
     Wire.putString(out, layout.clusterId);
     putGroup(out, layout.coordinators);
     Wire.putList(out, layout.directories(), Layout::putGroup);
@@ -86,7 +86,7 @@ public record Layout(
     Wire.putNumber(out, layout.receiptRetention.toMillis());
   }
 
-  public static Layout get(ByteBuf in) {
+  public static Layout get(Buffer in) {
     return new Layout(
         Wire.getString(in),
         getGroup(in),
@@ -95,11 +95,11 @@ public record Layout(
         Duration.ofMillis(Wire.getNumber(in)));
   }
 
-  public static void putGroup(ByteBuf out, List<Address> group) {
+  public static void putGroup(Buffer out, List<Address> group) {
     Wire.putList(out, group, Address::put);
   }
 
-  public static List<Address> getGroup(ByteBuf in) {
+  public static List<Address> getGroup(Buffer in) {
     return Wire.getList(in, Address::get);
   }
 }

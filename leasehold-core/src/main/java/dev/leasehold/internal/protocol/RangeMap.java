@@ -1,10 +1,10 @@
 package dev.leasehold.internal.protocol;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -158,7 +158,7 @@ public final class RangeMap {
     return range + 1 < starts.length ? starts[range + 1] : SPACE;
   }
 
-  public static void put(ByteBuf out, RangeMap map) {
+  public static void put(Buffer out, RangeMap map) {
     Wire.putNumber(out, map.version);
     Wire.putList(out, map.groups, Layout::putGroup);
     Wire.putList(
@@ -170,7 +170,7 @@ public final class RangeMap {
         });
   }
 
-  public static RangeMap get(ByteBuf in) {
+  public static RangeMap get(Buffer in) {
     return new RangeMap(
         Wire.getNumber(in),
         Wire.getList(in, Layout::getGroup),

@@ -1,7 +1,7 @@
 package dev.leasehold.internal.protocol;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** The kinds of group over which a {@link RangeMap} spreads keys. The ordinals are stored. */
@@ -9,7 +9,7 @@ public enum Tier {
   SHARDS,
   PARTITIONS;
 
-  public static Tier get(ByteBuf in) {
+  public static Tier get(Buffer in) {
     return Wire.getEnum(in, List.of(values()));
   }
 }

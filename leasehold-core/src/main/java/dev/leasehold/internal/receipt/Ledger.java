@@ -7,6 +7,7 @@ import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
@@ -14,7 +15,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
-import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -312,7 +312,7 @@ public final class Ledger {
   }
 
   public static Ledger decode(byte[] bytes, Value value) {
-    ByteBuf in = Wire.reader(bytes);
+    Buffer in = new Buffer(bytes);
     int format = in.readUnsignedByte();
     if (format != FORMAT) {
       throw new MalformedException("a ledger of format " + format);
@@ -335,7 +335,7 @@ public final class Ledger {
     return ledger;
   }
 
-  private void putLargeUpdates(ByteBuf out) {
+  private void putLargeUpdates(Buffer out) {
     BitSet positions = new BitSet(inRow.size());
     int position = 0;
     for (Receipt receipt : inRow.values()) {

@@ -1,14 +1,14 @@
 package dev.leasehold.internal.rpc;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
-import io.netty.buffer.ByteBuf;
 
 /** What a replica sends back for a {@link Request} or a {@link Probe}. */
 public sealed interface Answer extends Message permits Reply, NotLeader, Busy, Leading {
   long call();
 
   @Override
-  default void write(ByteBuf out) {
+  default void write(Buffer out) {
     out.writeLong(call());
   }
 }

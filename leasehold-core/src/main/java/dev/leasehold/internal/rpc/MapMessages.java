@@ -2,9 +2,9 @@ package dev.leasehold.internal.rpc;
 
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** How a {@link RangeMap} travels. These have tags 176 and 177. */
@@ -14,7 +14,7 @@ public final class MapMessages {
 
   private MapMessages() {}
 
-  static @Nullable Message read(int tag, ByteBuf in) {
+  static @Nullable Message read(int tag, Buffer in) {
     return switch (tag) {
       case ASK_MAP -> new AskMap(Tier.get(in));
       case MAP_IS -> new MapIs(Tier.get(in), RangeMap.get(in));
@@ -30,7 +30,7 @@ public final class MapMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeByte(tier.ordinal());
     }
 
@@ -51,7 +51,7 @@ public final class MapMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       RangeMap.put(out.writeByte(tier.ordinal()), map);
     }
 

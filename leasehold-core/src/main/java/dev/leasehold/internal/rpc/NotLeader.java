@@ -1,7 +1,7 @@
 package dev.leasehold.internal.rpc;
 
 import dev.leasehold.internal.actor.Address;
-import io.netty.buffer.ByteBuf;
+import dev.leasehold.internal.wire.Buffer;
 import org.jspecify.annotations.Nullable;
 
 /** The replica does not lead, or no longer does. It names the one that it believes to. */
@@ -14,7 +14,7 @@ public record NotLeader(long call, @Nullable Address leader) implements Answer {
   }
 
   @Override
-  public void write(ByteBuf out) {
+  public void write(Buffer out) {
     out.writeLong(call).writeBoolean(leader != null);
     if (leader != null) {
       Address.put(out, leader);

@@ -1,8 +1,8 @@
 package dev.leasehold.internal.rpc;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ public record Probe(long call) implements Message {
   }
 
   @Override
-  public void write(ByteBuf out) {
+  public void write(Buffer out) {
     out.writeLong(call);
   }
 }

@@ -1,9 +1,9 @@
 package dev.leasehold.internal.rpc;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** The answer that ends a call. */
@@ -16,7 +16,7 @@ public record Reply(long call, Message body) implements Answer {
   }
 
   @Override
-  public void write(ByteBuf out) {
+  public void write(Buffer out) {
     Messages.put(out.writeLong(call), body);
   }
 

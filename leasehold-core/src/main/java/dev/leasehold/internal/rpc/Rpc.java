@@ -4,11 +4,11 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.actor.LongMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
-import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,7 +26,7 @@ public final class Rpc {
 
   final Env env;
   final int leastWindow;
-  final LongObjectHashMap<WaitingCall> waiting = new LongObjectHashMap<>();
+  final LongMap<WaitingCall> waiting = new LongMap<>();
 
   /** A reply may add or retire a group while they are being visited. */
   final List<ReplicaGroup> groups = new CopyOnWriteArrayList<>();

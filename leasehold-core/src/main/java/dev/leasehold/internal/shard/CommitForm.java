@@ -2,6 +2,7 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
@@ -10,7 +11,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
@@ -70,7 +70,7 @@ public enum CommitForm {
   }
 
   /** Writes a commit in its own form. */
-  public static void put(ByteBuf out, Commit commit) {
+  public static void put(Buffer out, Commit commit) {
     CommitForm form = of(commit);
     Wire.putNumber(out, commit.member());
     Wire.putNumber(out, commit.sequence());
@@ -79,7 +79,7 @@ public enum CommitForm {
   }
 
   /** Reads a commit of this form. */
-  public Commit get(ByteBuf in) {
+  public Commit get(Buffer in) {
     Commit commit =
         new Commit(
             Wire.getNumber(in),
@@ -92,7 +92,7 @@ public enum CommitForm {
     return commit;
   }
 
-  private void putWrite(ByteBuf out, Commit.Write write) {
+  private void putWrite(Buffer out, Commit.Write write) {
     Encodings.putKey(out, write.key());
     Wire.putNumber(out, write.epoch());
     Encodings.putRow(out, write.row());
@@ -105,7 +105,7 @@ public enum CommitForm {
     }
   }
 
-  private Commit.Write getWrite(ByteBuf in) {
+  private Commit.Write getWrite(Buffer in) {
     Key key = Encodings.getKey(in);
     long epoch = Wire.getNumber(in);
     Row row = Encodings.getRow(in);

@@ -3,9 +3,9 @@ package dev.leasehold.internal.shard;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.shard.ScanMessages.KeysScanned;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
+import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Scan;
-import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -62,7 +62,7 @@ final class MergedScan {
   }
 
   private static int lengthAsWritten(String name) {
-    int length = ByteBufUtil.utf8Bytes(name);
+    int length = Text.utf8Bytes(name);
     return length < 0x80 ? length << 8 : ((length & 0x7F) | 0x80) << 8 | length >>> 7;
   }
 }

@@ -2,12 +2,12 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** How a member asks one shard for its part of a {@link Store#scan}. */
@@ -39,11 +39,11 @@ public final class ScanMessages {
 
   private ScanMessages() {}
 
-  private static @Nullable String getName(ByteBuf in) {
+  private static @Nullable String getName(Buffer in) {
     return in.readBoolean() ? Wire.getString(in) : null;
   }
 
-  private static void putName(ByteBuf out, @Nullable String name) {
+  private static void putName(Buffer out, @Nullable String name) {
     out.writeBoolean(name != null);
     if (name != null) {
       Wire.putString(out, name);
@@ -63,7 +63,7 @@ public final class ScanMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putString(out, scan.table());
       Wire.putString(out, scan.prefix());
       putName(out, scan.after());
@@ -81,7 +81,7 @@ public final class ScanMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putList(
           out,
           page.items(),

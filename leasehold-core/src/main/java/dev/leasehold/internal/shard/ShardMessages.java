@@ -4,6 +4,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.IssueTimes;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
@@ -13,7 +14,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
-import io.netty.buffer.ByteBuf;
 
 /** What members and the bundled store's shards say to each other. */
 public final class ShardMessages {
@@ -60,7 +60,7 @@ public final class ShardMessages {
 
   private ShardMessages() {}
 
-  private static long getHorizon(ByteBuf in) {
+  private static long getHorizon(Buffer in) {
     long horizonMillis = Wire.getNumber(in);
     if (horizonMillis < 0) {
       throw new MalformedException("a horizon of " + horizonMillis);
@@ -76,7 +76,7 @@ public final class ShardMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Wire.putNumber(out, epoch);
     }
@@ -90,7 +90,7 @@ public final class ShardMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Row row = claim.row();
       out.writeBoolean(row != null);
       if (row != null) {
@@ -114,7 +114,7 @@ public final class ShardMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       CommitForm.put(out, commit);
     }
   }
@@ -127,7 +127,7 @@ public final class ShardMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeBoolean(accepted);
     }
   }
@@ -140,7 +140,7 @@ public final class ShardMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
     }
   }
@@ -160,7 +160,7 @@ public final class ShardMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putRow(out, reading.row());
       Wire.putNumber(out, reading.waitNanos());
       if (reading.claimable()) {
@@ -177,7 +177,7 @@ public final class ShardMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Encodings.putRequestId(out, id);
     }
@@ -214,7 +214,7 @@ public final class ShardMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Receipt receipt = lookup.receipt();
       out.writeBoolean(receipt != null);
       if (receipt != null) {

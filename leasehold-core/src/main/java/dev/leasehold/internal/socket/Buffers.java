@@ -1,7 +1,6 @@
 package dev.leasehold.internal.socket;
 
-import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
+import dev.leasehold.internal.wire.Buffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -18,23 +17,23 @@ public final class Buffers {
   private static final int MOST_SPARE_BYTES = 1 << 20;
 
   final ByteBuffer transfer = ByteBuffer.allocateDirect(TRANSFER_BYTES);
-  private final ArrayDeque<ByteBuf> spare = new ArrayDeque<>();
+  private final ArrayDeque<Buffer> spare = new ArrayDeque<>();
   private int spareBytes;
   private ByteBuffer record = ByteBuffer.allocate(0);
 
   /** Returns an empty buffer on the heap, which grows as needed. */
-  public ByteBuf take() {
-    ByteBuf buffer = spare.pollLast();
+  public Buffer take() {
+    Buffer buffer = spare.pollLast();
     if (buffer == null) {
-      return Wire.buffer(FIRST_BYTES);
+      return new Buffer(FIRST_BYTES);
     }
-    spareBytes -= buffer.capacity();
+    spareBytes -= buffer.array().length;
     return buffer;
   }
 
   /** Takes back a buffer that nobody will use again. One that is not given back is collected. */
-  public void give(ByteBuf buffer) {
-    int bytes = buffer.capacity();
+  public void give(Buffer buffer) {
+    int bytes = buffer.array().length;
     if (bytes <= 2 * TRANSFER_BYTES && spareBytes + bytes <= MOST_SPARE_BYTES) {
       spareBytes += bytes;
       spare.addLast(buffer.clear());
@@ -50,7 +49,7 @@ public final class Buffers {
   }
 
   /** Returns a buffer if it has bytes left to read, or else takes it back and returns null. */
-  @Nullable ByteBuf keepRest(ByteBuf buffer) {
+  @Nullable Buffer keepRest(Buffer buffer) {
     if (buffer.isReadable()) {
       return buffer.discardSomeReadBytes();
     }

@@ -1,6 +1,6 @@
 package dev.leasehold.internal.socket;
 
-import io.netty.buffer.ByteBuf;
+import dev.leasehold.internal.wire.Buffer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
@@ -24,7 +24,7 @@ public final class Connection implements Poller.Handler {
     void opened();
 
     /** Reads what it can. What it leaves is offered again, with what arrives next. */
-    void received(ByteBuf in);
+    void received(Buffer in);
 
     /** All that had to wait for room in the socket has been written. */
     void drained();
@@ -37,10 +37,10 @@ public final class Connection implements Poller.Handler {
   private final Buffers buffers;
   private final SocketChannel channel;
   private final Listener listener;
-  private final ArrayDeque<ByteBuf> unsent = new ArrayDeque<>(2);
+  private final ArrayDeque<Buffer> unsent = new ArrayDeque<>(2);
   private @Nullable SelectionKey key;
   private @Nullable Tls tls;
-  private @Nullable ByteBuf unread;
+  private @Nullable Buffer unread;
   private long unsentBytes;
   private boolean awaitsRoom;
   private boolean closed;
@@ -101,10 +101,9 @@ public final class Connection implements Poller.Handler {
       if (length < 0) {
         throw new EOFException();
       }
-      ByteBuf in = unread != null ? unread : buffers.take();
-      in.ensureWritable(length);
-      transfer.get(0, in.array(), in.writerIndex(), length);
-      in.writerIndex(in.writerIndex() + length);
+      Buffer in = unread != null ? unread : buffers.take();
+      int at = in.extend(length);
+      transfer.get(0, in.array(), at, length);
       unread = null;
       if (tls == null) {
         listener.received(in);
@@ -116,7 +115,7 @@ public final class Connection implements Poller.Handler {
   }
 
   /** Takes over one of the {@link Buffers}, to be written by the next {@link #flush}. */
-  public void add(ByteBuf bytes) {
+  public void add(Buffer bytes) {
     if (tls == null) {
       addRaw(bytes);
     } else if (!closed) {
@@ -124,7 +123,7 @@ public final class Connection implements Poller.Handler {
     }
   }
 
-  void addRaw(ByteBuf bytes) {
+  void addRaw(Buffer bytes) {
     if (!closed) {
       unsentBytes += bytes.readableBytes();
       unsent.add(bytes);
@@ -149,7 +148,7 @@ public final class Connection implements Poller.Handler {
     boolean full = false;
     while (!unsent.isEmpty() && !full) {
       transfer.clear();
-      for (ByteBuf bytes : unsent) {
+      for (Buffer bytes : unsent) {
         int length = Math.min(bytes.readableBytes(), transfer.remaining());
         transfer.put(bytes.array(), bytes.readerIndex(), length);
         if (!transfer.hasRemaining()) {
@@ -169,7 +168,7 @@ public final class Connection implements Poller.Handler {
   private void forget(int written) {
     unsentBytes -= written;
     int left = written;
-    for (ByteBuf first = unsent.peek(); first != null; first = unsent.peek()) {
+    for (Buffer first = unsent.peek(); first != null; first = unsent.peek()) {
       if (first.readableBytes() > left) {
         first.skipBytes(left);
         return;

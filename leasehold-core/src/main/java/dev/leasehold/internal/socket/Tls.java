@@ -1,6 +1,6 @@
 package dev.leasehold.internal.socket;
 
-import io.netty.buffer.ByteBuf;
+import dev.leasehold.internal.wire.Buffer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,8 +29,8 @@ final class Tls {
   private final Poller poller;
   private final Buffers buffers;
   private final Connection.Listener listener;
-  private @Nullable ByteBuf encrypted;
-  private @Nullable ByteBuf decrypted;
+  private @Nullable Buffer encrypted;
+  private @Nullable Buffer decrypted;
   private int recordBytes;
   private boolean heard;
   private boolean established;
@@ -58,10 +58,10 @@ final class Tls {
   }
 
   /** Takes over a buffer of bytes from the socket. */
-  void received(ByteBuf in) throws IOException {
+  void received(Buffer in) throws IOException {
     if (!heard && in.isReadable()) {
       heard = true;
-      int kind = in.getByte(in.readerIndex());
+      int kind = in.nioBuffer().get();
       if (kind < FIRST_KIND || kind > LAST_KIND) {
         throw new SSLException("this process uses TLS, and the other end does not");
       }
@@ -69,7 +69,7 @@ final class Tls {
     if (encrypted == null) {
       encrypted = in;
     } else {
-      encrypted.writeBytes(in);
+      encrypted.writeBytes(in, in.readableBytes());
       buffers.give(in);
     }
     if (computing && encrypted.readableBytes() > MOST_HANDSHAKE_BYTES) {
@@ -90,7 +90,7 @@ final class Tls {
       throw e;
     }
     connection.flush();
-    ByteBuf plain = decrypted;
+    Buffer plain = decrypted;
     if (plain != null) {
       listener.received(plain);
       decrypted = buffers.keepRest(plain);
@@ -140,11 +140,11 @@ final class Tls {
 
   /** Reads one record, and returns whether there was a whole one. */
   private boolean unwrap() throws IOException {
-    ByteBuf in = encrypted;
+    Buffer in = encrypted;
     if (in == null) {
       return false;
     }
-    ByteBuf out = decrypted != null ? decrypted : buffers.take();
+    Buffer out = decrypted != null ? decrypted : buffers.take();
     decrypted = out;
     SSLEngineResult result = engine.unwrap(readable(in), room(out));
     out.writerIndex(out.writerIndex() + result.bytesProduced());
@@ -168,7 +168,7 @@ final class Tls {
   }
 
   /** Takes over a buffer of plain bytes, and gives the connection their records. */
-  void encrypt(ByteBuf plain) {
+  void encrypt(Buffer plain) {
     try {
       for (ByteBuffer in = readable(plain); in.hasRemaining(); ) {
         wrap(in);
@@ -184,7 +184,7 @@ final class Tls {
     ByteBuffer record = buffers.record(recordBytes);
     SSLEngineResult result = engine.wrap(in, record);
     if (result.bytesProduced() > 0) {
-      connection.addRaw(buffers.take().writeBytes(record.flip()));
+      connection.addRaw(buffers.take().writeBytes(record.array(), 0, record.position()));
     } else if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW) {
       enlarge();
     } else if (result.getStatus() == SSLEngineResult.Status.CLOSED || in.hasRemaining()) {
@@ -203,12 +203,12 @@ final class Tls {
     }
   }
 
-  private static ByteBuffer readable(ByteBuf bytes) {
+  private static ByteBuffer readable(Buffer bytes) {
     return ByteBuffer.wrap(bytes.array(), bytes.readerIndex(), bytes.readableBytes());
   }
 
-  private ByteBuffer room(ByteBuf bytes) {
-    bytes.ensureWritable(recordBytes);
-    return ByteBuffer.wrap(bytes.array(), bytes.writerIndex(), bytes.writableBytes());
+  private ByteBuffer room(Buffer bytes) {
+    int at = bytes.extend(recordBytes);
+    return ByteBuffer.wrap(bytes.writerIndex(at).array(), at, recordBytes);
   }
 }

@@ -7,8 +7,8 @@ import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -251,11 +251,11 @@ public final class Value {
         || JsonForms.keepsUnknownFieldsOf(json, bytes, expected.bytes);
   }
 
-  public static void put(ByteBuf out, Value value) {
+  public static void put(Buffer out, Value value) {
     Wire.putOptionalBytes(out, value.bytes);
   }
 
-  public static Value get(ByteBuf in) {
+  public static Value get(Buffer in) {
     return of(Wire.getOptionalBytes(in));
   }
 

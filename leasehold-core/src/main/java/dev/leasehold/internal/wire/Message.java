@@ -1,6 +1,5 @@
 package dev.leasehold.internal.wire;
 
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,7 @@ public interface Message {
   int tag();
 
   /** Writes the fields, without the tag. */
-  void write(ByteBuf out);
+  void write(Buffer out);
 
   /**
    * Returns what a peer of that level is sent in place of this message: the message itself, an
@@ -38,7 +37,7 @@ public interface Message {
   @FunctionalInterface
   interface Reader {
     /** Reads the fields of a message, or returns null if the tag is not one of this reader's. */
-    @Nullable Message read(int tag, ByteBuf in);
+    @Nullable Message read(int tag, Buffer in);
 
     /** Returns a reader of this one's families and the other's. */
     default Reader or(Reader other) {

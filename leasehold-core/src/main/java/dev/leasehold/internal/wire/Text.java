@@ -1,6 +1,6 @@
 package dev.leasehold.internal.wire;
 
-import io.netty.buffer.ByteBufUtil;
+import java.nio.charset.StandardCharsets;
 
 /** Checks text that is about to become UTF-8. */
 public final class Text {
@@ -14,11 +14,15 @@ public final class Text {
     if (text.isEmpty()) {
       throw new IllegalArgumentException(what + " must not be empty");
     }
-    if (text.length() > maxBytes || ByteBufUtil.utf8Bytes(text) > maxBytes) {
+    if (text.length() > maxBytes || (text.length() > maxBytes / 3 && utf8Bytes(text) > maxBytes)) {
       throw new IllegalArgumentException(
           what + " may hold at most " + maxBytes + " bytes of UTF-8");
     }
     return checkWellFormed(what, text);
+  }
+
+  public static int utf8Bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8).length;
   }
 
   /** Returns the text if it holds no half of a surrogate pair. */

@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.socket.Buffers;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -33,10 +32,11 @@ class FrameFuzzTest implements FrameReader.Listener {
   private static byte[] stream(List<Note> notes) {
     Outbox outbox = new Outbox(new Buffers());
     notes.forEach(note -> outbox.add(note, null));
-    ByteBuf frames = outbox.takeFrames();
+    Buffer frames = outbox.takeFrames();
     byte[] bytes =
-        Wire.toBytes(((Consumer<ByteBuf>) HELLO::write).andThen(out -> out.writeBytes(frames)));
-    frames.release();
+        Wire.toBytes(
+            ((Consumer<Buffer>) HELLO::write).andThen(out -> out.writeBytes(frames.toArray())));
+
     return bytes;
   }
 
@@ -53,7 +53,7 @@ class FrameFuzzTest implements FrameReader.Listener {
   private void feed(byte[] bytes, Random random) {
     received.clear();
     FrameReader reader = new FrameReader(Note.READER, this);
-    ByteBuf in = Unpooled.buffer();
+    Buffer in = new Buffer(256);
     boolean greeted = false;
     for (int at = 0; at < bytes.length; ) {
       int length = 1 + random.nextInt(Math.min(40, bytes.length - at));
@@ -99,13 +99,14 @@ class FrameFuzzTest implements FrameReader.Listener {
   @Test
   void piecesCannotAddUpToMoreThanOneMessageMayHold() {
     FrameReader reader = new FrameReader(Note.READER, this);
-    ByteBuf piece =
-        Unpooled.buffer()
+    Buffer piece =
+        new Buffer(256)
             .writeInt(Frame.PIECE.header(Outbox.PIECE_BYTES))
-            .writeZero(Outbox.PIECE_BYTES);
+            .writeBytes(new byte[Outbox.PIECE_BYTES]);
     for (int i = 0; i < Message.MAX_BYTES / Outbox.PIECE_BYTES; i++) {
-      assertThat(reader.read(piece.duplicate())).isTrue();
+      assertThat(reader.read(piece.readerIndex(0))).isTrue();
     }
-    assertThatThrownBy(() -> reader.read(piece)).isInstanceOf(MalformedException.class);
+    assertThatThrownBy(() -> reader.read(piece.readerIndex(0)))
+        .isInstanceOf(MalformedException.class);
   }
 }

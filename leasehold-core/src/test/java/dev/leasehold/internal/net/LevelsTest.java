@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.socket.Buffers;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Release;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,7 +32,7 @@ class LevelsTest {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       new Note(4).write(out);
     }
 
@@ -45,7 +45,7 @@ class LevelsTest {
   private static byte[] frames(Note... notes) {
     Outbox outbox = new Outbox(new Buffers());
     List.of(notes).forEach(note -> outbox.add(note, Level.CURRENT));
-    return ByteBufUtil.getBytes(outbox.takeFrames());
+    return outbox.takeFrames().toArray();
   }
 
   private static byte[] oldGreeting(Address sender) {
@@ -111,10 +111,11 @@ class LevelsTest {
 
   @Test
   void aLaterReleaseIsTalkedToAtThisOnesLevel() {
-    ByteBuf greeting = Wire.buffer(64);
+    Buffer greeting = new Buffer(64);
     new Hello("one", new Address("later", 1), "").write(greeting);
-    greeting.setByte(greeting.writerIndex() - 1, 200).writeLong(7);
-    greeting.setShort(5, greeting.getShort(5) + Long.BYTES);
+    greeting.writerIndex(greeting.writerIndex() - 1).writeByte(200).writeLong(7);
+    ByteBuffer header = greeting.nioBuffer();
+    header.putShort(5, (short) (header.getShort(5) + Long.BYTES));
 
     assertThat(Hello.read(greeting).level()).isEqualTo(Level.CURRENT);
   }

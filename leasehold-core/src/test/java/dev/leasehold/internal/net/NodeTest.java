@@ -10,11 +10,10 @@ import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -230,8 +229,7 @@ class NodeTest {
             afterHello(hello, out -> out.writeInt(1).writeByte(0)))) {
       try (Socket raw = new Socket(server.address().host(), server.address().port())) {
         raw.getOutputStream().write(bytes);
-        assertThat(Hello.read(Unpooled.wrappedBuffer(raw.getInputStream().readAllBytes())))
-            .isNotNull();
+        assertThat(Hello.read(new Buffer(raw.getInputStream().readAllBytes()))).isNotNull();
       }
     }
 
@@ -240,8 +238,8 @@ class NodeTest {
     assertThat(good.losses).isEmpty();
   }
 
-  private static byte[] afterHello(Hello hello, Consumer<ByteBuf> rest) {
-    return Wire.toBytes(((Consumer<ByteBuf>) hello::write).andThen(rest));
+  private static byte[] afterHello(Hello hello, Consumer<Buffer> rest) {
+    return Wire.toBytes(((Consumer<Buffer>) hello::write).andThen(rest));
   }
 
   @Test

@@ -1,8 +1,8 @@
 package dev.leasehold.internal.net;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 
 /** A numbered message with a body of any size. */
 record Note(long number, byte[] body) implements Message {
@@ -20,7 +20,7 @@ record Note(long number, byte[] body) implements Message {
   }
 
   @Override
-  public void write(ByteBuf out) {
+  public void write(Buffer out) {
     Wire.putBytes(out.writeLong(number), body);
   }
 }

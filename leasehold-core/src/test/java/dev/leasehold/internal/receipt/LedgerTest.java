@@ -11,9 +11,9 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
-import io.netty.buffer.ByteBufUtil;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -234,7 +234,7 @@ class LedgerTest {
   @Test
   void opensFormatOne() {
     Ledger stored =
-        Ledger.decode(ByteBufUtil.decodeHexDump("016400010064050900000101" + "07"), VALUE);
+        Ledger.decode(HexFormat.of().parseHex("016400010064050900000101" + "07"), VALUE);
     assertThat(stored.find(new RequestId("", 5, 9, 100), NOW, DAY).result()).containsExactly(7);
   }
 
@@ -303,7 +303,7 @@ class LedgerTest {
 
   @Test
   void opensALedgerThatMarksALargeUpdate() {
-    byte[] stored = ByteBufUtil.decodeHexDump("016400010064050900000101" + "07" + "0000" + "0101");
+    byte[] stored = HexFormat.of().parseHex("016400010064050900000101" + "07" + "0000" + "0101");
     Commit.Write delete =
         Ledger.decode(stored, VALUE).seal(KEY, 1, 2, null, Value.ABSENT, 100, true);
     assertThat(delete.archive()).singleElement().matches(Fingerprints::lacksResult);

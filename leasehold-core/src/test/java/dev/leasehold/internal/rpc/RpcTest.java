@@ -11,13 +11,12 @@ import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,7 +39,7 @@ class RpcTest implements Env, Clock {
     }
 
     @Override
-    public void write(ByteBuf out) {}
+    public void write(Buffer out) {}
   }
 
   private final class Replica {
@@ -363,7 +362,7 @@ class RpcTest implements Env, Clock {
 
   @Test
   void anEnvelopeInsideAnEnvelopeIsMalformed() {
-    ByteBuf bytes = Unpooled.buffer();
+    Buffer bytes = new Buffer(256);
     Messages.put(bytes, new Request(1, new Request(2, BODY)));
     Message.Reader reader = Envelopes.reader(Envelopes.reader((tag, in) -> BODY));
     assertThatThrownBy(() -> Messages.get(bytes, reader)).isInstanceOf(MalformedException.class);

@@ -2,11 +2,10 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +24,7 @@ public final class AuditFile implements Audit, Closeable {
   private static final int RELEASED = 4;
 
   private final Blocks file;
-  private final ByteBuf block = Unpooled.buffer();
+  private final Buffer block = new Buffer(256);
   private long lastWallMillis;
 
   private AuditFile(Blocks file) {
@@ -40,7 +39,7 @@ public final class AuditFile implements Audit, Closeable {
   /** Reads the events in the order in which they were recorded, but for a torn last block. */
   public static void read(Path path, Consumer<Event> events) throws IOException {
     try (Blocks file = Blocks.read(path, FORMAT)) {
-      for (ByteBuf in = file.next(); in != null; in = file.next()) {
+      for (Buffer in = file.next(); in != null; in = file.next()) {
         for (long wallMillis = 0; in.isReadable(); ) {
           wallMillis += Wire.getNumber(in);
           events.accept(get(in, wallMillis));
@@ -49,7 +48,7 @@ public final class AuditFile implements Audit, Closeable {
     }
   }
 
-  private static Event get(ByteBuf in, long wallMillis) {
+  private static Event get(Buffer in, long wallMillis) {
     int kind = in.readByte();
     return switch (kind) {
       case JOINED -> new Joined(wallMillis, Member.get(in));

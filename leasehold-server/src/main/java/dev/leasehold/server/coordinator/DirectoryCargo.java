@@ -4,13 +4,12 @@ import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -48,12 +47,12 @@ final class DirectoryCargo implements Cargo {
 
   @Override
   public Key keyOf(byte[] recordKey) {
-    return Encodings.getKey(Unpooled.wrappedBuffer(recordKey));
+    return Encodings.getKey(new Buffer(recordKey));
   }
 
   @Override
   public void put(Item item) {
-    ByteBuf in = Unpooled.wrappedBuffer(item.value());
+    Buffer in = new Buffer(item.value());
     table.set(
         keyOf(item.key()),
         item.isGone() ? null : new Placement(Member.get(in), Wire.getNumber(in), false));
@@ -70,7 +69,7 @@ final class DirectoryCargo implements Cargo {
 
   @Override
   public void adopt(byte[] floors) {
-    ByteBuf in = Unpooled.wrappedBuffer(floors);
+    Buffer in = new Buffer(floors);
     table.raise(Wire.getNumber(in), Roster.get(in));
   }
 

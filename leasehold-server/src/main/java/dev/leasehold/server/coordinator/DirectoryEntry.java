@@ -6,14 +6,12 @@ import dev.leasehold.internal.lease.DirectoryMessages.Release;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,7 +28,7 @@ record DirectoryEntry(long wallMillis, long lowestEpoch, List<Message> changes) 
   private static final int ROSTER = 4;
 
   byte[] toBytes() {
-    ByteBuf out = Wire.buffer(40 * changes.size() + 64);
+    Buffer out = new Buffer(40 * changes.size() + 64);
     Wire.putNumber(out.writeByte(Blocks.VERSION), wallMillis);
     Wire.putNumber(out, lowestEpoch);
     long lastMember = 0;
@@ -49,11 +47,11 @@ record DirectoryEntry(long wallMillis, long lowestEpoch, List<Message> changes) 
         change.write(out.writeByte(change instanceof Release ? RELEASE : ROSTER));
       }
     }
-    return ByteBufUtil.getBytes(out);
+    return out.toArray();
   }
 
   static DirectoryEntry of(byte[] bytes) {
-    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    Buffer in = new Buffer(bytes);
     Blocks.checkVersion("a directory entry", in.readUnsignedByte());
     DirectoryEntry entry =
         new DirectoryEntry(Wire.getNumber(in), Wire.getNumber(in), new ArrayList<>());

@@ -1,21 +1,19 @@
 package dev.leasehold.server.coordinator;
 
+import dev.leasehold.internal.actor.LongMap;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.lease.DirectoryMessages.Release;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,7 +33,7 @@ final class DirectoryTable {
   /** Free keys are left alone until they are this fraction of the table. */
   private static final int KEYS_PER_FREE_KEY = 5;
 
-  private final LongObjectHashMap<Holder> holders = new LongObjectHashMap<>();
+  private final LongMap<Holder> holders = new LongMap<>();
 
   /** Hears of each key that is granted or freed, while a move copies from here. */
   @Nullable BiConsumer<Key, @Nullable Placement> watcher;
@@ -232,8 +230,7 @@ final class DirectoryTable {
           Holder holder = holders.get(owner);
           if (holder != null) {
             visitor.accept(
-                Encodings.getKey(Unpooled.wrappedBuffer(key)),
-                new Placement(holder.member, epoch, false));
+                Encodings.getKey(Buffer.copyOf(key)), new Placement(holder.member, epoch, false));
           }
         });
   }
@@ -255,7 +252,7 @@ final class DirectoryTable {
   }
 
   Role.Snapshot snapshot() {
-    ByteBuf head = Unpooled.buffer();
+    Buffer head = new Buffer(256);
     Wire.putNumber(head, lastEpoch);
     roster.write(head);
     Wire.putNumber(head, holders.size());
@@ -277,7 +274,7 @@ final class DirectoryTable {
   static DirectoryTable restore(Path directory, DirectoryMemory memory, Holdings founding)
       throws IOException {
     try (Blocks file = Blocks.read(directory.resolve(FILE), FORMAT)) {
-      ByteBuf head = file.require();
+      Buffer head = file.require();
       DirectoryTable table = new DirectoryTable(memory, founding, 0);
       table.lastEpoch = Wire.getNumber(head);
       table.roster = Roster.get(head);
@@ -286,7 +283,7 @@ final class DirectoryTable {
         // Its number of keys, which is counted again along with their bytes.
         Wire.getNumber(head);
       }
-      table.holdings = founding.restored(ByteBufUtil.getBytes(head));
+      table.holdings = founding.restored(head.toArray());
       table.keys = KeyTable.read(file, memory, table.holders::containsKey);
       table.recount();
       return table;

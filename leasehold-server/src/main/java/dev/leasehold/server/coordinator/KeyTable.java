@@ -1,10 +1,9 @@
 package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -25,7 +24,7 @@ final class KeyTable {
   private static final int SYNC_BYTES = 4 << 20;
 
   private final Segment[] segments = new Segment[SEGMENTS];
-  private final ByteBuf scratch = Unpooled.buffer();
+  private final Buffer scratch = new Buffer(256);
   private final DirectoryMemory memory;
   private final long seed;
   private final LongPredicate live;
@@ -123,7 +122,7 @@ final class KeyTable {
 
   /** Captures the table as it is now, without copying it. */
   Frozen freeze() {
-    ArrayDeque<ByteBuf> parts = new ArrayDeque<>();
+    ArrayDeque<ByteBuffer> parts = new ArrayDeque<>();
     for (Segment part : segments) {
       if (part.size() > 0) {
         parts.add(part.freeze());
@@ -133,13 +132,13 @@ final class KeyTable {
   }
 
   /** A captured table, which any one thread may write once. */
-  record Frozen(long seed, ArrayDeque<ByteBuf> parts) {
+  record Frozen(long seed, ArrayDeque<ByteBuffer> parts) {
     void writeTo(Blocks file) throws IOException {
-      file.write(Unpooled.buffer().writeLong(seed).writeInt(parts.size()));
+      file.write(new Buffer(256).writeLong(seed).writeInt(parts.size()));
       long unsyncedBytes = 0;
-      for (ByteBuf part = parts.poll(); part != null; part = parts.poll()) {
+      for (ByteBuffer part = parts.poll(); part != null; part = parts.poll()) {
         file.write(part);
-        unsyncedBytes += part.readableBytes();
+        unsyncedBytes += part.remaining();
         if (unsyncedBytes >= SYNC_BYTES) {
           file.sync();
           unsyncedBytes = 0;
@@ -150,7 +149,7 @@ final class KeyTable {
 
   /** Reads what {@link Frozen} wrote. With the same seed, it fills one segment after another. */
   static KeyTable read(Blocks file, DirectoryMemory memory, LongPredicate live) throws IOException {
-    ByteBuf head = file.require();
+    Buffer head = file.require();
     KeyTable table = new KeyTable(memory, head.readLong(), live);
     for (int left = head.readInt(); left > 0; left--) {
       table.load(file.require().nioBuffer());

@@ -1,11 +1,10 @@
 package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 
 /** One entry of the lease group's log: all that its leader decided in a turn. */
@@ -42,12 +41,12 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
   }
 
   static LeaseEntry of(byte[] bytes) {
-    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    Buffer in = new Buffer(bytes);
     Blocks.checkVersion("a lease entry", in.readUnsignedByte());
     return new LeaseEntry(Wire.getNumber(in), Wire.getList(in, LeaseEntry::get));
   }
 
-  private static void put(ByteBuf out, Change change) {
+  private static void put(Buffer out, Change change) {
     if (change instanceof Admit admit) {
       Wire.putNumber(out.writeByte(JOIN), admit.lowestId);
       Address.put(out.writeLong(admit.nonce), admit.address);
@@ -65,7 +64,7 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
     }
   }
 
-  private static Change get(ByteBuf in) {
+  private static Change get(Buffer in) {
     int kind = in.readByte();
     return switch (kind) {
       case JOIN -> new Admit(Wire.getNumber(in), in.readLong(), Address.get(in));

@@ -3,6 +3,7 @@ package dev.leasehold.server.coordinator;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.coordinator.LeaseEntry.Admit;
 import dev.leasehold.server.coordinator.LeaseEntry.Change;
@@ -11,8 +12,6 @@ import dev.leasehold.server.coordinator.LeaseEntry.Silence;
 import dev.leasehold.server.coordinator.LeaseEntry.StopRenewing;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.Role;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -140,7 +139,7 @@ final class LeaseTable {
   }
 
   Role.Snapshot snapshot() {
-    ByteBuf out = Unpooled.buffer();
+    Buffer out = new Buffer(256);
     Wire.putNumber(out, nextMember);
     Wire.putNumber(out, rosterVersion);
     Wire.putNumber(out, expiries);
@@ -150,7 +149,7 @@ final class LeaseTable {
       Wire.putNumber(out.writeLong(holder.nonce), holder.silentNanos);
       out.writeBoolean(holder.revoked);
     }
-    ByteBuf mark = Unpooled.buffer();
+    Buffer mark = new Buffer(256);
     if (storeMark.length > 0) {
       Wire.putBytes(mark, storeMark);
       Wire.putNumber(mark, storeMarkedMillis);
@@ -171,7 +170,7 @@ final class LeaseTable {
 
   static LeaseTable restore(Path directory) throws IOException {
     try (Blocks file = Blocks.read(directory.resolve(FILE), FORMAT)) {
-      ByteBuf in = file.require();
+      Buffer in = file.require();
       LeaseTable table = new LeaseTable();
       table.nextMember = Wire.getNumber(in);
       table.rosterVersion = Wire.getNumber(in);
@@ -190,7 +189,7 @@ final class LeaseTable {
   private void restoreMark(Path path) throws IOException {
     if (Files.exists(path)) {
       try (Blocks file = Blocks.read(path, MARK_FORMAT)) {
-        ByteBuf in = file.require();
+        Buffer in = file.require();
         storeMark = Wire.getBytes(in);
         storeMarkedMillis = Wire.getNumber(in);
       }

@@ -5,6 +5,7 @@ import dev.leasehold.internal.lease.DirectoryMessages.Done;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
@@ -16,8 +17,6 @@ import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.function.Predicate;
 
 /**
@@ -54,7 +53,7 @@ final class PartitionMoves implements Leadership {
     if (entry[0] != MARK) {
       return false;
     }
-    ByteBuf in = Unpooled.wrappedBuffer(entry).skipBytes(1);
+    Buffer in = new Buffer(entry).skipBytes(1);
     Blocks.checkVersion("a step of a move", in.readUnsignedByte());
     table
         .holdings()

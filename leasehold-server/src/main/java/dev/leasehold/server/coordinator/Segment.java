@@ -1,7 +1,5 @@
 package dev.leasehold.server.coordinator;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.function.LongPredicate;
 
@@ -145,9 +143,9 @@ final class Segment {
   }
 
   /** Returns the records so far, oldest first. They never change again. */
-  ByteBuf freeze() {
+  ByteBuffer freeze() {
     frozenBytes = usedBytes;
-    return Unpooled.wrappedBuffer(buffer.slice(0, usedBytes));
+    return buffer.slice(0, usedBytes);
   }
 
   /** Returns the number of keys, with those that are free but not yet compacted away. */

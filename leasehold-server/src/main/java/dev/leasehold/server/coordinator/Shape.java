@@ -3,14 +3,13 @@ package dev.leasehold.server.coordinator;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.PeerGroups;
 import dev.leasehold.server.reshape.Plan;
 import dev.leasehold.server.reshape.Reshaper;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +75,7 @@ final class Shape {
     if (entry[0] != MARK) {
       return false;
     }
-    ByteBuf in = Unpooled.wrappedBuffer(entry).skipBytes(1);
+    Buffer in = new Buffer(entry).skipBytes(1);
     Blocks.checkVersion("a plan", in.readUnsignedByte());
     Tier tier = Tier.get(in);
     Plan plan = Plan.get(in);
@@ -101,9 +100,7 @@ final class Shape {
       snapshot.writeTo(directory);
       if (!entries.isEmpty()) {
         try (Blocks file = Blocks.append(directory.resolve(FILE), FORMAT)) {
-          file.write(
-              Unpooled.wrappedBuffer(
-                  Wire.toBytes(out -> Wire.putList(out, entries, Wire::putBytes))));
+          file.write(new Buffer(Wire.toBytes(out -> Wire.putList(out, entries, Wire::putBytes))));
           file.sync();
         }
       }

@@ -1,9 +1,8 @@
 package dev.leasehold.server.disk;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -52,8 +51,7 @@ public final class Blocks implements Closeable {
     try {
       if (blocks.file.size() == 0) {
         blocks.write(
-            Unpooled.wrappedBuffer(
-                Wire.toBytes(out -> Wire.putString(out.writeByte(VERSION), format))));
+            new Buffer(Wire.toBytes(out -> Wire.putString(out.writeByte(VERSION), format))));
       } else {
         blocks.checkFormat(format);
         while (blocks.next() != null) {}
@@ -78,7 +76,7 @@ public final class Blocks implements Closeable {
   }
 
   private void checkFormat(String format) throws IOException {
-    ByteBuf head = next();
+    Buffer head = next();
     if (head != null) {
       checkVersion(path.toString(), head.readUnsignedByte());
     }
@@ -88,17 +86,22 @@ public final class Blocks implements Closeable {
   }
 
   /** Writes all that is readable as one block. */
-  public void write(ByteBuf content) throws IOException {
+  public void write(Buffer content) throws IOException {
+    write(content.nioBuffer());
+  }
+
+  /** Writes all that remains as one block, and leaves the position as it is. */
+  public void write(ByteBuffer content) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    header.putInt(content.readableBytes()).putInt(checksum(content.nioBuffer())).flip();
-    ByteBuffer[] parts = {header, content.nioBuffer()};
+    header.putInt(content.remaining()).putInt(checksum(content.duplicate())).flip();
+    ByteBuffer[] parts = {header, content.duplicate()};
     while (header.hasRemaining() || parts[1].hasRemaining()) {
       file.write(parts);
     }
   }
 
   /** Returns the next block, or null if the file ends before the block does. */
-  public @Nullable ByteBuf next() throws IOException {
+  public @Nullable Buffer next() throws IOException {
     long start = file.position();
     long room = file.size() - start - HEADER_BYTES;
     if (room < 0) {
@@ -114,12 +117,12 @@ public final class Blocks implements Closeable {
     if (checksum(content.duplicate()) != header.getInt()) {
       throw new IOException(path + " is damaged at byte " + start);
     }
-    return Unpooled.wrappedBuffer(content);
+    return new Buffer(content.array());
   }
 
   /** Returns the next block, which must be there. */
-  public ByteBuf require() throws IOException {
-    ByteBuf block = next();
+  public Buffer require() throws IOException {
+    Buffer block = next();
     if (block == null) {
       throw new EOFException(path + " is cut short");
     }

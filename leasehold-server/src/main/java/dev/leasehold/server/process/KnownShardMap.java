@@ -1,11 +1,11 @@
 package dev.leasehold.server.process;
 
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.DiskFiles;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import dev.leasehold.server.reshape.MapMemory;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +52,7 @@ public final class KnownShardMap implements MapMemory {
       Matcher map = LINE.matcher(line);
       if (map.matches()) {
         byte[] bytes = HexFormat.of().parseHex(map.group(1));
-        return line.equals(lineOf(bytes)) ? RangeMap.get(Unpooled.wrappedBuffer(bytes)) : null;
+        return line.equals(lineOf(bytes)) ? RangeMap.get(new Buffer(bytes)) : null;
       }
     }
     return null;

@@ -4,10 +4,10 @@ import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -68,7 +68,7 @@ final class RaftMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       putBody(out.writeLong(id), body);
     }
   }
@@ -81,7 +81,7 @@ final class RaftMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       putBody(out.writeLong(id).writeBoolean(caughtUp), body);
     }
   }
@@ -94,7 +94,7 @@ final class RaftMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeLong(nonce);
     }
   }
@@ -122,28 +122,26 @@ final class RaftMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeLong(nonce).writeBoolean(caughtUp).writeBoolean(leading);
       Wire.putList(out.writeLong(term).writeLong(lastIndex), replicas, Address::put);
     }
   }
 
-  private static void putBody(ByteBuf out, com.google.protobuf.Message body) {
+  private static void putBody(Buffer out, com.google.protobuf.Message body) {
     int size = body.getSerializedSize();
     Wire.putNumber(out.writeByte(BODY_CLASSES.indexOf(body.getClass())), size);
-    out.ensureWritable(size);
+    int at = out.extend(size);
     try {
-      CodedOutputStream target =
-          CodedOutputStream.newInstance(out.nioBuffer(out.writerIndex(), size));
+      CodedOutputStream target = CodedOutputStream.newInstance(out.array(), at, size);
       body.writeTo(target);
       target.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    out.writerIndex(out.writerIndex() + size);
   }
 
-  private static com.google.protobuf.Message getBody(ByteBuf in) {
+  private static com.google.protobuf.Message getBody(Buffer in) {
     int kind = in.readUnsignedByte();
     if (kind >= BODIES.size()) {
       throw new MalformedException("a Raft message of kind " + kind);

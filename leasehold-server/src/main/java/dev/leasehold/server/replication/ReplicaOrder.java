@@ -1,9 +1,9 @@
 package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
@@ -34,7 +34,7 @@ record ReplicaOrder(Kind kind, List<Address> replicas) implements Message {
   }
 
   @Override
-  public void write(ByteBuf out) {
+  public void write(Buffer out) {
     Wire.putList(out.writeByte(kind.ordinal()), replicas, Address::put);
   }
 }

@@ -1,9 +1,9 @@
 package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
@@ -62,7 +62,7 @@ public record ReplicaStatus(
   }
 
   @Override
-  public void write(ByteBuf out) {
+  public void write(Buffer out) {
     Wire.putString(out, group);
     Address.put(out, replica);
     out.writeByte(state.ordinal()).writeLong(term).writeLong(appliedIndex);

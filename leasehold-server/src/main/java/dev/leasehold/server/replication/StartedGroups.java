@@ -1,8 +1,8 @@
 package dev.leasehold.server.replication;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** The groups that a server knows to have had a leader. It is both a request and its answer. */
@@ -18,7 +18,7 @@ public record StartedGroups(List<String> names) implements Message {
   }
 
   @Override
-  public void write(ByteBuf out) {
+  public void write(Buffer out) {
     Wire.putList(out, names, Wire::putString);
   }
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.reshape.MoveMessages.Abandon;
@@ -15,8 +16,6 @@ import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.server.reshape.MoveMessages.Swept;
 import dev.leasehold.server.reshape.MoveMessages.Unseal;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -226,7 +225,7 @@ public final class Holdings {
   public Holdings restored(byte[] bytes) {
     Holdings read = new Holdings(group, founding);
     if (bytes.length > 0) {
-      ByteBuf in = Unpooled.wrappedBuffer(bytes);
+      Buffer in = new Buffer(bytes);
       int version = in.readUnsignedByte();
       if (version != VERSION) {
         throw new MalformedException(

@@ -1,7 +1,7 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** One of a group's records, as it travels. An empty value says that the record is gone. */
@@ -19,7 +19,7 @@ public record Item(byte[] key, byte[] value) {
     return 64 + key.length + value.length;
   }
 
-  static void putAll(ByteBuf out, List<Item> items) {
+  static void putAll(Buffer out, List<Item> items) {
     Wire.putList(
         out,
         items,
@@ -29,7 +29,7 @@ public record Item(byte[] key, byte[] value) {
         });
   }
 
-  static List<Item> getAll(ByteBuf in) {
+  static List<Item> getAll(Buffer in) {
     return Wire.getList(in, from -> new Item(Wire.getBytes(from), Wire.getBytes(from)));
   }
 }

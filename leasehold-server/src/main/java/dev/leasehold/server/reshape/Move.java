@@ -1,8 +1,8 @@
 package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a change of shape: a group gives some of its positions to another. */
@@ -17,22 +17,22 @@ public record Move(int from, int to, RangeMap next) {
     return next.groupOf(key) != from;
   }
 
-  static void putOptional(ByteBuf out, @Nullable Move move) {
+  static void putOptional(Buffer out, @Nullable Move move) {
     out.writeBoolean(move != null);
     if (move != null) {
       put(out, move);
     }
   }
 
-  static @Nullable Move getOptional(ByteBuf in) {
+  static @Nullable Move getOptional(Buffer in) {
     return in.readBoolean() ? get(in) : null;
   }
 
-  static void put(ByteBuf out, Move move) {
+  static void put(Buffer out, Move move) {
     RangeMap.put(out.writeInt(move.from).writeInt(move.to), move.next);
   }
 
-  static Move get(ByteBuf in) {
+  static Move get(Buffer in) {
     return new Move(in.readInt(), in.readInt(), RangeMap.get(in));
   }
 }

@@ -1,9 +1,9 @@
 package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** What the two groups of a move say to each other, and what they log. These have tags 178-187. */
@@ -57,7 +57,7 @@ public final class MoveMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, nonce);
       out.writeInt(target);
       RangeMap.put(out, base);
@@ -72,7 +72,7 @@ public final class MoveMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, session);
       Wire.putNumber(out, number);
       Item.putAll(out, items);
@@ -88,7 +88,7 @@ public final class MoveMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, session);
       Wire.putNumber(out, number);
       Item.putAll(out, items);
@@ -105,7 +105,7 @@ public final class MoveMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, session);
     }
   }
@@ -118,7 +118,7 @@ public final class MoveMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, open);
       Wire.putNumber(out, nonce);
       RangeMap.put(out, map);
@@ -133,7 +133,7 @@ public final class MoveMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       RangeMap.put(out, map);
     }
   }
@@ -146,7 +146,7 @@ public final class MoveMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, session);
       Move.put(out, move);
     }
@@ -160,7 +160,7 @@ public final class MoveMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, session);
     }
   }
@@ -173,7 +173,7 @@ public final class MoveMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, sweep);
       Item.putAll(out, items);
     }
@@ -187,7 +187,7 @@ public final class MoveMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putNumber(out, sweep);
     }
   }

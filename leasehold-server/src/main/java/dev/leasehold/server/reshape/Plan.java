@@ -3,8 +3,8 @@ package dev.leasehold.server.reshape;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -160,24 +160,24 @@ public record Plan(RangeMap map, SortedMap<Integer, List<Address>> changes, @Nul
     return new Move(from, to, map.moving(from, to, positions));
   }
 
-  public static void put(ByteBuf out, Plan plan) {
+  public static void put(Buffer out, Plan plan) {
     RangeMap.put(out, plan.map);
     putChanges(out, plan.changes);
     Move.putOptional(out, plan.move);
   }
 
-  public static Plan get(ByteBuf in) {
+  public static Plan get(Buffer in) {
     return new Plan(RangeMap.get(in), getChanges(in), Move.getOptional(in));
   }
 
-  static void putChanges(ByteBuf out, SortedMap<Integer, List<Address>> changes) {
+  static void putChanges(Buffer out, SortedMap<Integer, List<Address>> changes) {
     Wire.putList(
         out,
         changes.entrySet(),
         (to, change) -> Layout.putGroup(to.writeInt(change.getKey()), change.getValue()));
   }
 
-  static SortedMap<Integer, List<Address>> getChanges(ByteBuf in) {
+  static SortedMap<Integer, List<Address>> getChanges(Buffer in) {
     SortedMap<Integer, List<Address>> changes = new TreeMap<>();
     for (int left = Wire.getCount(in); left > 0; left--) {
       changes.put(in.readInt(), Layout.getGroup(in));

@@ -3,9 +3,9 @@ package dev.leasehold.server.reshape;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ public final class PlanMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeByte(tier.ordinal());
       Plan.putChanges(out, changes);
     }
@@ -61,7 +61,7 @@ public final class PlanMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Plan.put(out, plan);
       Wire.putNumber(out, copied);
       Wire.putString(out, problem);
@@ -76,7 +76,7 @@ public final class PlanMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeInt(group);
       RangeMap.put(out, map);
       Move.putOptional(out, move);
@@ -96,7 +96,7 @@ public final class PlanMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       RangeMap.put(out, map);
       out.writeBoolean(moving);
       out.writeBoolean(needed);

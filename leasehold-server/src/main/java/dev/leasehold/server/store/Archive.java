@@ -2,13 +2,12 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,11 +75,11 @@ final class Archive {
   }
 
   private Receipt shown(Key key, byte[] stored) {
-    ByteBuf in = Unpooled.wrappedBuffer(stored);
+    Buffer in = new Buffer(stored);
     Receipt receipt = Encodings.getReceipt(in);
     long version = in.isReadable() ? Wire.getNumber(in) : 0;
     byte[] mark = storage.get(markKey(key));
-    boolean erased = mark != null && version < Wire.getNumber(Unpooled.wrappedBuffer(mark));
+    boolean erased = mark != null && version < Wire.getNumber(new Buffer(mark));
     // The mark of an expired receipt may have been purged.
     boolean expired = receipt.id().issuedAtMillis() <= summary.horizonMillis;
     return erased || expired ? receipt.erased() : receipt;

@@ -1,12 +1,11 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -23,7 +22,7 @@ public final class AuditFile implements Audit {
   private static final String FORMAT = "Leasehold store audit file";
 
   private final Blocks file;
-  private final ByteBuf block = Unpooled.buffer();
+  private final Buffer block = new Buffer(256);
 
   /** Opens a file to append to, and cuts off a block that was not written whole. */
   public AuditFile(Path path) throws IOException {
@@ -34,7 +33,7 @@ public final class AuditFile implements Audit {
   public static void read(Path path, Consumer<Event> events) throws IOException {
     long lastIndex = Long.MIN_VALUE;
     try (Blocks file = Blocks.read(path, FORMAT)) {
-      for (ByteBuf in = file.next(); in != null; in = file.next()) {
+      for (Buffer in = file.next(); in != null; in = file.next()) {
         long seen = lastIndex;
         while (in.isReadable()) {
           Event event =

@@ -1,9 +1,9 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.Storage.Entry;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** What the backup and restore commands ask of a shard. A refusal is a negative verdict. */
@@ -47,7 +47,7 @@ final class BackupMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeLong(backup);
     }
   }
@@ -60,7 +60,7 @@ final class BackupMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeLong(ticket);
     }
   }
@@ -73,7 +73,7 @@ final class BackupMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeLong(ticket);
     }
   }
@@ -86,7 +86,7 @@ final class BackupMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeLong(ticket);
     }
   }
@@ -99,7 +99,7 @@ final class BackupMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putBytes(out.writeLong(ticket), from);
     }
   }
@@ -112,7 +112,7 @@ final class BackupMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putList(out, entries, Entry::put);
     }
   }
@@ -137,7 +137,7 @@ final class BackupMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Wire.putList(out.writeLong(backup), entries, Entry::put);
       out.writeByte(stage.ordinal()).writeLong(versionFloor).writeLong(horizonMillis);
     }

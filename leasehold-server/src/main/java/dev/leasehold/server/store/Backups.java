@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
@@ -20,9 +21,6 @@ import dev.leasehold.server.store.Records.RowRecord;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -256,7 +254,7 @@ public final class Backups {
         pages.accept(page);
         rows += rowsIn(page);
       } while (!page.isEmpty());
-      return new Contents(origin, rows, Summary.of(ByteBufUtil.getBytes(file.require())));
+      return new Contents(origin, rows, Summary.of(file.require().toArray()));
     }
   }
 
@@ -291,8 +289,8 @@ public final class Backups {
     }
   }
 
-  private static void put(Blocks file, Consumer<ByteBuf> block) throws IOException {
-    file.write(Unpooled.wrappedBuffer(Wire.toBytes(block)));
+  private static void put(Blocks file, Consumer<Buffer> block) throws IOException {
+    file.write(new Buffer(Wire.toBytes(block)));
   }
 
   private static long newId() {
@@ -313,12 +311,12 @@ public final class Backups {
   private record Contents(Origin origin, long rows, Summary floors) {}
 
   private record Origin(long id, String clusterId, long takenMillis) {
-    void write(ByteBuf out) {
+    void write(Buffer out) {
       Wire.putString(out.writeLong(id), clusterId);
       out.writeLong(takenMillis);
     }
 
-    static Origin read(ByteBuf in) {
+    static Origin read(Buffer in) {
       return new Origin(in.readLong(), Wire.getString(in), in.readLong());
     }
   }

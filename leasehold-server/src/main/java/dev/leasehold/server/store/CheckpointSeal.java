@@ -1,9 +1,9 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.log.DamagedDiskException;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +21,7 @@ final class CheckpointSeal {
 
   static void write(Path checkpoint) throws IOException {
     try (Blocks file = Blocks.append(checkpoint.resolve(FILE), FORMAT)) {
-      file.write(Unpooled.copyLong(checksum(checkpoint)));
+      file.write(new Buffer(Long.BYTES).writeLong(checksum(checkpoint)));
       file.sync();
     }
   }

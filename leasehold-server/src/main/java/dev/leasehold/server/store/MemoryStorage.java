@@ -1,9 +1,8 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.replication.Role;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,7 +120,7 @@ public final class MemoryStorage implements Storage {
 
   @Override
   public void restore(Path directory) throws IOException {
-    ByteBuf in = Unpooled.wrappedBuffer(Files.readAllBytes(directory.resolve(FILE)));
+    Buffer in = new Buffer(Files.readAllBytes(directory.resolve(FILE)));
     records.clear();
     Wire.getList(in, Entry::get).forEach(entry -> records.put(entry.key(), entry.value()));
   }

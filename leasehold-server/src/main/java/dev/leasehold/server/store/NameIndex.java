@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.Storage.Entry;
 import dev.leasehold.store.Key;
@@ -53,7 +54,7 @@ final class NameIndex {
   void adopt(Entry record) {
     if (Records.isReceipt(record.key())) {
       Key key = Records.keyOf(record.key());
-      RequestId id = Encodings.getRequestId(Wire.reader(record.value()));
+      RequestId id = Encodings.getRequestId(new Buffer(record.value()));
       RequestId known = id.generated() ? null : newest(key, id.name());
       if (known == null || known.issuedAtMillis() < id.issuedAtMillis()) {
         add(key, id);
@@ -67,7 +68,7 @@ final class NameIndex {
     for (long endMillis : summary.namePeriods) {
       byte[] stored = storage.get(Records.nameKey(endMillis, key, name));
       if (stored != null) {
-        newestMillis = Math.max(newestMillis, Wire.getNumber(Wire.reader(stored)));
+        newestMillis = Math.max(newestMillis, Wire.getNumber(new Buffer(stored)));
       }
     }
     return newestMillis == 0 ? null : new RequestId(name, 0, 0, newestMillis);

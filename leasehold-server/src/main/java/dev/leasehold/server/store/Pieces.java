@@ -1,9 +1,7 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.server.disk.Blocks;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 
 /**
@@ -19,10 +17,10 @@ final class Pieces {
   private Pieces() {}
 
   /** Reads the next entry's worth from a batch, which starts at the start of its buffer. */
-  static byte[] cut(ByteBuf batch) {
+  static byte[] cut(Buffer batch) {
     int length = Math.min(batch.readableBytes(), MOST_BYTES);
     byte[] entry = new byte[HEADER_BYTES + length];
-    Unpooled.wrappedBuffer(entry)
+    new Buffer(entry)
         .clear()
         .writeByte(Blocks.VERSION)
         .writeBoolean(batch.readerIndex() == 0)
@@ -35,8 +33,8 @@ final class Pieces {
    * Returns the batch that an entry ends. Otherwise it adds to {@code earlier}, and returns
    * nothing.
    */
-  static ByteBuf join(List<byte[]> earlier, byte[] entry) {
-    ByteBuf in = Unpooled.wrappedBuffer(entry);
+  static Buffer join(List<byte[]> earlier, byte[] entry) {
+    Buffer in = new Buffer(entry);
     Blocks.checkVersion("an entry of the store's log", in.readUnsignedByte());
     if (in.readBoolean()) {
       // Whatever is left is from a leader that fell before it had logged the rest.
@@ -46,11 +44,11 @@ final class Pieces {
     if (last && earlier.isEmpty()) {
       return in;
     }
-    earlier.add(ByteBufUtil.getBytes(in));
+    earlier.add(in.toArray());
     if (!last) {
-      return Unpooled.EMPTY_BUFFER;
+      return new Buffer(0);
     }
-    ByteBuf batch = Unpooled.wrappedBuffer(earlier.toArray(byte[][]::new));
+    Buffer batch = Buffer.joining(earlier);
     earlier.clear();
     return batch;
   }

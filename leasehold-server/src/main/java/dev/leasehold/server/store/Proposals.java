@@ -1,12 +1,11 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.store.Commit;
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,7 +17,7 @@ final class Proposals {
   private static final long MOST_BYTES = 64 << 20;
 
   private final ReplicatedLog<ShardRole.Batch> log;
-  private final ByteBuf entry = Wire.buffer(4096);
+  private final Buffer entry = new Buffer(4096);
   private List<Proposal> gathered = new ArrayList<>();
   private int steps;
   private long bytesInFlight;

@@ -2,12 +2,11 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -42,21 +41,21 @@ final class Records {
   private static final byte ERASURE = 3;
 
   /** Every commit encodes a key and a row, and a buffer for each would be most of its garbage. */
-  private static final ThreadLocal<ByteBuf> SCRATCH =
-      ThreadLocal.withInitial(() -> Wire.buffer(4096));
+  private static final ThreadLocal<Buffer> SCRATCH =
+      ThreadLocal.withInitial(() -> new Buffer(4096));
 
   private Records() {}
 
-  private static ByteBuf scratch() {
+  private static Buffer scratch() {
     return SCRATCH.get().clear();
   }
 
-  private static byte[] written(ByteBuf out) {
+  private static byte[] written(Buffer out) {
     return Arrays.copyOf(out.array(), out.writerIndex());
   }
 
   static byte[] claimKey(Key key) {
-    ByteBuf out = scratch().writeByte(KEYS[0]);
+    Buffer out = scratch().writeByte(KEYS[0]);
     Encodings.putKey(out, key);
     return written(out.writeByte(CLAIM));
   }
@@ -94,7 +93,7 @@ final class Records {
   }
 
   static byte[] nameKey(long periodEndMillis, Key key, String name) {
-    ByteBuf out = scratch().writeByte(NAMES[0]).writeLong(periodEndMillis);
+    Buffer out = scratch().writeByte(NAMES[0]).writeLong(periodEndMillis);
     Encodings.putKey(out, key);
     Wire.putString(out, name);
     return written(out);
@@ -132,7 +131,7 @@ final class Records {
   /** Returns the key that a claim, row or receipt record is about. */
   static Key keyOf(byte[] recordKey) {
     int prefix = recordKey[0] == RECEIPTS[0] ? 1 + Long.BYTES : 1;
-    return Encodings.getKey(Unpooled.wrappedBuffer(recordKey).skipBytes(prefix));
+    return Encodings.getKey(new Buffer(recordKey).skipBytes(prefix));
   }
 
   /**
@@ -143,7 +142,7 @@ final class Records {
    */
   record ClaimRecord(long epoch, long version, long claimedMillis) {
     byte[] toBytes() {
-      ByteBuf out = scratch();
+      Buffer out = scratch();
       Wire.putNumber(out, epoch);
       Wire.putNumber(out, version);
       Wire.putNumber(out, claimedMillis);
@@ -151,7 +150,7 @@ final class Records {
     }
 
     static ClaimRecord of(byte[] bytes) {
-      ByteBuf in = Unpooled.wrappedBuffer(bytes);
+      Buffer in = new Buffer(bytes);
       return new ClaimRecord(Wire.getNumber(in), Wire.getNumber(in), Wire.getNumber(in));
     }
   }
@@ -166,7 +165,7 @@ final class Records {
     private static final int NUMBERS_BEFORE_ROW = 3;
 
     byte[] toBytes() {
-      ByteBuf out = scratch();
+      Buffer out = scratch();
       Wire.putNumber(out, member);
       Wire.putNumber(out, sequence);
       Wire.putNumber(out, showOldMillis);
@@ -178,7 +177,7 @@ final class Records {
     }
 
     static long versionOf(byte[] bytes) {
-      ByteBuf in = Unpooled.wrappedBuffer(bytes);
+      Buffer in = new Buffer(bytes);
       for (int skipped = 0; skipped < NUMBERS_BEFORE_ROW; skipped++) {
         Wire.getNumber(in);
       }
@@ -186,7 +185,7 @@ final class Records {
     }
 
     static RowRecord of(byte[] bytes) {
-      ByteBuf in = Unpooled.wrappedBuffer(bytes);
+      Buffer in = new Buffer(bytes);
       return new RowRecord(
           Wire.getNumber(in),
           Wire.getNumber(in),

@@ -8,6 +8,7 @@ import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.replication.Figure;
@@ -17,7 +18,6 @@ import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.reshape.PlanMessages;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -131,7 +131,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       leader.apply(index, attachment);
       return;
     }
-    ByteBuf in = Pieces.join(state.summary.pieces, entry);
+    Buffer in = Pieces.join(state.summary.pieces, entry);
     while (in.isReadable()) {
       state.apply(index, Messages.get(in, Steps.READER));
     }

@@ -1,10 +1,10 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.shard.CommitForm;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Commit;
-import io.netty.buffer.ByteBuf;
 
 /** What shards ask each other about a commit that spans them. Each is answered by a verdict. */
 final class SpanMessages {
@@ -40,7 +40,7 @@ final class SpanMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       attempt.write(out);
       CommitForm.put(out, part);
     }
@@ -54,7 +54,7 @@ final class SpanMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       attempt.write(out);
       out.writeBoolean(committed);
     }
@@ -68,7 +68,7 @@ final class SpanMessages {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       attempt.write(out);
     }
   }

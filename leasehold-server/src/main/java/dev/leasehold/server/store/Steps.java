@@ -2,11 +2,11 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.shard.CommitForm;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ final class Steps {
 
   private Steps() {}
 
-  private static @Nullable Message read(int tag, ByteBuf in) {
+  private static @Nullable Message read(int tag, Buffer in) {
     return switch (tag) {
       case DECIDE -> getDecide(in, CommitForm.WHOLE);
       case DECIDE_PATCHES -> getDecide(in, CommitForm.PATCHES);
@@ -38,15 +38,15 @@ final class Steps {
     };
   }
 
-  private static Decide getDecide(ByteBuf in, CommitForm form) {
+  private static Decide getDecide(Buffer in, CommitForm form) {
     return new Decide(Attempt.read(in), form.get(in), getShards(in));
   }
 
-  static void putShards(ByteBuf out, List<Integer> shards) {
+  static void putShards(Buffer out, List<Integer> shards) {
     Wire.putList(out, shards, (to, shard) -> Wire.putNumber(to, shard));
   }
 
-  static List<Integer> getShards(ByteBuf in) {
+  static List<Integer> getShards(Buffer in) {
     return Wire.getList(in, item -> Math.toIntExact(Wire.getNumber(item)));
   }
 
@@ -58,7 +58,7 @@ final class Steps {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       attempt.write(out);
       CommitForm.put(out, part);
       putShards(out, others);
@@ -73,7 +73,7 @@ final class Steps {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       attempt.write(out);
     }
   }
@@ -89,7 +89,7 @@ final class Steps {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       out.writeLong(timeMillis).writeLong(horizonMillis);
     }
   }
@@ -102,7 +102,7 @@ final class Steps {
     }
 
     @Override
-    public void write(ByteBuf out) {
+    public void write(Buffer out) {
       Encodings.putKey(out, key);
       Wire.putNumber(out, version);
     }

@@ -1,8 +1,8 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.replication.Role;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,12 +88,12 @@ public interface Storage extends AutoCloseable {
 
   /** One record. */
   record Entry(byte[] key, byte[] value) {
-    static void put(ByteBuf out, Entry entry) {
+    static void put(Buffer out, Entry entry) {
       Wire.putBytes(out, entry.key);
       Wire.putBytes(out, entry.value);
     }
 
-    static Entry get(ByteBuf in) {
+    static Entry get(Buffer in) {
       return new Entry(Wire.getBytes(in), Wire.getBytes(in));
     }
 

@@ -1,11 +1,10 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.shard.CommitForm;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,7 +98,7 @@ final class Summary {
   }
 
   static Summary of(byte[] bytes) {
-    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    Buffer in = new Buffer(bytes);
     int version = in.readUnsignedByte();
     if (version < 1 || version > VERSION) {
       throw new MalformedException(
@@ -133,7 +132,7 @@ final class Summary {
     return summary;
   }
 
-  private static <V> void putMap(ByteBuf out, Map<Attempt, V> map, BiConsumer<ByteBuf, V> put) {
+  private static <V> void putMap(Buffer out, Map<Attempt, V> map, BiConsumer<Buffer, V> put) {
     Wire.putNumber(out, map.size());
     map.forEach(
         (attempt, value) -> {
@@ -142,7 +141,7 @@ final class Summary {
         });
   }
 
-  private static <V> void getMap(ByteBuf in, Map<Attempt, V> map, Function<ByteBuf, V> get) {
+  private static <V> void getMap(Buffer in, Map<Attempt, V> map, Function<Buffer, V> get) {
     for (int left = Wire.getCount(in); left > 0; left--) {
       map.put(Attempt.read(in), get.apply(in));
     }

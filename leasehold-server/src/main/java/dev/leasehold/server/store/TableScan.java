@@ -1,12 +1,11 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.store.Records.RowRecord;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Scan;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,7 +54,7 @@ final class TableScan {
       if (key == null || !startsWith(key, 0, table)) {
         return new Scan.Page(items, null);
       }
-      ByteBuf in = Unpooled.wrappedBuffer(key).skipBytes(table.length);
+      Buffer in = new Buffer(key).skipBytes(table.length);
       int length = Wire.getCount(in);
       int start = in.readerIndex();
       if (length < prefix.length || !startsWith(key, start, prefix)) {

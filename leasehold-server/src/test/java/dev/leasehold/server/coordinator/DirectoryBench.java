@@ -11,12 +11,11 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
-import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,8 +47,8 @@ final class DirectoryBench implements Env, ReplicatedLog<Runnable> {
           .toList();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(1);
-  private final ByteBuf in = Wire.buffer(1 << 16);
-  private final ByteBuf out = Wire.buffer(1 << 16);
+  private final Buffer in = new Buffer(1 << 16);
+  private final Buffer out = new Buffer(1 << 16);
   private final List<byte[]> entries = new ArrayList<>();
   private final DirectoryRole leader =
       new DirectoryRole(this, this, Script.LAYOUT, Generation.ONLY, Audit.NONE);

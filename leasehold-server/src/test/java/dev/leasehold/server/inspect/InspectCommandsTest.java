@@ -13,11 +13,10 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.store.Key;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -177,8 +176,7 @@ class InspectCommandsTest {
    */
   private static RequestId firstIdInRow(Key key) throws IOException {
     try (Calls calls = new Calls(cluster.file)) {
-      ByteBuf ledger =
-          Unpooled.wrappedBuffer(new Inquiry(cluster.file, calls).read(key).ledger()).skipBytes(1);
+      Buffer ledger = new Buffer(new Inquiry(cluster.file, calls).read(key).ledger()).skipBytes(1);
       for (int header = 0; header < 3; header++) {
         Wire.getNumber(ledger);
       }

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.store.Storage.Entry;
-import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -157,7 +157,9 @@ class RocksStorageTest {
       List<Entry> page = view.scan(FIRST, END).join();
       while (!page.isEmpty()) {
         page.forEach(
-            e -> records.add(ByteBufUtil.hexDump(e.key()) + "=" + ByteBufUtil.hexDump(e.value())));
+            e ->
+                records.add(
+                    HexFormat.of().formatHex(e.key()) + "=" + HexFormat.of().formatHex(e.value())));
         page = view.scan(page.get(page.size() - 1).nextKey(), END).join();
       }
     }

@@ -12,6 +12,7 @@ import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.disk.Folders;
@@ -21,8 +22,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -52,8 +51,8 @@ final class ShardBench implements Env, ReplicatedLog<ShardRole.Batch> {
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final RandomGenerator random = new SplittableRandom(1);
-  private final ByteBuf in = Unpooled.directBuffer();
-  private final ByteBuf out = Unpooled.directBuffer();
+  private final Buffer in = new Buffer(256);
+  private final Buffer out = new Buffer(256);
   private final List<byte[]> entries = new ArrayList<>();
   private final List<Storage> storages = new ArrayList<>();
   private final ShardRole leader;

@@ -16,6 +16,7 @@ import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardedStore;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -28,8 +29,6 @@ import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -417,7 +416,7 @@ final class TestShards implements AutoCloseable {
 
     @Override
     public void send(Address to, Message message) {
-      ByteBuf bytes = Unpooled.wrappedBuffer(Wire.toBytes(out -> Messages.put(out, message)));
+      Buffer bytes = new Buffer(Wire.toBytes(out -> Messages.put(out, message)));
       Packet packet = new Packet(self, to, Messages.get(bytes, READER));
       nanos += packet.body() instanceof Claimed ? nanosPerRow : 0;
       if (stop.test(packet.body())) {

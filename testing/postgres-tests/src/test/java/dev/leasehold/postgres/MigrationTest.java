@@ -6,12 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Margins;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -88,7 +87,7 @@ class MigrationTest {
                     id.issuedAtMillis(), HexFormat.of().formatHex(Schema.requestBytes(id))))
             .get(0);
 
-    ByteBuf answer = Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex.substring(2)));
+    Buffer answer = new Buffer(HexFormat.of().parseHex(hex.substring(2)));
     assertThat(answer.readLong() >= id.issuedAtMillis()).isEqualTo(shown == null);
     assertThat(answer.readInt() < 0 ? null : Encodings.getReceipt(answer))
         .isEqualTo(shown == null ? null : new Receipt(id, shown, Receipt.Outcome.APPLIED, null));

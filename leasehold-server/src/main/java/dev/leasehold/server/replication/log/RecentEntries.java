@@ -1,7 +1,7 @@
 package dev.leasehold.server.replication.log;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
-import io.netty.util.collection.LongObjectHashMap;
+import dev.leasehold.internal.actor.LongMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class RecentEntries {
   private static final long MAX_BYTES = 2 << 20;
 
-  private final LongObjectHashMap<LogEntry> byIndex = new LongObjectHashMap<>();
+  private LongMap<LogEntry> byIndex = new LongMap<>();
   private final ArrayDeque<LogEntry> oldestFirst = new ArrayDeque<>();
   private long bytes;
 
@@ -35,7 +35,7 @@ final class RecentEntries {
   }
 
   synchronized void clear() {
-    byIndex.clear();
+    byIndex = new LongMap<>();
     oldestFirst.clear();
     bytes = 0;
   }

@@ -4,9 +4,8 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -88,7 +87,7 @@ final class Records {
     LogEntry entry = new LogEntry(EntryType.forNumber(header.type));
     entry.setId(new LogId(header.index, header.term));
     if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
-      ByteBuf in = Unpooled.wrappedBuffer(body);
+      Buffer in = Buffer.copyOf(body);
       entry.setPeers(getPeers(in));
       List<PeerId> oldPeers = getPeers(in);
       entry.setOldPeers(oldPeers.isEmpty() ? null : oldPeers);
@@ -108,11 +107,11 @@ final class Records {
     return checksum(bytes.slice(at + Integer.BYTES, HEADER_BYTES - Integer.BYTES)) ^ (int) salt;
   }
 
-  private static void putPeers(ByteBuf out, List<PeerId> peers) {
+  private static void putPeers(Buffer out, List<PeerId> peers) {
     Wire.putList(out, peers, (to, peer) -> Wire.putString(to, peer.toString()));
   }
 
-  private static List<PeerId> getPeers(ByteBuf in) {
+  private static List<PeerId> getPeers(Buffer in) {
     return Wire.getList(in, from -> PeerId.parsePeer(Wire.getString(from)));
   }
 }

@@ -1,8 +1,7 @@
 package dev.leasehold.server.replication.log;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.server.disk.DiskFiles;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -22,21 +21,21 @@ final class Sector {
   private Sector() {}
 
   /** Writes and syncs the sector. */
-  static void write(FileChannel file, int kind, Consumer<ByteBuf> fields) throws IOException {
+  static void write(FileChannel file, int kind, Consumer<Buffer> fields) throws IOException {
     ByteBuffer sector = ByteBuffer.allocate(BYTES);
-    fields.accept(Unpooled.wrappedBuffer(sector).clear().writeInt(kind).writeInt(VERSION));
+    fields.accept(new Buffer(sector.array()).clear().writeInt(kind).writeInt(VERSION));
     sector.putInt(CHECKED_BYTES, Records.checksum(sector.slice(0, CHECKED_BYTES)));
     DiskFiles.write(file, sector, 0);
     file.force(false);
   }
 
   /** Returns the fields, or null if the sector was never written. */
-  static @Nullable ByteBuf read(Path path, FileChannel file, int kind) throws IOException {
+  static @Nullable Buffer read(Path path, FileChannel file, int kind) throws IOException {
     ByteBuffer sector = DiskFiles.read(file, 0, BYTES).clear();
     if (sector.equals(ByteBuffer.allocate(BYTES))) {
       return null;
     }
-    ByteBuf fields = Unpooled.wrappedBuffer(sector);
+    Buffer fields = Buffer.copyOf(sector);
     if (fields.readInt() != kind
         || sector.getInt(CHECKED_BYTES) != Records.checksum(sector.slice(0, CHECKED_BYTES))) {
       throw new DamagedDiskException(path + " has a damaged header");

@@ -1,8 +1,8 @@
 package dev.leasehold.server.replication.log;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.server.disk.DiskFiles;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -60,7 +60,7 @@ final class Segment {
   /** Reads a file's header, or returns null if the file was never used. */
   static @Nullable Segment open(Path path) throws IOException {
     FileChannel file = DiskFiles.open(path);
-    ByteBuf in = null;
+    Buffer in = null;
     try {
       in = Sector.read(path, file, KIND);
       return in == null

@@ -3,9 +3,9 @@ package dev.leasehold.server.replication.log;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.DiskFiles;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -26,7 +26,7 @@ public final class VoteFile implements RaftMetaStorage {
     this.path = path;
     this.onFailure = onFailure;
     try (FileChannel file = DiskFiles.open(path)) {
-      ByteBuf in = Sector.read(path, file, KIND);
+      Buffer in = Sector.read(path, file, KIND);
       if (in != null) {
         term = in.readLong();
         vote = PeerId.parsePeer(Wire.getString(in));

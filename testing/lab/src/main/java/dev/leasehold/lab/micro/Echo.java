@@ -1,8 +1,8 @@
 package dev.leasehold.lab.micro;
 
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
-import io.netty.buffer.ByteBuf;
 
 /** A message that the far node sends back: whole if it is small, and without its body if not. */
 record Echo(long sentNanos, byte[] body, boolean mayBeOvertaken) implements Message {
@@ -17,7 +17,7 @@ record Echo(long sentNanos, byte[] body, boolean mayBeOvertaken) implements Mess
   }
 
   @Override
-  public void write(ByteBuf out) {
+  public void write(Buffer out) {
     Wire.putBytes(out.writeLong(sentNanos), body);
   }
 }

@@ -3,11 +3,9 @@ package dev.leasehold.sim.world;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +22,7 @@ public final class Network {
   private final List<Cut> cuts = new ArrayList<>();
   private final List<Rule> rules = new ArrayList<>();
   private final List<Consumer<Packet>> watchers = new ArrayList<>();
-  private final ByteBuf buffer = Unpooled.buffer();
+  private final Buffer buffer = new Buffer(256);
   private Weather weather = Weather.CALM;
 
   public Network(World world, Message.Reader reader) {
@@ -128,7 +126,7 @@ public final class Network {
       return;
     }
     message.write(buffer.clear());
-    byte[] bytes = ByteBufUtil.getBytes(buffer);
+    byte[] bytes = buffer.toArray();
     world.digest(bytes);
     Packet packet = new Packet(sender.machine(), receiver.machine(), message);
     watchers.forEach(watcher -> watcher.accept(packet));
@@ -156,7 +154,7 @@ public final class Network {
   }
 
   private Message decode(int tag, byte[] bytes) {
-    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    Buffer in = new Buffer(bytes);
     Message message = reader.read(tag, in);
     if (message == null || in.isReadable()) {
       throw world.fail("encoding", "a message with tag " + tag + " is not read as it was written");
