@@ -11,6 +11,7 @@ import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Watch;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.key.Entries;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.value.Value;
@@ -33,7 +34,7 @@ final class BlockingTable<V> implements Table<V> {
   private final Gate gate;
   private final Clock clock;
   private final Codec<V> codec;
-  private final Map<String, Entry> owned;
+  private final Entries owned;
   private final Map<String, Entry> copies;
   private final LongAdder localReads;
   private final AsyncTable<V> async;
@@ -49,24 +50,24 @@ final class BlockingTable<V> implements Table<V> {
     async = new FutureTable<>(gate, calls, this::local);
   }
 
-  /** Returns a key's value or {@link Entry#HIDDEN}, with no lock and no allocation. */
+  /** Returns a key's value or {@link Entry#HIDDEN}, with no lock. */
   @SuppressWarnings("unchecked") // A process has one codec for each table.
   private @Nullable V local(String key) {
-    Entry entry = owned.get(key);
-    boolean copy = entry == null;
-    if (copy) {
-      entry = copies.get(key);
-    }
-    Object value;
     try {
-      value = entry == null ? Entry.HIDDEN : entry.read(clock, codec);
+      Object value = owned.read(key, clock, codec);
+      if (value != Entry.HIDDEN) {
+        localReads.increment();
+        return (V) value;
+      }
+      Entry copy = copies.get(key);
+      value = copy == null ? Entry.HIDDEN : copy.read(clock, codec);
+      if (value != Entry.HIDDEN) {
+        gate.calls.copyReads.increment();
+      }
+      return (V) value;
     } catch (CodecException e) {
       throw gate.calls.undecodable(calls.key(key), e);
     }
-    if (value != Entry.HIDDEN) {
-      (copy ? gate.calls.copyReads : localReads).increment();
-    }
-    return (V) value;
   }
 
   @Override

@@ -203,7 +203,18 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
       given = takeWaiting();
       served = given;
     }
-    given.forEach(wait -> wait.give(state));
+    try {
+      for (int i = 0; i < given.size(); i++) {
+        given.get(i).give(state);
+      }
+    } catch (RuntimeException | Error e) {
+      // The engine that replaces this one finds the state again, for those that still wait.
+      synchronized (this) {
+        served = List.of();
+        waiting.addAll(given);
+      }
+      throw e;
+    }
   }
 
   private List<WatchWait<?>> takeWaiting() {

@@ -106,6 +106,7 @@ public final class Agenda {
       keys.setLedger(state.entry, state.draft().ledger.encode(state.entry.committed()));
     }
     end(state);
+    state.table.entries.rested(state.key.name(), state.entry);
     onRest.accept(state);
   }
 

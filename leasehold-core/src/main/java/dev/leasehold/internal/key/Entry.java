@@ -5,13 +5,15 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One key under one grant. It is the only state that threads other than the engine's touch, and
- * they only call {@link #read}. An entry is never reused: a key that is fenced or comes back gets a
- * new one.
+ * One key under one grant, while it is awake. Threads other than the engine's only call {@link
+ * #read}. An entry is never reused: a key that is fenced, comes back or is woken gets a new one.
  */
 public final class Entry {
   /** What {@link #read} returns when the value may not be shown. */
@@ -31,7 +33,7 @@ public final class Entry {
   private static final Window SHUT = new Window(Long.MIN_VALUE, Long.MIN_VALUE);
 
   /** The lease under which it was taken. A later lease says nothing about this value. */
-  private final Lease lease;
+  final Lease lease;
 
   private volatile Window window = SHUT;
 
@@ -45,6 +47,11 @@ public final class Entry {
   private byte uses;
 
   private byte credit;
+
+  /** The uses that have been taken since the {@link Stower} last asked. */
+  private byte recentUses;
+
+  Stower.Listing listing = Stower.Listing.NONE;
 
   /** The value's traits, and above them {@link #LISTED_ABSENT}. */
   private byte flags;
@@ -67,6 +74,39 @@ public final class Entry {
 
   public Entry(Lease lease) {
     this.lease = lease;
+  }
+
+  /** Whether it is idle and shown, so that all there is to it can be packed. */
+  @SuppressWarnings("ReferenceEquality") // Only this one window stands for "until further notice".
+  boolean isAtRest() {
+    return state == null && window == OPEN;
+  }
+
+  /** Writes all but the value and the count of uses. */
+  void pack(Buffer out) {
+    out.writeByte(credit).writeBoolean(isListedAbsent()).writeBoolean(traffic != null);
+    Wire.putNumber(out, epoch);
+    Wire.putNumber(out, version);
+    Wire.putNumber(out, heapBytes);
+    Wire.putBytes(out, Objects.requireNonNull(ledger));
+    if (traffic != null) {
+      traffic.pack(out);
+    }
+  }
+
+  static Entry unpack(Buffer in, Lease lease, Value value, int uses) {
+    Entry entry = new Entry(lease);
+    entry.uses = (byte) Math.min(MAX_USES, uses);
+    entry.credit = in.readByte();
+    entry.listAbsent(in.readBoolean());
+    boolean hasTraffic = in.readBoolean();
+    entry.epoch = Wire.getNumber(in);
+    entry.version = Wire.getNumber(in);
+    entry.heapBytes = (int) Wire.getNumber(in);
+    entry.ledger = Wire.getBytes(in);
+    entry.traffic = hasTraffic ? Traffic.unpack(in) : null;
+    entry.publish(value);
+    return entry;
   }
 
   /** Returns the committed value for a local caller, decoded, or {@link #HIDDEN}. */
@@ -162,6 +202,11 @@ public final class Entry {
     return Value.restore(bytes, shown == bytes ? null : shown, flags & (LISTED_ABSENT - 1));
   }
 
+  /** Returns the bytes of the committed value. */
+  int size() {
+    return bytes == null ? 0 : bytes.length;
+  }
+
   /** Whether it is on the list of keys that have no value. */
   public boolean isListedAbsent() {
     return (flags & LISTED_ABSENT) != 0;
@@ -197,6 +242,10 @@ public final class Entry {
     return ledger != null;
   }
 
+  int uses() {
+    return uses;
+  }
+
   public void used() {
     if (uses < MAX_USES) {
       uses++;
@@ -215,11 +264,20 @@ public final class Entry {
   public int takeUses() {
     int taken = uses;
     uses = 0;
+    recentUses = (byte) Math.min(MAX_USES, recentUses + taken);
     addCredit(taken);
     if (traffic != null) {
       traffic.local(taken);
     }
     return taken;
+  }
+
+  /** Returns the local uses since the last call, whoever has taken them meanwhile. */
+  int takeRecentUses() {
+    takeUses();
+    int recent = recentUses;
+    recentUses = 0;
+    return recent;
   }
 
   public void addCredit(int amount) {

@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** The keys that this member owns or is taking, by table, and the heap that they use. */
 public final class OwnedKeys {
   /** The map's node and slot, the entry, and the headers of the key's string and of its ledger. */
-  private static final int OVERHEAD_BYTES = 168;
+  private static final int OVERHEAD_BYTES = 176;
 
   private static final int TRAFFIC_BYTES = 80;
 
+  public final Stower stower;
   private final Map<String, OwnedTable> tables = new ConcurrentHashMap<>();
   private final Counters counters;
   private final Observer observer;
@@ -32,6 +33,7 @@ public final class OwnedKeys {
   public OwnedKeys(Counters counters, Observer observer) {
     this.counters = counters;
     this.observer = observer;
+    stower = new Stower(counters);
   }
 
   /** Sets the alarms of the present engine. */
@@ -42,10 +44,10 @@ public final class OwnedKeys {
   /** Forgets every key without a word to anyone. The lease must have ended. */
   public void clear() {
     alarms = null;
-    tables.values().forEach(table -> table.copies.clear());
-    for (Iterator<Key> all = iterator(); all.hasNext(); ) {
-      Key key = all.next();
-      remove(key, Objects.requireNonNull(get(key)));
+    stower.clear();
+    for (OwnedTable table : tables.values()) {
+      table.copies.clear();
+      table.entries.clear((name, entry) -> stop(new Key(table.name, name), entry));
     }
     counters.add(Counter.OWNED_KEYS, -size());
     counters.add(Counter.OWNED_BYTES, -bytes());
@@ -60,7 +62,7 @@ public final class OwnedKeys {
 
   public OwnedTable table(String name) {
     OwnedTable table = tables.get(name);
-    return table != null ? table : tables.computeIfAbsent(name, OwnedTable::new);
+    return table != null ? table : tables.computeIfAbsent(name, key -> new OwnedTable(key, stower));
   }
 
   public @Nullable Entry get(Key key) {
@@ -79,8 +81,12 @@ public final class OwnedKeys {
 
   /** Removes a key's entry, and leaves its alarms standing. */
   void unload(Key key, Entry entry) {
-    entry.hide();
     table(key.table()).entries.remove(key.name());
+    stop(key, entry);
+  }
+
+  private void stop(Key key, Entry entry) {
+    entry.hide();
     if (entry.loaded()) {
       counters.add(Counter.OWNED_KEYS, -1);
       counters.add(Counter.OWNED_BYTES, -entry.heapBytes);
@@ -155,7 +161,7 @@ public final class OwnedKeys {
     return counters.get(Counter.OWNED_KEYS);
   }
 
-  /** Walks over the keys, tolerating changes along the way. */
+  /** Walks over the keys, as loosely as {@link Entries#names} does. */
   public Iterator<Key> iterator() {
     Iterator<OwnedTable> remaining = tables.values().iterator();
     return new Iterator<>() {
@@ -167,7 +173,7 @@ public final class OwnedKeys {
         while (!names.hasNext() && remaining.hasNext()) {
           OwnedTable next = remaining.next();
           table = next.name;
-          names = next.entries.keySet().iterator();
+          names = next.entries.names();
         }
         return names.hasNext();
       }

@@ -27,8 +27,7 @@ public final class OwnedTable {
 
   public final String name;
 
-  /** Any thread may read it. */
-  public final Map<String, Entry> entries = new ConcurrentHashMap<>();
+  public final Entries entries;
 
   /** The copies that this member keeps of others' keys. Any thread may read it. */
   public final Map<String, Entry> copies = new ConcurrentHashMap<>();
@@ -46,8 +45,9 @@ public final class OwnedTable {
   private @Nullable HeapGauge gauge;
   private @Nullable Puts puts;
 
-  OwnedTable(String name) {
+  OwnedTable(String name, Stower stower) {
     this.name = name;
+    entries = new Entries(stower, Cells.REGION_BYTES);
   }
 
   synchronized void open(Codec<?> opened) {

@@ -341,7 +341,10 @@ public final class Ownership {
   public void dropAll() {
     for (Iterator<Key> all = keys.iterator(); all.hasNext(); ) {
       Key key = all.next();
-      drop(key, Objects.requireNonNull(keys.get(key)), null, false);
+      Entry entry = keys.get(key);
+      if (entry != null) {
+        drop(key, entry, null, false);
+      }
     }
     alarms.ringAll();
   }

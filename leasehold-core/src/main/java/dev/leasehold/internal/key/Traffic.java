@@ -2,6 +2,9 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Wire;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +62,45 @@ public final class Traffic {
     this.recentCalls = recentCalls;
     halvedNanos = nowNanos;
     windowNanos = nowNanos;
+  }
+
+  /** Writes every field, for a key that is stowed. */
+  void pack(Buffer out) {
+    out.writeLong(candidate).writeLong(halvedNanos).writeLong(windowNanos);
+    Wire.putNumber(out, lead);
+    Wire.putNumber(out, bar);
+    Wire.putNumber(out, recentCalls);
+    Wire.putNumber(out, localCalls);
+    Wire.putNumber(out, remoteCalls);
+    out.writeInt(servedBefore).writeInt(writtenMillis).writeShort(readCredit);
+    out.writeBoolean(shared).writeByte(quickWrites).writeByte(overtime);
+    out.writeBoolean(callers != null);
+    for (int i = 0; callers != null && i < callers.length; i++) {
+      Wire.putNumber(out, callers[i]);
+    }
+  }
+
+  static Traffic unpack(Buffer in) {
+    Traffic traffic = new Traffic(0, 0);
+    traffic.candidate = in.readLong();
+    traffic.halvedNanos = in.readLong();
+    traffic.windowNanos = in.readLong();
+    traffic.lead = (int) Wire.getNumber(in);
+    traffic.bar = (int) Wire.getNumber(in);
+    traffic.recentCalls = (int) Wire.getNumber(in);
+    traffic.localCalls = (int) Wire.getNumber(in);
+    traffic.remoteCalls = (int) Wire.getNumber(in);
+    traffic.servedBefore = in.readInt();
+    traffic.writtenMillis = in.readInt();
+    traffic.readCredit = (short) in.readUnsignedShort();
+    traffic.shared = in.readBoolean();
+    traffic.quickWrites = in.readByte();
+    traffic.overtime = in.readByte();
+    if (in.readBoolean()) {
+      traffic.callers = new long[2 * TRACKED_CALLERS];
+      Arrays.setAll(traffic.callers, unused -> Wire.getNumber(in));
+    }
+    return traffic;
   }
 
   public void local(int calls) {

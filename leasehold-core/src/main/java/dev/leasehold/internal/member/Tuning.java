@@ -114,6 +114,9 @@ public final class Tuning {
   /** How long eviction takes to go round the keys unpressed. An idle key goes within four. */
   public static final long IDLE_ROUND_NANOS = 600_000 * MS;
 
+  /** How long a key that is read often stays awake before its reads are counted again. */
+  public static final long READ_OFTEN_NANOS = 4000 * MS;
+
   // Read copies.
 
   /** How often a reader renews its copies at each owner. */

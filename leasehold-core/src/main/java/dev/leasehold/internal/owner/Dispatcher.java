@@ -309,7 +309,7 @@ final class Dispatcher {
 
     ByteBudget budget = budgets.forSize(state.entry.committed().size());
     boolean fits =
-        state.open() != null || state.wasJustLoaded() ? !budget.isOverrun() : budget.hasRoom();
+        (state.open() != null || state.wasJustLoaded()) ? !budget.isOverrun() : budget.hasRoom();
     if (!fits) {
       agenda.wakeWithin(state, budget, this::advance);
     }

@@ -41,7 +41,7 @@ public final class Evictor {
   private final Alarms alarms;
   private final Timer idleTimer = Timer.of(this::stepIdly);
   private final Timer absentTimer = Timer.of(this::releaseAbsent);
-  private final Timer pressureTimer = Timer.of(unused -> {});
+  private final Timer turnTimer = Timer.of(unused -> {});
   private final Queue<Absent> absent = new ArrayDeque<>();
   private final Timer unwantedTimer = Timer.of(this::releaseUnwanted);
   private final Set<Key> unwanted = new LinkedHashSet<>();
@@ -57,17 +57,21 @@ public final class Evictor {
   }
 
   private boolean isOverCap() {
-    return keys.bytes() > context.settings.maxMemoryBytes();
+    return keys.bytes() + keys.stower.leewayBytes() > context.settings.maxMemoryBytes();
   }
 
-  /** Evicts while memory is short, and makes sure that the hand goes on. */
+  /** Stows idle keys, evicts while memory is short, and makes sure that the hand goes on. */
   public void endTurn(long nowNanos) {
+    long tidyNanos = keys.stower.tidy(nowNanos, context.settings.maxMemoryBytes());
+    if (tidyNanos != Long.MAX_VALUE) {
+      context.timers.setBy(turnTimer, tidyNanos);
+    }
     if (isOverCap()) {
       for (long left = Math.min(MOST_STEPS, 4 * keys.size()); left > 0 && isOverCap(); left--) {
         step(Reason.MEMORY);
       }
       if (isOverCap()) {
-        context.timers.setBy(pressureTimer, nowNanos + Tuning.FIRST_PAUSE_NANOS);
+        context.timers.setBy(turnTimer, nowNanos + Tuning.FIRST_PAUSE_NANOS);
       }
     }
     if (!idleTimer.isSet() && keys.size() > 0) {
@@ -135,6 +139,7 @@ public final class Evictor {
       keys.table(key.table()).saw(entry.committed());
       evict(key, entry, reason);
     }
+    keys.stower.stow(context.settings.maxMemoryBytes());
   }
 
   private void evict(Key key, Entry entry, Reason reason) {
