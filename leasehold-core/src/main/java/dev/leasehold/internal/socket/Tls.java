@@ -184,7 +184,8 @@ final class Tls {
     ByteBuffer record = buffers.record(recordBytes);
     SSLEngineResult result = engine.wrap(in, record);
     if (result.bytesProduced() > 0) {
-      connection.addRaw(buffers.take().writeBytes(record.array(), 0, record.position()));
+      connection.addRaw(
+          buffers.take().writeBytes(record.array(), record.arrayOffset(), record.position()));
     } else if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW) {
       enlarge();
     } else if (result.getStatus() == SSLEngineResult.Status.CLOSED || in.hasRemaining()) {
