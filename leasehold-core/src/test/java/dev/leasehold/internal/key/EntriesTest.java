@@ -98,8 +98,8 @@ class EntriesTest {
     before.used();
     Traffic traffic = new Traffic(1000, -5);
     for (int call = 1; call <= 90; call++) {
-      traffic.remote(call < 80 ? -call % 3 : 7, call * 20 * Timing.MILLISECOND_NANOS);
-      traffic.closeWindow(call * 20 * Timing.MILLISECOND_NANOS, 500 + call);
+      traffic.remote(call < 80 ? -call % 3 : 7, call * 20L * Timing.MILLISECOND_NANOS);
+      traffic.closeWindow(call * 20L * Timing.MILLISECOND_NANOS, 500 + call);
       traffic.written(7, Timing.SECOND_NANOS);
       traffic.read(7, Timing.SECOND_NANOS);
       traffic.local(call % 10 / 9);

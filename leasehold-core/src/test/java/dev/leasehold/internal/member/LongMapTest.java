@@ -15,7 +15,7 @@ class LongMapTest {
     LongMap<Integer> map = new LongMap<>();
     Map<Long, Integer> model = new HashMap<>();
     for (int step = 0; step < 400_000; step++) {
-      long key = random.nextInt(5000) - 2500;
+      long key = random.nextInt(5000) - 2500L;
       if (step / 50_000 % 2 == 0 && random.nextInt(4) > 0) {
         map.put(key, step);
         model.put(key, step);
@@ -23,7 +23,7 @@ class LongMapTest {
         map.remove(key);
         model.remove(key);
       }
-      long asked = random.nextInt(5000) - 2500;
+      long asked = random.nextInt(5000) - 2500L;
       assertThat(map.get(asked)).isEqualTo(model.get(asked));
       assertThat(map.size()).isEqualTo(model.size());
     }

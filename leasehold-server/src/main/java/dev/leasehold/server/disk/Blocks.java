@@ -117,7 +117,7 @@ public final class Blocks implements Closeable {
     if (checksum(content.duplicate()) != header.getInt()) {
       throw new IOException(path + " is damaged at byte " + start);
     }
-    return new Buffer(content.array());
+    return Buffer.copyOf(content);
   }
 
   /** Returns the next block, which must be there. */
