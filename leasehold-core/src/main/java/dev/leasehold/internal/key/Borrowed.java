@@ -5,6 +5,7 @@ import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A key that this member holds on loan, for the transactions that run on one of its own keys. */
@@ -30,8 +31,8 @@ public final class Borrowed {
 
   boolean ended;
 
-  /** The {@link Job#arrival} of the latest job that has had it. */
-  long lastArrival;
+  /** The jobs that have had it while they waited for an earlier write of their thread. */
+  List<Job> followers = List.of();
 
   /** The transactions that have run on it. */
   int uses;

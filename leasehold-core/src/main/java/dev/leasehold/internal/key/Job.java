@@ -45,9 +45,6 @@ public final class Job extends Timer {
   /** Whether it is a transaction that has been at the front of its key's queue. */
   public boolean hadTurn;
 
-  /** Numbers the jobs in the order in which they came. */
-  long arrival;
-
   public long queuedNanos;
 
   /** The receipt that a look-up found for it. */
@@ -80,8 +77,10 @@ public final class Job extends Timer {
 
   List<Job> later = List.of();
 
-  /** Whether the write before it had ended when it came. */
+  /** Whether the write before it had ended when it came, and whether one after it has come. */
   boolean followsEnded;
+
+  boolean followed;
 
   /** The key that counts it while it waits, with no hold, for that write or for a loan. */
   @Nullable KeyState outside;
@@ -120,6 +119,12 @@ public final class Job extends Timer {
 
   boolean hasKeys() {
     return held != null || !loans.isEmpty();
+  }
+
+  /** Whether other calls are waiting for a key that it has. */
+  boolean isInTheWay() {
+    return (held != null && held.queue.borrowers() > 0)
+        || loans.stream().anyMatch(borrowed -> borrowed.wantedBack);
   }
 
   boolean hasRunAside() {

@@ -45,13 +45,12 @@ public final class Jobs {
   private final Map<Long, Job> writes = new HashMap<>();
 
   /**
-   * Some writes that have lately ended. Without it, a write that crossed the answer to the one
-   * before would be turned away, and with it all that its thread had sent since.
+   * Writes that have lately ended with none behind them. Without it, a write that crossed the
+   * answer to the one before would be turned away, and with it all that its thread had sent since.
    */
   private final long[] ended = new long[ENDED_WRITES];
 
   private final Queue<Job> resumed = new ArrayDeque<>();
-  private long arrivals;
   private int size;
   private long bytes;
 
@@ -74,7 +73,6 @@ public final class Jobs {
 
   public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
     Job job = new Job(this, from, forward, table, expiresNanos);
-    job.arrival = ++arrivals;
     size++;
     bytes += carriedBytes(job);
     context.timers.set(job, expiresNanos);
@@ -83,6 +81,9 @@ public final class Jobs {
       if (forward.after() != 0) {
         job.earlier = writes.get(forward.after());
         job.followsEnded = ended[slot(forward.after())] == forward.after();
+        if (job.earlier != null) {
+          job.earlier.followed = true;
+        }
       }
     }
     if (forward.ask() instanceof Ask.Run run) {
@@ -132,6 +133,7 @@ public final class Jobs {
       earlier.later.add(job);
       // The earlier one may have to queue behind a borrower, which would wait for this hold.
       unhold(job);
+      loans.keepUntilWanted(job);
       waitOutside(job);
       return false;
     }
@@ -203,7 +205,7 @@ public final class Jobs {
 
     if (job.ask() instanceof Ask.Write) {
       writes.remove(job.forward.call());
-      if (job.stage == Stage.ENDED) {
+      if (job.stage == Stage.ENDED && !job.followed) {
         ended[slot(job.forward.call())] = job.forward.call();
       }
     }
@@ -231,7 +233,6 @@ public final class Jobs {
       return;
     }
     borrowed.users++;
-    borrowed.lastArrival = Math.max(borrowed.lastArrival, job.arrival);
     notePossession(job);
     if (job.loans.isEmpty()) {
       job.loans = new ArrayList<>(2);
@@ -282,19 +283,6 @@ public final class Jobs {
     }
   }
 
-  /**
-   * Gives back the keys after a job's own, for which it is about to queue behind a loan. The writes
-   * that must follow it are in effect waiting for that key too.
-   */
-  public void giveBackForOwnKey(Job job) {
-    giveBackAfter(job, job.key());
-    Job next = job;
-    while (!next.later.isEmpty() && next.later.get(0).hasKeys()) {
-      next = next.later.get(0);
-      giveBackAfter(next, job.key());
-    }
-  }
-
   private void giveBack(Job job, Predicate<Key> which) {
     if (which.test(job.key())) {
       unhold(job);
@@ -312,22 +300,20 @@ public final class Jobs {
       return;
     }
     context.timers.set(job, job.expiresNanos);
+    if (!job.hasKeys()) {
+      return;
+    }
+    // A request that waits for no transaction keeps the job from nothing, however slow it is.
+    boolean stuck =
+        job.triesOut == 0
+            && nowNanos - job.lastKeyNanos >= Tuning.NEXT_KEY_NANOS + peers.slownessNanos(nowNanos)
+            && job.isInTheWay();
     // One whose code is on the side thread keeps its keys, or the run would be void.
-    if (job.hasKeys() && !(job.held != null && job.held.hold() == Hold.COMPUTING)) {
-      long keepsNanos =
-          Math.min(
-              // A request that waits for no transaction is in no cycle, however slow it is.
-              (job.triesOut > 0 ? nowNanos : job.lastKeyNanos)
-                  + Tuning.NEXT_KEY_NANOS
-                  + peers.slownessNanos(nowNanos),
-              job.firstKeyNanos + Tuning.ALL_KEYS_NANOS);
-      if (nowNanos >= keepsNanos) {
-        giveBackKeys(job);
-      } else {
-        context.timers.setBy(job, keepsNanos);
-      }
-    } else if (job.hasKeys()) {
-      context.timers.setBy(job, nowNanos + Tuning.NEXT_KEY_NANOS);
+    boolean computing = job.held != null && job.held.hold() == Hold.COMPUTING;
+    if (!computing && (stuck || nowNanos - job.firstKeyNanos >= Tuning.ALL_KEYS_NANOS)) {
+      giveBackKeys(job);
+    } else {
+      context.timers.setBy(job, nowNanos + Tuning.PING_NANOS);
     }
   }
 

@@ -9,9 +9,11 @@ import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -82,14 +84,11 @@ public final class Loans {
   /** Returns a loan of the key that a job may share, if there is one. */
   public @Nullable Borrowed shareable(Key key, Job job) {
     Borrowed borrowed = newest.get(key);
-    if (borrowed == null
-        || borrowed.closed
-        || job.borrowsAll()
-        || !job.key().equals(borrowed.lead)) {
-      return null;
-    }
-    // A later job that has it may be waiting for this one, and would never let it go.
-    return (job.arrival < borrowed.lastArrival && !isOld(borrowed)) || takesMore(borrowed)
+    return borrowed != null
+            && !borrowed.closed
+            && !job.borrowsAll()
+            && job.key().equals(borrowed.lead)
+            && takesMore(borrowed)
         ? borrowed
         : null;
   }
@@ -109,6 +108,30 @@ public final class Loans {
     Borrowed borrowed = newest.get(wanted.key());
     if (borrowed != null && borrowed.loan.id() == wanted.loan()) {
       borrowed.wantedBack = true;
+      for (Job follower : borrowed.followers) {
+        if (follower.waitsForEarlier()
+            && !follower.loans.isEmpty()
+            && follower.loans.remove(borrowed)) {
+          release(borrowed);
+        }
+      }
+    }
+  }
+
+  /**
+   * Lets a job that waits for its thread's earlier write keep its loans only until another call
+   * wants them. That wait ignores the order of keys, and so could be part of a cycle.
+   */
+  void keepUntilWanted(Job job) {
+    for (int i = job.loans.size() - 1; i >= 0; i--) {
+      Borrowed borrowed = job.loans.get(i);
+      if (borrowed.wantedBack) {
+        release(job.loans.remove(i));
+      } else if (borrowed.followers.isEmpty()) {
+        borrowed.followers = new ArrayList<>(List.of(job));
+      } else {
+        borrowed.followers.add(job);
+      }
     }
   }
 

@@ -116,7 +116,7 @@ final class Dispatcher {
       // A hold that it still has is on an entry that has since been dropped.
       jobs.unhold(job);
       if (Lender.isInDemand(state)) {
-        jobs.giveBackForOwnKey(job);
+        jobs.giveBackAfter(job, job.key());
       }
       state.queue.add(job);
       if (job.ask().reads()) {

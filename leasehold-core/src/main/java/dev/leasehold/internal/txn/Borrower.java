@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * for all the rest again.
  *
  * <p>A transfer that must follow an earlier write of its thread keeps its loan meanwhile, so that a
- * thread's transfers wait for their loans side by side. That can close a cycle, which a timeout
- * ends. With one key each it is rare; a wider transaction waits with none.
+ * thread's transfers wait for their loans side by side, but only until another call wants that key.
+ * A wider transaction waits with none.
  */
 public final class Borrower {
   /** Finds a key's owner and asks it for a loan. The calling half of the member does that. */

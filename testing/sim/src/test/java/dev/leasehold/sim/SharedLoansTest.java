@@ -121,6 +121,36 @@ class SharedLoansTest {
     assertThat(world.now() - startNanos).isLessThan(400 * MILLISECOND);
   }
 
+  /** The order of each thread's transfers and the order of keys form cycles in such a burst. */
+  @Test
+  void aBurstOfTransfersAmongContendedKeysNeverStandsStill() {
+    start(MovePolicy.NEVER_MOVE);
+    for (int i = 0; i < 1000; i++) {
+      int from = world.random().nextInt(KEYS);
+      int to = (from + world.random().nextInt(1, KEYS)) % KEYS;
+      call(i, Kind.TRANSFER, Temper.WILLING, from, to);
+    }
+    while (answers.size() < 1000) {
+      int before = answers.size();
+      world.runFor(100 * MILLISECOND);
+      assertThat(answers).hasSizeGreaterThan(before);
+    }
+    assertThat(answers).allMatch(Answer::settled);
+  }
+
+  @Test
+  void aQuietBorrowerKeepsAKeyThatNobodyWaitsFor() {
+    start(MovePolicy.NEVER_MOVE);
+    deposit(1);
+    world.runFor(SECOND);
+    long claims = total(Stats::claims);
+    cluster.network.delay(packet -> true, 120 * MILLISECOND, 100 * MILLISECOND);
+    call(1, Kind.TRANSFER, Temper.WILLING, 1, 0);
+    world.runFor(2 * SECOND);
+    assertThat(answers).hasSize(2).allMatch(Answer::settled);
+    assertThat(total(Stats::claims)).isEqualTo(claims);
+  }
+
   private static Integer[] keys(int first, int count) {
     return IntStream.range(first, first + count).boxed().toArray(Integer[]::new);
   }
