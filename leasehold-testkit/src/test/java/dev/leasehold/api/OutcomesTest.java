@@ -60,6 +60,8 @@ class OutcomesTest extends ClusterTest {
 
   @Test
   void outcomeOfSettlesAnUnknownTransfer() {
+    a.banks().prefer("from");
+    a.banks().prefer("to");
     a.banks().put("from", 10L);
     a.banks().put("to", 0L);
     assertThat(b.banks().getAll(List.of("from", "to"))).hasSize(2);

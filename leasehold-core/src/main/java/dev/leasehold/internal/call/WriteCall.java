@@ -52,6 +52,8 @@ public final class WriteCall extends PendingCall {
   /** Null unless it calls a procedure, whose result may be of any size. */
   private final @Nullable LikelySize resultSize;
 
+  private final boolean countsResult;
+
   private boolean runsHere;
   private boolean turnedRound;
 
@@ -77,6 +79,7 @@ public final class WriteCall extends PendingCall {
     Signature procedure = change.ifApplied() == null ? change.procedure() : null;
     resultSize =
         procedure == null ? null : router.host.keys.table(key.table()).resultSize(procedure);
+    countsResult = resultSize != null && !resultSize.admitsProbe(router.context.now());
     places = new WriteOrder.Place[keys.size()];
     runsHere = change.plain() == null && change.procedure() == null;
     Stamp stamp = change.stamp();
@@ -122,7 +125,7 @@ public final class WriteCall extends PendingCall {
     int fetchedBytes = runsHere ? router.host.keys.table(key.table()).likelyBytes() : 0;
     return (long) change.argument().size()
         + fetchedBytes
-        + (resultSize == null ? 0 : resultSize.bytes());
+        + (resultSize != null && countsResult ? resultSize.bytes() : 0);
   }
 
   @Override

@@ -19,12 +19,6 @@ public final class OwnedTable {
   /** Bounds what a program that makes up procedures' names as it goes can leave behind. */
   private static final int MOST_PROCEDURES = 1024;
 
-  /** Until a value has been seen, so few are fetched at once that the largest would fit. */
-  private static final int UNKNOWN_VALUE_BYTES = 1 << 20;
-
-  /** Few results are large, and a procedure's first calls must not queue behind a slow store. */
-  private static final int UNKNOWN_RESULT_BYTES = 8 << 10;
-
   public final String name;
 
   public final Entries entries;
@@ -38,7 +32,7 @@ public final class OwnedTable {
   /** Whether keys that this member asks for tend to be free. */
   public final Tendency vacant = new Tendency();
 
-  private final LikelySize size = new LikelySize(UNKNOWN_VALUE_BYTES);
+  private final LikelySize size = new LikelySize();
   private final Map<String, LikelySize> resultSizes = new HashMap<>();
   private volatile @Nullable Codec<?> codec;
 
@@ -89,8 +83,7 @@ public final class OwnedTable {
     if (resultSizes.size() > MOST_PROCEDURES) {
       resultSizes.clear();
     }
-    return resultSizes.computeIfAbsent(
-        procedure.name(), unused -> new LikelySize(UNKNOWN_RESULT_BYTES));
+    return resultSizes.computeIfAbsent(procedure.name(), unused -> new LikelySize());
   }
 
   public boolean hasLargeValues() {

@@ -46,7 +46,7 @@ public final class Stower {
 
   private final Queue<Entries> untidy = new ArrayDeque<>();
   private final Buffer scratch = new Buffer(0);
-  private long stowedBytes;
+  private volatile Runnable wakeEngine = () -> {};
   private long leewayBytes;
 
   Stower(Counters counters) {
@@ -71,6 +71,12 @@ public final class Stower {
   /** Any thread may call it. */
   void readOften(Entries entries, String name) {
     asked.add(new Listed(entries, name, 0));
+    wakeEngine.run();
+  }
+
+  /** Sets what brings about a call of {@link #tidy}, from any thread. */
+  public void onAsked(Runnable wake) {
+    wakeEngine = wake;
   }
 
   /**
@@ -86,7 +92,7 @@ public final class Stower {
 
   void count(long moreBytes, long moreLeewayBytes) {
     counters.add(Counter.OWNED_BYTES, moreBytes);
-    stowedBytes += moreBytes;
+
     leewayBytes += moreLeewayBytes;
   }
 
@@ -108,9 +114,9 @@ public final class Stower {
     more |= stow(capBytes, MOST_MOVED_BYTES);
     return more
         ? nowNanos
-        : stowedBytes > 0 || !readOften.isEmpty()
-            ? nowNanos + Tuning.READ_OFTEN_NANOS / 4
-            : Long.MAX_VALUE;
+        : readOften.isEmpty()
+            ? Long.MAX_VALUE
+            : readOften.element().sinceNanos + Tuning.READ_OFTEN_NANOS;
   }
 
   /** As {@link #tidy}, but it only stows, and brings the count of bytes up to date. */
@@ -184,7 +190,7 @@ public final class Stower {
     readOften.clear();
     asked.clear();
     untidy.clear();
-    stowedBytes = 0;
+
     leewayBytes = 0;
   }
 }

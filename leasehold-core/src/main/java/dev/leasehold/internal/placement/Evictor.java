@@ -54,6 +54,7 @@ public final class Evictor {
     this.context = context;
     this.keys = keys;
     this.ownership = ownership;
+    keys.stower.onAsked(() -> context.env.execute(() -> {}));
   }
 
   private boolean isOverCap() {

@@ -126,12 +126,12 @@ public final class Assembly {
 
   /** Refuses new calls, finishes those in flight, and gives up every key. It does not block. */
   public CompletableFuture<Void> close() {
-    if (calls.shut()) {
-      watches.close();
-      // Made here, so that the engine cannot run out of memory before it knows of the close.
-      Runnable leave = () -> keeper.leave(this::left);
-      env.execute(() -> supervisor.close(leave));
-    }
+    calls.shut();
+    watches.close();
+    // Made here, so that the engine cannot run out of memory before it knows of the close. If this
+    // thread does, a later close asks again.
+    Runnable leave = () -> keeper.leave(this::left);
+    env.execute(() -> supervisor.closeOnce(leave));
     return closed;
   }
 

@@ -6,6 +6,7 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.lease.DirectoryMessages.Done;
+import dev.leasehold.internal.lease.DirectoryMessages.Look;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
@@ -60,6 +61,8 @@ final class StubServers implements Actor {
   private Message answer(Message request) {
     if (request instanceof Acquire acquire) {
       return new Placed(place(acquire));
+    } else if (request instanceof Look look) {
+      return new Placed(place(look.acquire()));
     } else if (request instanceof ClaimKey claim) {
       return new Claimed(new Store.Claim(BLANK, claim.epoch(), 0));
     } else if (request instanceof CommitWrites) {

@@ -152,11 +152,17 @@ final class Supervisor implements Actor {
     return nowNanos;
   }
 
+  void closeOnce(Runnable done) {
+    if (closed == null) {
+      close(done);
+    }
+  }
+
   /**
    * Finishes this process's calls while still serving others and handing them keys, then the
    * others' calls while taking no more, and then drops every key.
    */
-  void close(Runnable done) {
+  private void close(Runnable done) {
     closed = done;
     Host host = engine().router.host;
     Runnable dropKeys =

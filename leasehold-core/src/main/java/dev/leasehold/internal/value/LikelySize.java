@@ -2,12 +2,27 @@ package dev.leasehold.internal.value;
 
 /** The size to expect of the next value of some kind. One thread teaches it, and any may ask. */
 public final class LikelySize {
-  private volatile int likelyBytes;
+  /** Until a value has been seen, so few are fetched at once that the largest would fit. */
+  private static final int UNKNOWN_BYTES = 1 << 20;
+
+  private static final long PROBE_GAP_NANOS = 10_000_000;
+  private static final int PROBES_AT_ONCE = 4;
+
+  private volatile int likelyBytes = UNKNOWN_BYTES;
+  private long probeNanos = Long.MIN_VALUE;
   private boolean sawValue;
 
-  /** Expects {@code firstBytes} until a value has been seen. */
-  public LikelySize(int firstBytes) {
-    likelyBytes = firstBytes;
+  /**
+   * Returns whether a call may go uncounted while no value has been seen. A trickle may, so that a
+   * slow store holds no call up for a guess. A burst waits for the first answer.
+   */
+  public boolean admitsProbe(long nowNanos) {
+    if (sawValue || probeNanos > nowNanos) {
+      return false;
+    }
+    probeNanos =
+        Math.max(probeNanos, nowNanos - PROBES_AT_ONCE * PROBE_GAP_NANOS) + PROBE_GAP_NANOS;
+    return true;
   }
 
   public int bytes() {

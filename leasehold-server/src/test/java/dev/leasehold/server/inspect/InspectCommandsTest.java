@@ -229,8 +229,10 @@ class InspectCommandsTest {
             .member(builder -> builder.movePolicy(MovePolicy.NEVER_MOVE))
             .table("t", Codecs.string());
     pinned.getAll(IntStream.range(0, 2000).mapToObj(i -> "idle" + i).toList());
-    pinned.put("local", "x");
-    pinned.put("shared", "x");
+    for (String key : List.of("local", "shared")) {
+      pinned.prefer(key);
+      pinned.put(key, "x");
+    }
     AtomicBoolean calling = new AtomicBoolean(true);
     CompletableFuture<Void> calls =
         CompletableFuture.runAsync(

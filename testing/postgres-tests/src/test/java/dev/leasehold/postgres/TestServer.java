@@ -24,6 +24,7 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.postgresql.util.PSQLState;
 
 /** A primary and its synchronous standby for a test class, with an empty store for each test. */
 final class TestServer
@@ -44,17 +45,17 @@ final class TestServer
 
   @Override
   public void beforeEach(ExtensionContext context) throws SQLException {
-    // An index that the last test's member began goes on being built, and would deadlock with this.
-    sql(
-        "select pg_terminate_backend(pid, 60000) from pg_stat_activity"
-            + " where query like 'CREATE INDEX CONCURRENTLY%'");
-    // The server may still be building an index for the last test's member. That waits for every
-    // statement that has a snapshot, so the wait for it must be in one that has none.
-    if (!sql("select 1 from pg_tables where schemaname = 'leasehold' and tablename = 'receipts'")
-        .isEmpty()) {
-      sql("begin; lock leasehold.receipts; drop schema leasehold cascade; commit");
+    // An index that the last test's member began goes on being built, and can deadlock with this.
+    while (true) {
+      try {
+        sql("drop schema if exists leasehold cascade");
+        return;
+      } catch (SQLException e) {
+        if (!PSQLState.DEADLOCK_DETECTED.getState().equals(e.getSQLState())) {
+          throw e;
+        }
+      }
     }
-    sql("drop schema if exists leasehold cascade");
   }
 
   @Override
