@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  * is asked.
  */
 public final class Routes {
-  private static final long ASK_GAP_NANOS = Timing.SECOND_NANOS;
+  /** The gap doubles while a group stays silent. The first answer may be about to be outdated. */
+  private static final long FIRST_ASK_GAP_NANOS = 50 * Timing.MILLISECOND_NANOS;
+
+  private static final long LONGEST_ASK_GAP_NANOS = Timing.SECOND_NANOS;
 
   private final Rpc rpc;
   private final Tier tier;
@@ -35,6 +38,7 @@ public final class Routes {
   private Rpc.@Nullable Group coordinator;
   private @Nullable Call asking;
   private long nextAskNanos;
+  private long askGapNanos = FIRST_ASK_GAP_NANOS;
 
   /** One of the ways to call a {@link Rpc.Group}. */
   @FunctionalInterface
@@ -123,7 +127,11 @@ public final class Routes {
     if (now < nextAskNanos || coordinators.isEmpty()) {
       return;
     }
-    nextAskNanos = now + ASK_GAP_NANOS;
+    askGapNanos =
+        now - nextAskNanos > LONGEST_ASK_GAP_NANOS
+            ? FIRST_ASK_GAP_NANOS
+            : Math.min(LONGEST_ASK_GAP_NANOS, 2 * askGapNanos);
+    nextAskNanos = now + askGapNanos;
     if (coordinator == null) {
       coordinator = rpc.group(coordinators);
     }
