@@ -86,3 +86,7 @@ A standing queue is now 60 ms, not 150, since a forwarded call passes several qu
 A refusal is a future that has failed already. That ended the queue of refusals, which had no bound: 20,000 a second with callbacks of 0.2 ms now leave at most 33,000 futures open. The danger is a callback that retries,
 and so recurses. We first meant to notice that from the future's own `newIncompleteFuture`, but `completedFuture(x).thenCompose(call)` hides the future. So one refusal in 16 counts the stack's frames, and a
 deep one is delivered after a pause. So is any refusal inside a failure's callback, or retries would spin on the threads that answers need.
+
+**What the simulation's slow store then found.** Two slow spells with a silence between them were taken for a standing queue, so a silence now starts the count again. A quarter of `maxInFlight` was a poor sign
+that a limit was holding calls, and admission now asks the gate. And a procedure's result counts as 1 MiB until one has been seen, which held its first calls for a whole slow commit. Guessing 8 KiB mended that, and let 200
+results of 1 MiB be made at once. So the guess stays, and one call in every 10 ms goes uncounted: a trickle is not held, and a burst is.

@@ -97,3 +97,9 @@ Each was removed alone, and the simulation run until it failed.
 One rule is not shown to be needed: that a waiting transaction lets go of a loan which has ended. 4,000 seeds pass without it, since its commit then
 carries a stale epoch or version in all but a narrow race. Reaching the rarer rules took seeds with almost nothing but transfers between two keys, and a tenth now are.
 Those also found two keys that did not fit in a member's memory and evicted each other for ever, while their transfer waited for the one that sorts first.
+
+## Cycles through a thread's order
+
+Bursts of transfers among a few hundred contended keys were slow. A transfer that waited for its thread's earlier write kept its loan meanwhile, outside the order of keys, so cycles formed, and only a timer of 200 ms ended each.
+It now keeps the loan only until the lender asks for it. The timers that take keys back also ran for loans that nobody waited for, which under overload only made more work; they now run only while a call waits.
+`SharedLoansTest` has both scenes. What this gains in rate has not been measured. Before it, `hotbank` on 8 cores of a busy machine answered 39,600 of 45,000 a second. The ceiling of 16 µs for each transfer is untouched.

@@ -98,3 +98,8 @@ within 110 ms of the election.
 The first version sent 411 needless copies of 12,288 calls to a leader that took 1 s to reply, where its test allowed
 320. It timed the reply to a resent call from the last copy, which made the leader look fast, and it counted its budget
 for each check and not by time. Such a reply may now only raise the estimate.
+
+## No Netty
+
+Only its buffer and one map were left, and they broke services that bring another Netty. Shading would have kept a megabyte of code for 250 lines' worth of use, so `Buffer` and `LongMap` replace them (713dda0).
+Every stored sample opens as before. The gain in speed was not measured alone.
