@@ -208,8 +208,7 @@ class AdmissionTest {
     run(10_000, 100, 0, 10);
     run(5_000, 5, 0, 10);
 
-    run(2_000, 9, 0, 10);
-
+    assertThat(run(2_000, 9, 0, 10)).isEqualTo(9);
     assertThat(longestWaitNanos).isZero();
   }
 

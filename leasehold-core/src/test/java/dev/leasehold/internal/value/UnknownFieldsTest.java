@@ -226,6 +226,8 @@ class UnknownFieldsTest {
         .containsExactly(player(SWORD, STICK, "{'name':'rock','count':1}"));
     assertThat(stored(put(player(SWORD), player("null")))).containsExactly(player("null"));
     assertInDoubt(put(player(SWORD, STICK), player(SWORD, STICK)));
+    assertInDoubt(put(player(SWORD, STICK), player(STICK, SWORD)));
+    assertInDoubt(put(player("null", SWORD, PLAIN_SWORD), player("null", SWORD)));
   }
 
   @Test
