@@ -15,13 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param startMicros when the first try began that may have run; {@link #NEVER} if none may have
  * @param appliedByMicros when a try was first told that it had applied, without its result; or
  *     {@link #NEVER}
+ * @param retried whether it is a write that was tried more than once
  */
-record Fate(Request request, @Nullable Call answer, long startMicros, long appliedByMicros) {
+record Fate(
+    Request request,
+    @Nullable Call answer,
+    long startMicros,
+    long appliedByMicros,
+    boolean retried) {
   static final long NEVER = Long.MAX_VALUE;
 
   /** Returns the fate of a call that was tried once, and answered. */
   static Fate of(Call answer) {
-    return new Fate(answer.request(), answer, answer.startMicros(), NEVER);
+    return new Fate(answer.request(), answer, answer.startMicros(), NEVER, false);
   }
 
   /** Sums up the lines of a write, which are in the order of each process's record. */
@@ -59,7 +65,8 @@ record Fate(Request request, @Nullable Call answer, long startMicros, long appli
     if (appliedBy != NEVER && first != null && first.outcome() != Outcome.OK) {
       verdict.violation(Rule.ANSWER_CHANGED, lines.toArray());
     }
-    return new Fate(lines.get(0).request(), first, start, appliedBy);
+    long tries = lines.stream().filter(call -> call.outcome() == Outcome.SENT).count();
+    return new Fate(lines.get(0).request(), first, start, appliedBy, tries > 1);
   }
 
   private static boolean sameAnswer(Call one, Call other) {

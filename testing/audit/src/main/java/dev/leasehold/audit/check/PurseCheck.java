@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Checks that a world's purses are strictly serializable. Every value names its version, its writer
@@ -28,7 +29,7 @@ final class PurseCheck {
 
   private static final class Key {
     final Map<Long, Seen<Purse>> values = new HashMap<>();
-    final Map<Long, Seen<Long>> writers = new HashMap<>();
+    final Map<Long, Seen<Long>> writers = new TreeMap<>();
     Purse newest;
 
     /** Bounds on the number of versions whose writer nobody saw. */
@@ -82,6 +83,7 @@ final class PurseCheck {
       for (var writer : keys.get(key).writers.entrySet()) {
         place(key, writer.getKey(), writer.getValue());
       }
+      checkThreadOrder(keys.get(key));
     }
     writes.values().forEach(this::allowForUnseen);
     for (Key key : keys) {
@@ -134,6 +136,21 @@ final class PurseCheck {
       }
     }
     verdict.violation(Rule.PHANTOM, "written by " + writer.what(), writer.by());
+  }
+
+  /** A retry counts as a new write, so a write that had one may come anywhere. */
+  private void checkThreadOrder(Key key) {
+    Map<Long, Fate> lastOfThread = new HashMap<>();
+    for (Seen<Long> writer : key.writers.values()) {
+      Write write = writes.get(writer.what());
+      if (write == null || write.fate().retried() || write.fate().request().thread() == 0) {
+        continue;
+      }
+      Fate before = lastOfThread.put(write.fate().request().thread(), write.fate());
+      if (before != null && before.request().number() > writer.what()) {
+        verdict.violation(Rule.OVERTAKEN, write.fate(), "took effect after", before);
+      }
+    }
   }
 
   private void allowForUnseen(Write write) {

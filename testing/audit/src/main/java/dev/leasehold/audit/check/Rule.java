@@ -16,6 +16,8 @@ public enum Rule {
   TORN,
   /** Gold or a sword was made or lost (P7). */
   NOT_CONSERVED,
+  /** Two writes that one thread started on a key took effect in the other order (P9). */
+  OVERTAKEN,
   /** A call ended in a way that the documentation does not allow for it. */
   WRONG_OUTCOME,
 

@@ -50,7 +50,7 @@ public final class WorldCheck {
     for (List<Call> lines : writes.values()) {
       Fate fate = Fate.of(lines, verdict);
       fates.add(fate);
-      if (lines.stream().filter(call -> call.outcome() == Outcome.SENT).count() > 1) {
+      if (fate.retried()) {
         count("writes tried more than once");
       }
       if (fate.endMicros() == Fate.NEVER && fate.mayHaveApplied()) {

@@ -12,15 +12,20 @@ import dev.leasehold.audit.member.Game.Saved;
 import dev.leasehold.audit.record.Kind;
 import dev.leasehold.audit.record.Purse;
 import dev.leasehold.audit.record.Request;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request into a call of the public API, and its result into the text that is recorded. */
 final class Api {
+  /** The units to which a time may be cut or rounded. */
+  private static final List<Long> COLUMN_MILLIS = List.of(10L, 100L, 1000L);
+
   private final Leasehold leasehold;
   private final Table<Saved> purses;
   private final List<Table<String>> slotTables;
@@ -57,6 +62,7 @@ final class Api {
               transfer(request), purses.key(key), keys(request).get(1), order, id);
       case MARKET -> leasehold.transactAsync(Game.MARKET, keys(request), order, id);
       case SLOT_GET -> slots.async().get(key).thenApply(value -> stampOf(order, value));
+      case SLOT_RELEASE -> slots.async().release(key).thenApply(done -> "");
       case PUT -> slots.async().put(key, value(order, request.number()), id).thenApply(done -> "");
       case PUT_IF_ABSENT ->
           slots
@@ -90,6 +96,7 @@ final class Api {
           leasehold.transact(transfer(request), purses.key(key), keys(request).get(1), order, id);
       case MARKET -> leasehold.transact(Game.MARKET, keys(request), order, id);
       case SLOT_GET -> stampOf(order, slots.get(key));
+      case SLOT_RELEASE -> run(() -> slots.release(key));
       case PUT -> run(() -> slots.put(key, value(order, request.number()), id));
       case PUT_IF_ABSENT -> require(slots.putIfAbsent(key, value(order, request.number()), id));
       case DELETE -> run(() -> slots.delete(key, id));
@@ -116,8 +123,16 @@ final class Api {
     return world + "/" + key;
   }
 
+  /** Half of the tries under a caller's id have its time as a column gave it back. */
   private static @Nullable RequestId id(Request request) {
-    return request.hasId() ? RequestId.parse(request.id()) : null;
+    RequestId id = request.hasId() ? RequestId.parse(request.id()) : null;
+    if (id == null || id.generated() || ThreadLocalRandom.current().nextBoolean()) {
+      return id;
+    }
+    int column = Math.floorMod(id.name().hashCode(), 2 * COLUMN_MILLIS.size());
+    long unit = COLUMN_MILLIS.get(column / 2);
+    long millis = (id.issuedAtMillis() + (column % 2) * unit / 2) / unit * unit;
+    return RequestId.of(id.name(), Instant.ofEpochMilli(millis));
   }
 
   private static Transfer<Saved, Saved, Order, String> transfer(Request request) {

@@ -3,6 +3,7 @@ package dev.leasehold.audit.member;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.MovePolicy;
+import dev.leasehold.Security;
 import dev.leasehold.audit.record.Call;
 import dev.leasehold.audit.record.Outcome;
 import dev.leasehold.audit.record.Records;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -58,7 +60,10 @@ public final class Member {
     this.traffic = traffic;
   }
 
-  /** Takes: records, coordinators, JDBC URL or nothing, seat, process, seed, calls a second. */
+  /**
+   * Takes: records, coordinators, JDBC URL or nothing, seat, process, seed, calls a second, and for
+   * TLS a certificate, a key and an authority.
+   */
   public static void main(String[] args) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, error) -> {
@@ -71,6 +76,9 @@ public final class Member {
     repeat(Freezes.TICK_MILLIS, freezes::totalMicros);
     Client client;
     LeaseholdBuilder settings = settings(args[1], args[2], random);
+    if (args.length > 7) {
+      settings.security(Security.pem(Path.of(args[7]), Path.of(args[8]), Path.of(args[9])));
+    }
     try (Leasehold leasehold = settings.start()) {
       client = new Client(new Api(leasehold), new Records(Path.of(args[0])), freezes, process);
       Member member = new Member(client, new Traffic(Integer.parseInt(args[3]), process));
@@ -117,8 +125,10 @@ public final class Member {
     long tickMillis = Math.max(TICK_MILLIS, (long) (1000 / rate));
     for (int i = 0; i < BLOCKING_THREADS; i++) {
       SplittableRandom own = random.split();
-      repeat(tickMillis * 5, () -> playOne(own, true));
+      repeat(tickMillis * 5, () -> playOne(() -> traffic.next(own), true));
     }
+    Crowd crowd = new Crowd(traffic, rate, random.split());
+    repeat(0, () -> crowd.next().forEach(request -> playOne(() -> request, false)));
     long began = Call.nowMicros();
     long[] made = {0};
     repeat(
@@ -127,18 +137,18 @@ public final class Member {
           long due = (long) ((Call.nowMicros() - began) * rate / 1e6);
           // After a pause it calls at once, but makes up for 50 ms at most.
           for (long i = Math.max(made[0], due - 1 - (long) (rate / 20)); i < due; i++) {
-            playOne(random, false);
+            playOne(() -> traffic.next(random), false);
           }
           made[0] = due;
         });
     repeat(1000, () -> System.out.println(ANSWERED + client.takeAnswered()));
   }
 
-  private void playOne(RandomGenerator random, boolean blocking) {
+  private void playOne(Supplier<Request> request, boolean blocking) {
     open.readLock().lock();
     try {
       if (!quiet && client.inFlight() < MOST_IN_FLIGHT) {
-        client.call(Client.sometimesRepeated(traffic.next(random)), blocking, traffic::learn);
+        client.call(Client.sometimesRepeated(request.get()), blocking, traffic::learn);
       }
     } finally {
       open.readLock().unlock();

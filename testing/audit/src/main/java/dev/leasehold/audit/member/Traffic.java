@@ -10,14 +10,20 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Draws a member's requests: uneven over the keys, and half of them in worlds that it favours. */
+/**
+ * Draws a member's requests: uneven over the keys, and half of them in worlds that it favours. The
+ * last few worlds are left to the {@link Crowd}.
+ */
 final class Traffic {
+  static final int WARM_WORLDS = Request.WORLDS - 8;
+
   private static final int WIDEST_CALL = 16;
   private static final long ROAM_MICROS = 20_000_000;
   private static final List<Kind> DECK =
@@ -26,13 +32,19 @@ final class Traffic {
           .toList();
 
   private final int seat;
-  private final AtomicLong numbers;
+  private final AtomicInteger threads = new AtomicInteger();
+
+  @SuppressWarnings("ThreadLocalUsage") // a process has one of these
+  private final ThreadLocal<AtomicLong> numbers;
+
   private final AtomicLongArray lastStamps = new AtomicLongArray(Request.WORLDS * Request.SLOTS);
   private final AtomicReference<Request> answeredCommand = new AtomicReference<>();
 
   Traffic(int seat, int process) {
     this.seat = seat;
-    numbers = new AtomicLong(process * 1_000_000_000L);
+    numbers =
+        ThreadLocal.withInitial(
+            () -> new AtomicLong(Request.firstNumber(process, threads.getAndIncrement())));
   }
 
   private static int perThousand(Kind kind) {
@@ -46,22 +58,25 @@ final class Traffic {
       case SNAPSHOT, MARKET -> 10;
       case PREFER, RELEASE -> 4;
       case REUSED_ID -> 2;
-      case THROW, OLD_ID -> 1;
+      case THROW, OLD_ID, SLOT_RELEASE -> 1;
     };
   }
 
   Request next(RandomGenerator random) {
     Kind kind = DECK.get(random.nextInt(DECK.size()));
-    long number = numbers.incrementAndGet();
     if (kind == Kind.REUSED_ID) {
       Request first = answeredCommand.getAndSet(null);
       if (first != null) {
-        return new Request(number, kind, first.world(), first.keys(), 0, first.id());
+        return new Request(nextNumber(), kind, first.world(), first.keys(), 0, first.id());
       }
       kind = Kind.GET;
     }
-    int world = world(random);
-    int[] keys = keys(kind, random);
+    return on(kind, world(random), keys(kind, random), random);
+  }
+
+  /** Returns this thread's next request, on the given keys. */
+  Request on(Kind kind, int world, int[] keys, RandomGenerator random) {
+    long number = nextNumber();
     long expected = kind == Kind.COMPARE_AND_SET ? lastStamps.get(slot(world, keys)) : 0;
     Request request = new Request(number, kind, world, keys, expected, Request.NO_ID);
     if (kind == Kind.OLD_ID) {
@@ -85,12 +100,16 @@ final class Traffic {
     }
   }
 
+  private long nextNumber() {
+    return numbers.get().incrementAndGet();
+  }
+
   private int world(RandomGenerator random) {
     if (random.nextBoolean()) {
-      return skewed(Request.WORLDS, 3, random);
+      return skewed(WARM_WORLDS, 3, random);
     }
     long home = seat * 7L + Call.nowMicros() / ROAM_MICROS + random.nextInt(4);
-    return Math.floorMod(home, Request.WORLDS);
+    return Math.floorMod(home, WARM_WORLDS);
   }
 
   private static int[] keys(Kind kind, RandomGenerator random) {

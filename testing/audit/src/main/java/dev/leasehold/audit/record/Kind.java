@@ -19,6 +19,7 @@ public enum Kind {
   REUSED_ID,
   /** A command under an id that is older than the retention. */
   OLD_ID,
+  SLOT_RELEASE,
   SLOT_GET,
   PUT,
   PUT_IF_ABSENT,
@@ -28,7 +29,7 @@ public enum Kind {
   /** Whether it asks for a change. */
   public boolean isWrite() {
     return switch (this) {
-      case GET, GET_ALL, SNAPSHOT, PREFER, RELEASE, SLOT_GET -> false;
+      case GET, GET_ALL, SNAPSHOT, PREFER, RELEASE, SLOT_GET, SLOT_RELEASE -> false;
       default -> true;
     };
   }
@@ -40,6 +41,6 @@ public enum Kind {
 
   /** Whether its key is a slot. */
   public boolean isOnSlot() {
-    return compareTo(SLOT_GET) >= 0;
+    return compareTo(SLOT_RELEASE) >= 0;
   }
 }

@@ -8,7 +8,8 @@ import java.util.stream.Collectors;
 /**
  * What a caller wants. Every retry of it is the same request.
  *
- * @param number unique in the run and above 0; a write stamps its values with it
+ * @param number unique in the run and above 0; a write stamps its values with it. Each thread of a
+ *     member counts up from its own {@link #firstNumber}
  * @param world a set of keys that no call reaches out of, so that each can be checked alone
  * @param expected the stamp that a compare-and-set expects; 0 for an absent key
  * @param id the request id, or {@link #NO_ID}
@@ -19,6 +20,17 @@ public record Request(long number, Kind kind, int world, int[] keys, long expect
   public static final int SLOTS = 32;
   public static final String NO_ID = "-";
   static final int FIELDS = 6;
+  private static final int MOST_THREADS = 10;
+  private static final long NUMBERS_PER_THREAD = 1_000_000_000L;
+
+  public static long firstNumber(int process, int thread) {
+    return ((long) process * MOST_THREADS + thread) * NUMBERS_PER_THREAD;
+  }
+
+  /** Names the thread that drew it, or is 0 if no member did. */
+  public long thread() {
+    return number / NUMBERS_PER_THREAD;
+  }
 
   /** Reads what {@link #toString()} wrote. */
   public static Request parse(String line) {

@@ -103,6 +103,17 @@ class PurseCheckTest {
   }
 
   @Test
+  void aThreadsWriteOvertakesItsEarlierOne() {
+    Request first = request(Request.firstNumber(1, 0) + 1, Kind.COMMAND, 0);
+    Request second = request(first.number() + 1, Kind.COMMAND, 0);
+    Purse early = touch(A0, second.number());
+    Purse late = touch(early, first.number());
+    history.ok(first, 10, 50, late).ok(second, 20, 50, early);
+    assertThat(history.broken()).containsExactly(Rule.OVERTAKEN);
+    assertThat(history.ok(first, 30, 50, late).broken()).as("a retry is a new write").isEmpty();
+  }
+
+  @Test
   void aRetryGetsAnotherAnswer() {
     history.ok(TOUCH, 10, 20, TOUCHED).add(TOUCH, 30, 40, Outcome.REFUSED, TOUCHED);
     assertThat(history.broken()).containsExactly(Rule.ANSWER_CHANGED);

@@ -35,6 +35,7 @@ final class Players implements AutoCloseable {
 
   private final Run run;
   private final List<String> cluster;
+  private final List<String> tlsFiles;
   private final SplittableRandom random;
   private final Retries retries = new Retries();
   private final Map<Integer, Seated> seats = new ConcurrentHashMap<>();
@@ -65,6 +66,7 @@ final class Players implements AutoCloseable {
             run.records().toString(),
             access.coordinators(),
             Objects.requireNonNullElse(access.postgres(), ""));
+    tlsFiles = access.tlsFiles();
     int batch = Math.max(1, retriesPerSecond * RETRY_TICK_MILLIS / 1000);
     SplittableRandom own = random.split();
     threads.scheduleWithFixedDelay(
@@ -144,6 +146,7 @@ final class Players implements AutoCloseable {
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
     List<String> arguments = new ArrayList<>(cluster);
     arguments.addAll(List.of("" + seat, "" + process, "" + random.nextLong(), "" + rate));
+    arguments.addAll(tlsFiles);
     List<String> command =
         (upgraded.contains(seat) ? Build.OWN : build).java(options, Member.class, arguments);
     Child child =

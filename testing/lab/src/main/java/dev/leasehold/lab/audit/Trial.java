@@ -51,6 +51,9 @@ final class Trial {
       description = "On PostgreSQL, members connect to it without gateways.")
   boolean direct;
 
+  @Option(names = "--tls", description = "Uses mutual TLS on every link of Leasehold's.")
+  boolean tls;
+
   @Option(names = "--seed", description = "Draws the faults and the traffic.")
   long seed = 1;
 
@@ -71,7 +74,7 @@ final class Trial {
       Network.requireOwnNamespace();
     }
     Build build = upgradeFrom == null ? Build.OWN : Build.at(upgradeFrom);
-    ClusterOptions shape = ClusterOptions.restarting(shards, direct);
+    ClusterOptions shape = ClusterOptions.restarting(shards, direct, tls);
     ExecutorService threads = Executors.newCachedThreadPool();
     try (Processes processes = new Processes(run.folder(), List.of());
         Cluster cluster =

@@ -73,8 +73,9 @@ public final class ClusterOptions {
    * @param shards 0 for PostgreSQL
    * @param direct whether members connect to PostgreSQL without gateways
    */
-  public static ClusterOptions restarting(int shards, boolean direct) {
+  public static ClusterOptions restarting(int shards, boolean direct, boolean tls) {
     ClusterOptions options = new ClusterOptions();
+    options.tls = tls;
     options.jvmOptions = List.of("-Xmx2g", "-XX:-AlwaysPreTouch", "-XX:TieredStopAtLevel=1");
     options.store = shards == 0 ? StoreKind.POSTGRES : StoreKind.BUNDLED;
     options.shards = Math.max(1, shards);

@@ -1,5 +1,6 @@
 package dev.leasehold.lab.process;
 
+import dev.leasehold.audit.member.Member;
 import dev.leasehold.processes.Commands;
 import dev.leasehold.server.disk.Folders;
 import java.io.File;
@@ -43,7 +44,11 @@ public final class Build {
           place + " holds no build of Leasehold; run ./leasehold --help in that checkout first");
     }
     return new Build(
-        labClasses() + File.pathSeparator + jars.toAbsolutePath().resolve("*"),
+        String.join(
+            File.pathSeparator,
+            jarOf(Build.class),
+            jarOf(Member.class),
+            jars.toAbsolutePath().resolve("*").toString()),
         Files.exists(jars.resolve("leasehold-core-0.3.0.jar")));
   }
 
@@ -52,9 +57,9 @@ public final class Build {
     return !release3;
   }
 
-  private static Path labClasses() throws IOException {
+  private static String jarOf(Class<?> type) throws IOException {
     try {
-      return Path.of(Build.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+      return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI()).toString();
     } catch (URISyntaxException e) {
       throw new IOException(e);
     }
