@@ -27,10 +27,7 @@ public final class RequestIdReusedException extends LeaseholdException {
     this.firstOutcome = firstOutcome;
   }
 
-  /**
-   * Returns how the earlier request ended. It is {@link RequestOutcome#UNKNOWN} only if the key's
-   * owner runs release 0.3.0; {@link Leasehold#outcomeOf} can tell then too.
-   */
+  /** Returns how the earlier request ended. */
   public RequestOutcome firstOutcome() {
     return firstOutcome;
   }

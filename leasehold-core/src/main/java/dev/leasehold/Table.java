@@ -96,7 +96,7 @@ public interface Table<V> {
    * AlreadyAppliedException}. What a transaction returned is kept with each of its keys, until all
    * are erased.
    *
-   * @throws NotAppliedException also if the store cannot erase, as while its servers run 0.3.0
+   * @throws NotAppliedException also if the store cannot erase
    */
   void erase(String key, @Nullable RequestId id);
 

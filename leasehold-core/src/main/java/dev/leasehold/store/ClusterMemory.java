@@ -31,10 +31,7 @@ public interface ClusterMemory {
         }
       };
 
-  /**
-   * Returns the mark. It is empty in a new cluster, after a rebuild of the coordinator, and while
-   * one of the coordinator's replicas is of a release that keeps none.
-   */
+  /** Returns the mark. It is empty in a new cluster, and after a rebuild of the coordinator. */
   byte[] mark();
 
   /** Sets the mark. Returns false, and changes nothing, if the present one is not as expected. */

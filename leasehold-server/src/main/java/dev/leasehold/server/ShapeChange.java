@@ -9,11 +9,9 @@ import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.internal.wire.Release;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.coordinator.LeaseRole;
 import dev.leasehold.server.replication.ReplicaClient;
-import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.reshape.Move;
 import dev.leasehold.server.reshape.Plan;
 import dev.leasehold.server.reshape.PlanMessages.Progress;
@@ -22,7 +20,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -60,18 +57,10 @@ final class ShapeChange implements AutoCloseable {
     node.start(rpc.asActor());
   }
 
-  /** Returns the coordinator's plan, unless a process that is running could not take part. */
+  /** Returns the coordinator's plan, once it has a leader. */
   Plan check() throws IOException {
     try (ReplicaClient client = cluster.client()) {
       client.awaitLeader(cluster.coordinators(), CHECK_PATIENCE);
-      List<Address> old =
-          client.statuses(cluster.servers()).stream()
-              .map(ReplicaStatus::replica)
-              .filter(server -> client.releaseOf(server).equals(Optional.of(Release.UNNAMED)))
-              .toList();
-      if (!old.isEmpty()) {
-        throw refusal("the servers at " + old + " run release 0.3.0; upgrade them first");
-      }
     }
     return accepted(ask(new TreeMap<>())).plan();
   }

@@ -2,7 +2,6 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.AlreadyAppliedException;
 import dev.leasehold.RequestIdReusedException;
-import dev.leasehold.RequestOutcome;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.receipt.Receipts;
@@ -16,9 +15,7 @@ public final class Endings {
 
   /** Whether the result is one for {@link #tell}. */
   public static boolean covers(Result result) {
-    return result instanceof Result.ResultGone
-        || result instanceof Result.Reused
-        || result == Result.Plain.ID_REUSED;
+    return result instanceof Result.ResultGone || result instanceof Result.Reused;
   }
 
   /**
@@ -29,15 +26,11 @@ public final class Endings {
   public static void tell(
       Completion<Value> caller, Change change, Result result, List<Value> sent) {
     Stamp stamp = change.stamp();
-    if (!(result instanceof Result.ResultGone gone)) {
-      caller.fail(
-          new RequestIdReusedException(
-              stamp.id(),
-              result instanceof Result.Reused reused
-                  ? Receipts.outcome(reused.first())
-                  : RequestOutcome.UNKNOWN));
+    if (result instanceof Result.Reused reused) {
+      caller.fail(new RequestIdReusedException(stamp.id(), Receipts.outcome(reused.first())));
       return;
     }
+    Result.ResultGone gone = (Result.ResultGone) result;
     Value known = change.ifApplied() != null ? change.ifApplied() : landed(gone, change, sent);
     if (known != null) {
       caller.succeed(known);

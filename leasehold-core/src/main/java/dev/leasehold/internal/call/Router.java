@@ -21,7 +21,6 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.txn.Borrower;
 import dev.leasehold.internal.txn.RunnerChoice;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -206,11 +205,6 @@ public final class Router {
               : peer.clockBy(to.id(), startByNanos);
     }
     Ask ask = call.ask(to);
-    if (ask == Ask.Plain.TRY_BORROW && peer != null && isOfOldRelease(peer)) {
-      // It would queue the request, and the transaction would wait with keys held out of order.
-      giveUp(call, "");
-      return;
-    }
     call.number = context.nextNumber();
     call.lastNumber = call.number;
     call.callee = to;
@@ -345,12 +339,6 @@ public final class Router {
   void pause(PendingCall call, long nanos) {
     call.retryNanos = context.now() + nanos + 1;
     setTimer(call);
-  }
-
-  /** A peer with no connection yet has the oldest level too, so only one that has spoken counts. */
-  private boolean isOfOldRelease(Peer peer) {
-    return !context.env.level(peer.address).has(Level.V0_4)
-        && peer.heardSince(context.now() - Tuning.LONGEST_LOAN_NANOS);
   }
 
   void giveUp(PendingCall call, String reason) {

@@ -61,9 +61,9 @@ public final class Peer extends Timer {
     return member == caller && seen.add(callSequence);
   }
 
-  /** Takes a reading of a member's steady clock from its response; 0 if it gave none. */
+  /** Takes a reading of a member's steady clock from its response. */
   public void clockShowed(long member, long millis, long nowNanos) {
-    clockMember = millis == 0 ? 0 : member;
+    clockMember = member;
     clockMillis = millis;
     clockHeardNanos = nowNanos;
   }

@@ -4,19 +4,13 @@ import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** What owners and readers say about copies. A member of release 0.3.0 is sent none of it. */
+/** What owners and readers say about copies. */
 public sealed interface CopyMessage extends Message {
-  @Override
-  default @Nullable Message at(Level level) {
-    return level.has(Level.V0_4) ? this : null;
-  }
 
   /** Tells a member that has just read a key that its owner would grant a copy. */
   record Invite(long owner, Key key) implements CopyMessage {

@@ -130,7 +130,6 @@ public final class Committer {
         version + 1,
         context.store().takesPatches() ? stored : null,
         draft.value,
-        context.env.clock().wallMillis(),
-        context.store().canErase());
+        context.env.clock().wallMillis());
   }
 }

@@ -6,7 +6,6 @@ import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import java.util.ArrayList;
@@ -95,11 +94,11 @@ public final class Loans {
 
   /**
    * Ending a loan that is in use stops a thread's transactions for a commit, so it lasts while it
-   * keeps nobody waiting. A lender of 0.3.0 does not say when it does.
+   * keeps nobody waiting.
    */
   private boolean takesMore(Borrowed borrowed) {
     long ageNanos = context.now() - borrowed.sinceNanos;
-    return (!borrowed.wantedBack && context.env.level(borrowed.lender).has(Level.V0_4))
+    return !borrowed.wantedBack
         ? ageNanos < Tuning.UNWANTED_LOAN_NANOS
         : borrowed.commits < SHARED_COMMITS && ageNanos < Tuning.SHARED_LOAN_NANOS;
   }

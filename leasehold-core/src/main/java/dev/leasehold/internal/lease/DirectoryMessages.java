@@ -149,11 +149,6 @@ public final class DirectoryMessages {
     public void write(Buffer out) {
       Encodings.putKey(out, key);
     }
-
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_4) ? this : new Locate(key);
-    }
   }
 
   /** Who has the key. Only a look-up can be told that nobody does. */
@@ -247,11 +242,6 @@ public final class DirectoryMessages {
     public void write(Buffer out) {
       Wire.putNumber(out, member);
       Wire.putNumber(out, keys);
-    }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_4) ? this : null;
     }
   }
 

@@ -2,7 +2,6 @@ package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import java.util.List;
@@ -34,11 +33,6 @@ public final class GatewayMessages {
 
     @Override
     public void write(Buffer out) {}
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_4) ? this : null;
-    }
   }
 
   /** Asks the leader for {@link Gateways}. A gateway answers it too, to show that it runs. */
@@ -50,12 +44,6 @@ public final class GatewayMessages {
 
     @Override
     public void write(Buffer out) {}
-
-    /** A leader that knows of no gateways is asked something harmless. */
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_4) ? this : new LeaseMessages.ListMembers();
-    }
   }
 
   /**
@@ -64,10 +52,6 @@ public final class GatewayMessages {
    * @param expected whether the cluster has gateways, even if none of them serves
    */
   public record Gateways(List<Address> serving, boolean expected) implements Message {
-    /** Returns what the answer to {@link ListGateways} says, whichever release gave it. */
-    public static Gateways of(Message answer) {
-      return answer instanceof Gateways gateways ? gateways : new Gateways(List.of(), false);
-    }
 
     @Override
     public int tag() {

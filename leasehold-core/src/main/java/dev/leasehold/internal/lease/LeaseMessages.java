@@ -6,7 +6,6 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -95,11 +94,6 @@ public final class LeaseMessages {
         RangeMap.put(out, layout.partitionMap());
         RangeMap.put(out, layout.shardMap());
       }
-    }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_4) || layout.isFounding() ? this : null;
     }
   }
 

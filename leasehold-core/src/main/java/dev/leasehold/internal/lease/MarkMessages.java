@@ -1,7 +1,6 @@
 package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -43,15 +42,9 @@ public final class MarkMessages {
       Wire.putBytes(out, expected);
       Wire.putBytes(out, next);
     }
-
-    /** A leader that keeps no mark is asked something harmless, and its answer shows what it is. */
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_4) ? this : new LeaseMessages.ListMembers();
-    }
   }
 
-  /** The mark after a {@link SwapMark}. A group that keeps none returns the one it was offered. */
+  /** The mark after a {@link SwapMark}. */
   public record Mark(byte[] bytes) implements Message {
     @Override
     public int tag() {

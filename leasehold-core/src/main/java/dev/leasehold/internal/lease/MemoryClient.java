@@ -61,8 +61,7 @@ public final class MemoryClient implements ClusterMemory, AutoCloseable {
   }
 
   private byte[] swap(byte[] expected, byte[] next) {
-    Message answer = ask(layout.coordinators(), new SwapMark(expected, next));
-    return answer instanceof Mark mark ? mark.bytes() : next;
+    return ((Mark) ask(layout.coordinators(), new SwapMark(expected, next))).bytes();
   }
 
   @Override
@@ -78,7 +77,7 @@ public final class MemoryClient implements ClusterMemory, AutoCloseable {
    * @throws IllegalStateException if the cluster has none
    */
   public void requireGateway() {
-    Gateways gateways = Gateways.of(ask(layout.coordinators(), new ListGateways()));
+    Gateways gateways = (Gateways) ask(layout.coordinators(), new ListGateways());
     if (!gateways.expected()) {
       throw new IllegalStateException(
           "This cluster has no bundled store and no gateway, so the builder needs store(...)");

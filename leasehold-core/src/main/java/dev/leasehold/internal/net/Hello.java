@@ -72,6 +72,6 @@ record Hello(String clusterId, Address sender, String refusal, String release, L
     return body.isReadable()
         ? new Hello(
             clusterId, sender, refusal, Wire.getString(body), Level.common(body.readUnsignedByte()))
-        : new Hello(clusterId, sender, refusal, Release.UNNAMED, Level.OLDEST);
+        : new Hello(clusterId, sender, refusal, "0.3.0", Level.V0_3);
   }
 }

@@ -7,6 +7,7 @@ import dev.leasehold.internal.socket.Dial;
 import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Release;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
@@ -235,6 +236,10 @@ final class Switchboard {
     String mine = clusterId;
     if (!other.refusal().isEmpty()) {
       return other.refusal();
+    }
+    if (!other.level().has(Level.OLDEST)) {
+      return "release %s, at %s, cannot run beside %s, at %s; upgrade every server and member to 0.4.1 first"
+          .formatted(other.release(), other.sender(), Release.NAME, self);
     }
     if (!other.level().has(leastLevel)) {
       return "the group of %s has been upgraded to %s, and cannot go back; run that or later at %s, not %s"

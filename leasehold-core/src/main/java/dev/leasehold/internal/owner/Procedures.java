@@ -73,7 +73,7 @@ final class Procedures {
   private @Nullable Registered find(Ask.Run run) {
     List<Registered> named = byName.getOrDefault(run.procedure().name(), List.of());
     for (int i = 0; i < named.size(); i++) {
-      if (run.procedure().fits(named.get(i).procedure, run.keys().size())) {
+      if (run.procedure().fits(named.get(i).procedure)) {
         return named.get(i);
       }
     }

@@ -1,11 +1,9 @@
 package dev.leasehold.internal.peer;
 
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What owners and watchers say about alarms. Each is named by the call that set it. */
 public final class AlarmMessages {
@@ -25,11 +23,6 @@ public final class AlarmMessages {
     @Override
     default void write(Buffer out) {
       Wire.putList(out, alarms(), Buffer::writeLong);
-    }
-
-    @Override
-    default @Nullable Message at(Level level) {
-      return level.has(Level.V0_4) ? this : null;
     }
   }
 

@@ -14,11 +14,6 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Ask {
   void put(Buffer out);
 
-  /** Returns what an owner of release 0.3.0 is asked in its place. */
-  default Ask plain() {
-    return this;
-  }
-
   /** Whether it asks for the committed value. */
   default boolean reads() {
     return this == Plain.READ || this == Plain.WATCH;
@@ -71,11 +66,6 @@ public sealed interface Ask {
     private static final List<Plain> ALL = List.of(values());
 
     @Override
-    public Ask plain() {
-      return this == TRY_BORROW ? BORROW : this == WATCH ? READ : this;
-    }
-
-    @Override
     public void put(Buffer out) {
       out.writeByte(ordinal());
     }
@@ -103,11 +93,6 @@ public sealed interface Ask {
       @Nullable Logic logic)
       implements Write {
     static final int KIND = 64;
-
-    @Override
-    public Ask plain() {
-      return new Run(stamp.plain(), procedure, argument, keys, loans, logic);
-    }
 
     @Override
     public void put(Buffer out) {
@@ -147,11 +132,6 @@ public sealed interface Ask {
     }
 
     @Override
-    public Ask plain() {
-      return new Swap(stamp.plain(), after, endsReservation, outcome, value, result);
-    }
-
-    @Override
     public void put(Buffer out) {
       Stamp.put(out.writeByte(KIND), stamp);
       out.writeLong(after).writeBoolean(endsReservation).writeByte(outcome.ordinal());
@@ -176,12 +156,6 @@ public sealed interface Ask {
   /** Deletes the value, and the results in the key's receipts. */
   record Erase(Stamp stamp) implements Write {
     static final int KIND = 66;
-
-    /** An owner that cannot erase hands the key to the caller, which can. */
-    @Override
-    public Ask plain() {
-      return Plain.TAKE;
-    }
 
     @Override
     public void put(Buffer out) {

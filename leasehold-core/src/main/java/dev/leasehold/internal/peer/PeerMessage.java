@@ -3,7 +3,6 @@ package dev.leasehold.internal.peer;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -16,10 +15,8 @@ public sealed interface PeerMessage extends Message {
   Message.Reader READER =
       (tag, in) ->
           switch (tag) {
-            case Forward.TAG, Forward.TAG_0_3 -> inForm(tag, Forward.get(in, tag == Forward.TAG));
-            case Response.TAG ->
-                inForm(tag, new Response(in.readLong(), Result.get(in), Wire.getNumber(in)));
-            case Response.TAG_0_3 -> new Response(in.readLong(), Result.get(in), 0);
+            case Forward.TAG, Forward.SHORT_TAG -> inForm(tag, Forward.get(in, tag == Forward.TAG));
+            case Response.TAG -> new Response(in.readLong(), Result.get(in), Wire.getNumber(in));
             case Offer.TAG ->
                 new Offer(Encodings.getKey(in), Wire.getNumber(in), (int) Wire.getNumber(in));
             case LoanEnd.TAG ->
@@ -80,8 +77,8 @@ public sealed interface PeerMessage extends Message {
 
     static final int TAG = 23;
 
-    /** The form without the last three fields, which release 0.3.0 reads. Most calls need none. */
-    static final int TAG_0_3 = 16;
+    /** The form without the last three fields, which most calls do not need. */
+    static final int SHORT_TAG = 16;
 
     static Forward get(Buffer in, boolean whole) {
       return new Forward(
@@ -101,28 +98,8 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_4)
-          ? this
-          : new Forward(
-              call,
-              sequence,
-              fromMember,
-              toMember,
-              key,
-              confirmed,
-              wantsKey,
-              load,
-              budgetMillis,
-              ask.plain(),
-              0,
-              ANY_TIME,
-              false);
-    }
-
-    @Override
     public int tag() {
-      return after == 0 && startByMillis == ANY_TIME && !retry ? TAG_0_3 : TAG;
+      return after == 0 && startByMillis == ANY_TIME && !retry ? SHORT_TAG : TAG;
     }
 
     @Override
@@ -147,28 +124,20 @@ public sealed interface PeerMessage extends Message {
   /**
    * The answer to a {@link Forward}.
    *
-   * @param clockMillis the sender's steady clock; 0 from release 0.3.0, whose form lacks it
+   * @param clockMillis the sender's steady clock; 0 in an answer to itself
    */
   record Response(long call, Result result, long clockMillis) implements PeerMessage {
     static final int TAG = 24;
-    static final int TAG_0_3 = 17;
-
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_4) ? this : new Response(call, result.plain(), 0);
-    }
 
     @Override
     public int tag() {
-      return clockMillis == 0 ? TAG_0_3 : TAG;
+      return TAG;
     }
 
     @Override
     public void write(Buffer out) {
       result.put(out.writeLong(call));
-      if (clockMillis != 0) {
-        Wire.putNumber(out, clockMillis);
-      }
+      Wire.putNumber(out, clockMillis);
     }
   }
 
@@ -233,11 +202,6 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_4) ? this : null;
-    }
-
-    @Override
     public void write(Buffer out) {
       Encodings.putKey(out, key);
       Wire.putNumber(out, member);
@@ -252,11 +216,6 @@ public sealed interface PeerMessage extends Message {
     @Override
     public int tag() {
       return TAG;
-    }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_4) ? this : null;
     }
 
     @Override

@@ -13,11 +13,6 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Result {
   void put(Buffer out);
 
-  /** Returns what a caller of release 0.3.0 is told in its place. */
-  default Result plain() {
-    return this;
-  }
-
   /** Whether it says that a write has a receipt, from this run or an earlier one. */
   default boolean isOutcome() {
     return this instanceof Done
@@ -61,8 +56,8 @@ public sealed interface Result {
     NO_LEASE,
     /** The request is too old to tell whether it has run. */
     FORGOTTEN,
-    /** {@link Reused}, as release 0.3.0 says it. */
-    ID_REUSED,
+    /** Never sent. It keeps the ordinals that follow. */
+    UNUSED,
     TOO_LARGE,
     /** The write that it was to follow has not run here. */
     OUT_OF_ORDER;
@@ -139,11 +134,6 @@ public sealed interface Result {
     static final int KIND = 69;
 
     @Override
-    public Result plain() {
-      return Plain.ID_REUSED;
-    }
-
-    @Override
     public void put(Buffer out) {
       out.writeByte(KIND).writeByte(first.ordinal());
     }
@@ -152,11 +142,6 @@ public sealed interface Result {
   /** The write was applied earlier. Only a digest of its result is kept, or nothing if erased. */
   record ResultGone(Value digest) implements Result {
     static final int KIND = 70;
-
-    @Override
-    public Result plain() {
-      return Plain.FORGOTTEN;
-    }
 
     @Override
     public void put(Buffer out) {

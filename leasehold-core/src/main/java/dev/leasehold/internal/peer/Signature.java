@@ -14,7 +14,7 @@ public record Signature(String name, int version, Kind kind) {
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
-  /** The interface that it implements. Callers of release 0.3.0 do not say. */
+  /** The interface that it implements, unless it is the library's own code. */
   public enum Kind {
     UNSTATED,
     COMMAND,
@@ -32,16 +32,12 @@ public record Signature(String name, int version, Kind kind) {
     return new Signature(procedure.name(), procedure.version(), Kind.of(procedure));
   }
 
-  /** Whether a procedure of this name is the one that a call with so many keys asks for. */
-  public boolean fits(Procedure<?, ?> procedure, int keys) {
-    Kind offered = Kind.of(procedure);
-    if (procedure.version() != version || kind != Kind.UNSTATED) {
-      return procedure.version() == version && kind == offered;
-    }
-    return offered == Kind.TRANSACTION || keys == (offered == Kind.COMMAND ? 1 : 2);
+  /** Whether a procedure of this name is the one that is asked for. */
+  public boolean fits(Procedure<?, ?> procedure) {
+    return procedure.version() == version && kind == Kind.of(procedure);
   }
 
-  /** The kind goes above the version's 32 bits, which is all that 0.3.0 reads of that number. */
+  /** The kind goes above the version's 32 bits. */
   static void put(Buffer out, Signature signature) {
     Wire.putString(out, signature.name);
     Wire.putNumber(

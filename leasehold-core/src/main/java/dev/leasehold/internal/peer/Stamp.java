@@ -32,11 +32,6 @@ public record Stamp(RequestId id, boolean supplied, long fingerprint) {
     return thrown instanceof CodecException && !id.generated();
   }
 
-  /** Returns it as an owner of release 0.3.0 can compare it. */
-  Stamp plain() {
-    return new Stamp(id, supplied, Fingerprints.plain(fingerprint));
-  }
-
   static void put(Buffer out, Stamp stamp) {
     Encodings.putRequestId(out, stamp.id);
     Wire.putNumber(out.writeBoolean(stamp.supplied), stamp.fingerprint);

@@ -1,7 +1,6 @@
 package dev.leasehold.internal.protocol;
 
 import dev.leasehold.store.Receipt;
-import dev.leasehold.store.Store;
 
 /**
  * The 64 bits by which a retry is told from another request under the same id. They are stored.
@@ -12,8 +11,6 @@ import dev.leasehold.store.Store;
  * bits 34-61  the low bits of the CRC-32C of the arguments' canonical form
  * bit  62     the canonical form differs from the encoded one; if not, bits 34-61 are 0
  * </pre>
- *
- * Release 0.3.0 sets only bits 0-32 and compares all 64, so it is shown only those.
  */
 public final class Fingerprints {
   /** Of a request that has none, since only the library can repeat it. */
@@ -35,20 +32,14 @@ public final class Fingerprints {
 
   /** Whether two requests have equal arguments, as far as can be told. */
   public static boolean match(long first, long second) {
-    if (plain(first) == NONE || plain(second) == NONE || plain(first) == plain(second)) {
+    if (encoded(first) == NONE || encoded(second) == NONE || encoded(first) == encoded(second)) {
       return true;
     }
     return ((first | second) & REORDERED) != 0 && canonical(first) == canonical(second);
   }
 
-  /** Returns it without what 0.3.0 does not know. */
-  public static long plain(long fingerprint) {
+  private static long encoded(long fingerprint) {
     return fingerprint & ENCODED;
-  }
-
-  /** Whether it has bits that 0.3.0 does not know. No member makes a negative fingerprint. */
-  public static boolean isMarked(long fingerprint) {
-    return fingerprint > ENCODED;
   }
 
   public static long markDigest(long fingerprint) {
@@ -60,28 +51,10 @@ public final class Fingerprints {
     return receipt.fingerprint() == Receipt.ERASED || (receipt.fingerprint() & DIGEST) != 0;
   }
 
-  /** Returns a look-up for 0.3.0, which must take a receipt without its result as forgotten. */
-  public static Store.Lookup plain(Store.Lookup lookup) {
-    Receipt receipt = lookup.receipt();
-    // No member makes a negative fingerprint, so one holds no marks.
-    if (receipt == null || receipt.fingerprint() < 0) {
-      return lookup;
-    }
-    return lacksResult(receipt)
-        ? new Store.Lookup(null, Math.max(lookup.horizonMillis(), receipt.id().issuedAtMillis()))
-        : new Store.Lookup(plain(receipt), lookup.horizonMillis());
-  }
-
-  /** Returns a receipt that has its result as 0.3.0 would have made it. */
-  public static Receipt plain(Receipt receipt) {
-    return new Receipt(
-        receipt.id(), plain(receipt.fingerprint()), receipt.outcome(), receipt.result());
-  }
-
   private static long canonical(long fingerprint) {
     return CANONICAL
         & ((fingerprint & REORDERED) != 0
             ? fingerprint >>> CANONICAL_SHIFT
-            : plain(fingerprint) - 1);
+            : encoded(fingerprint) - 1);
   }
 }

@@ -4,7 +4,6 @@ import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
@@ -35,8 +34,7 @@ import org.jspecify.annotations.Nullable;
  * looked for there whenever the key has archived anything within the retention.
  *
  * <p>An update returns the key's whole value. If that is large, the archive gets only its digest.
- * In the row it stays whole, since an owner of release 0.3.0 may read it there; the positions of
- * such receipts come last in the encoding, where that release does not look.
+ * In the row it stays whole, and the positions of such receipts come last in the encoding.
  *
  * <p>The value's {@link Margins} follow the receipts, if it has any, so that a borrower or the next
  * owner can send a patch too. A ledger that lacks them costs one whole write.
@@ -180,17 +178,9 @@ public final class Ledger {
    * Returns the key's part of a commit, after moving out of the row what would bloat it.
    *
    * @param stored the value of the version before, or null if the store takes no patches
-   * @param marks whether the store {@linkplain dev.leasehold.store.Store#canErase can erase}. Only
-   *     such a store hides the {@link Fingerprints}' marks from members that would misread them.
    */
   public Commit.Write seal(
-      Key key,
-      long epoch,
-      long version,
-      @Nullable Value stored,
-      Value value,
-      long wallMillis,
-      boolean marks) {
+      Key key, long epoch, long version, @Nullable Value stored, Value value, long wallMillis) {
     // One wrong clock, the owner's or a caller's, must not age everyone's receipts.
     long nowMillis = Math.min(wallMillis, newestMillis);
     int mostBytes = MAX_ROW_BYTES + SMALL_RECEIPT_BYTES * recentReceipts;
@@ -208,7 +198,7 @@ public final class Ledger {
     List<Receipt> archived = List.of();
     if (archive != null) {
       archived = archive.takeUnsent();
-      archived.replaceAll(receipt -> archivedForm(receipt, marks));
+      archived.replaceAll(this::archivedForm);
     }
     Commit.Write write = new Commit.Write(key, epoch, row, archived, spared, erasing);
     erasing = false;
@@ -241,11 +231,8 @@ public final class Ledger {
     }
   }
 
-  private Receipt archivedForm(Receipt receipt, boolean marks) {
+  private Receipt archivedForm(Receipt receipt) {
     boolean large = largeUpdates != null && largeUpdates.remove(receipt.id());
-    if (!marks && !erasing) {
-      return Fingerprints.plain(receipt);
-    }
     return large ? Receipts.digested(receipt) : receipt;
   }
 

@@ -3,7 +3,6 @@ package dev.leasehold.internal.rpc;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +32,6 @@ public final class MapMessages {
     public void write(Buffer out) {
       out.writeByte(tier.ordinal());
     }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_4) ? this : null;
-    }
   }
 
   /**
@@ -53,11 +47,6 @@ public final class MapMessages {
     @Override
     public void write(Buffer out) {
       RangeMap.put(out.writeByte(tier.ordinal()), map);
-    }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_4) ? this : null;
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.leasehold.internal.rpc;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.WaitingCall.Kind;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import java.util.ArrayList;
@@ -109,11 +108,6 @@ final class ReplicaGroup implements Rpc.Group {
     if (!replica.equals(leader) && replicas.contains(replica)) {
       follow(replica, now());
     }
-  }
-
-  @Override
-  public Level level() {
-    return leader == null ? Level.OLDEST : rpc.env.level(leader);
   }
 
   @Override

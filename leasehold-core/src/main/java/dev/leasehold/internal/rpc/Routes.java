@@ -80,7 +80,7 @@ public final class Routes {
   }
 
   /** Returns the group that is believed to have a key, if its address is known. */
-  public Rpc.@Nullable Group groupOf(Key key) {
+  private Rpc.@Nullable Group groupOf(Key key) {
     return groups[map.groupOf(key)];
   }
 

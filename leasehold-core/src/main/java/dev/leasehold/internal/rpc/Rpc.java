@@ -2,11 +2,9 @@ package dev.leasehold.internal.rpc;
 
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.actor.LongMap;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import java.util.ArrayList;
@@ -50,10 +48,6 @@ public final class Rpc {
     this.env = env;
     // A random start, or a late reply to an earlier process on this address could end a call.
     this.lastId = env.random().nextLong();
-  }
-
-  public Clock clock() {
-    return env.clock();
   }
 
   /** Returns a new way to call a group, which lasts as long as this object. */
@@ -158,12 +152,6 @@ public final class Rpc {
   public interface Group {
     /** Calls the leader. */
     Call call(Message body, Consumer<Message> reply);
-
-    /**
-     * Returns what the present leader can read, or {@link Level#OLDEST} if that is not known. A
-     * call whose body has no older form waits for a leader that can read it.
-     */
-    Level level();
 
     /** Hears that a replica has just acted as the leader, which saves looking for it. */
     void heardFromLeader(Address replica);

@@ -1,9 +1,7 @@
 package dev.leasehold.internal.shard;
 
 import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Commit;
@@ -21,7 +19,7 @@ public enum CommitForm {
   WHOLE,
   /** Each write ends with its margins. */
   PATCHES,
-  /** Each write ends with its margins and a byte of flags. It needs {@link Level#V0_4}. */
+  /** Each write ends with its margins and a byte of flags. */
   FLAGGED;
 
   private static final int ERASES = 1;
@@ -38,35 +36,6 @@ public enum CommitForm {
       case PATCHES -> patches;
       case FLAGGED -> flagged;
     };
-  }
-
-  /**
-   * Returns the commit if a shard of release 0.3.0 can take it, and otherwise one that the shard
-   * will reject. To send nothing would leave the commit's keys waiting for the upgrade.
-   */
-  public static Commit forOldShard(Commit commit) {
-    if (!commit.claims() && !needsUpgradedGroup(commit)) {
-      return commit;
-    }
-    Row noSuchVersion = new Row(0, 0, new byte[0], null);
-    Commit.Write unfit =
-        new Commit.Write(commit.writes().get(0).key(), 0, noSuchVersion, List.of());
-    return new Commit(commit.member(), commit.sequence(), 0, List.of(unfit));
-  }
-
-  /**
-   * Whether a replica of 0.3.0 must never hold this commit. It could not apply an erasure, and as
-   * the leader it would show a receipt's marks to members that misread them.
-   */
-  public static boolean needsUpgradedGroup(Commit commit) {
-    for (Commit.Write write : commit.writes()) {
-      for (Receipt receipt : write.archive()) {
-        if (Fingerprints.isMarked(receipt.fingerprint())) {
-          return true;
-        }
-      }
-    }
-    return commit.erases();
   }
 
   /** Writes a commit in its own form. */

@@ -25,7 +25,7 @@ final class GatewayStore extends RemoteStore {
             rpc,
             layout.coordinators(),
             new ListGateways(),
-            answer -> Gateways.of(answer).serving(),
+            answer -> ((Gateways) answer).serving(),
             new ShardMessages.ReadKey(PROBE_KEY));
   }
 
@@ -33,12 +33,6 @@ final class GatewayStore extends RemoteStore {
   public Call scan(Scan scan, Consumer<Scan.Page> reply) {
     return route.call(
         new ScanKeys(scan, layout.shardMap()), m -> reply.accept(((KeysScanned) m).page()));
-  }
-
-  /** A gateway rejects an erasure for as long as its store cannot do one. */
-  @Override
-  public boolean canErase() {
-    return true;
   }
 
   @Override

@@ -63,6 +63,12 @@ public abstract class RemoteStore implements Store {
     return true;
   }
 
+  /** A gateway rejects an erasure for as long as its store cannot do one. */
+  @Override
+  public boolean canErase() {
+    return true;
+  }
+
   /** Does nothing: the transport writes each turn's messages together. */
   @Override
   public void flush() {}

@@ -50,7 +50,7 @@ public final class ScanMessages {
     }
   }
 
-  /** Asks for a page of the keys that this map gives the shard. A leader of 0.3.0 is not asked. */
+  /** Asks for a page of the keys that this map gives the shard. */
   public record ScanKeys(Scan scan, RangeMap map) implements Message {
     @Override
     public int tag() {
@@ -59,7 +59,7 @@ public final class ScanMessages {
 
     @Override
     public @Nullable Message at(Level level) {
-      return level.has(scan.table().equals(Scan.TABLES) ? Level.V0_5 : Level.V0_4) ? this : null;
+      return level.has(Level.V0_5) || !scan.table().equals(Scan.TABLES) ? this : null;
     }
 
     @Override

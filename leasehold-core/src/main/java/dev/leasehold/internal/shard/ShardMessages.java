@@ -2,7 +2,6 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.protocol.IssueTimes;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
@@ -109,11 +108,6 @@ public final class ShardMessages {
     }
 
     @Override
-    public CommitWrites at(Level level) {
-      return level.has(Level.V0_4) ? this : new CommitWrites(CommitForm.forOldShard(commit));
-    }
-
-    @Override
     public void write(Buffer out) {
       CommitForm.put(out, commit);
     }
@@ -150,13 +144,6 @@ public final class ShardMessages {
     @Override
     public int tag() {
       return reading.claimable() ? CLAIMABLE_READ : KEY_READ;
-    }
-
-    @Override
-    public KeyRead at(Level level) {
-      return level.has(Level.V0_4)
-          ? this
-          : new KeyRead(new Store.Reading(reading.row(), reading.waitNanos()));
     }
 
     @Override
@@ -210,7 +197,7 @@ public final class ShardMessages {
         // An earlier release compares no times, and would take the receipt for its own request's.
         return new ReceiptFound(new Store.Lookup(null, lookup.horizonMillis()));
       }
-      return level.has(Level.V0_4) ? this : new ReceiptFound(Fingerprints.plain(lookup));
+      return this;
     }
 
     @Override

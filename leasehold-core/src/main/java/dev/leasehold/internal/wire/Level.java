@@ -5,13 +5,14 @@ package dev.leasehold.internal.wire;
  * is named after the release that brought it. The ordinal is sent and stored.
  */
 public enum Level {
+  /** No process runs at this level, but a group that logged none is at it. */
   V0_3,
   V0_4,
   V0_4_1,
   V0_5;
 
   /** What every process can read, and so what is assumed of one that has not said. */
-  public static final Level OLDEST = V0_3;
+  public static final Level OLDEST = V0_4;
 
   /** This build's level. */
   public static final Level CURRENT = V0_5;

@@ -10,6 +10,7 @@ import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Release;
 import dev.leasehold.internal.wire.Wire;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class LevelsTest {
-  /** A message that 0.3.0 cannot read, and what it gets instead. */
+  /** A message that 0.4.0 cannot read, and what it gets instead. */
   private record Novel(Message older) implements Message {
     @Override
     public int tag() {
@@ -38,7 +39,7 @@ class LevelsTest {
 
     @Override
     public Message at(Level level) {
-      return level.has(Level.V0_4) ? this : older;
+      return level.has(Level.V0_5) ? this : older;
     }
   }
 
@@ -49,6 +50,11 @@ class LevelsTest {
   }
 
   private static byte[] oldGreeting(Address sender) {
+    return Wire.toBytes(new Hello("one", sender, "", "0.4.0", Level.V0_4)::write);
+  }
+
+  /** It names no release and no level. */
+  private static byte[] greetingOf030(Address sender) {
     byte[] body =
         Wire.toBytes(
             out -> {
@@ -94,18 +100,50 @@ class LevelsTest {
         assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
         a.send(old, messages);
         assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
-        assertThat(level(a, old)).isEqualTo(Level.V0_3);
-        assertThat(a.node.releaseOf(old)).contains("0.3.0");
+        assertThat(level(a, old)).isEqualTo(Level.V0_4);
+        assertThat(a.node.releaseOf(old)).contains("0.4.0");
       }
+    }
+  }
+
+  @Test
+  void aCallerOf030IsToldToGoThrough041AndIsNotHeard() throws Exception {
+    try (Station a = new Station(Station.server());
+        Socket socket = new Socket(a.address().host(), a.address().port())) {
+      ByteArrayOutputStream sent = new ByteArrayOutputStream();
+      sent.write(greetingOf030(new Address("old", 7000)));
+      sent.write(frames(new Note(1)));
+      sent.writeTo(socket.getOutputStream());
+
+      Hello answer = Hello.read(new Buffer(64).writeBytes(socket.getInputStream().readAllBytes()));
+      assertThat(answer.refusal()).contains("release 0.3.0, at old:7000", "to 0.4.1 first");
+      assertThat(a.arrivals).isEmpty();
+    }
+  }
+
+  @Test
+  void aListenerOf030IsSentNothingAndIsNamedAsTheProblem() throws Exception {
+    try (Station a = new Station(Station.server());
+        ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Address old = new Address("127.0.0.1", port.getLocalPort());
+      a.send(old, new Note(1));
+      try (Socket socket = port.accept()) {
+        socket.getOutputStream().write(greetingOf030(old));
+        assertThat(socket.getInputStream().readAllBytes())
+            .isEqualTo(Wire.toBytes(new Hello("one", a.address(), "")::write));
+      }
+      assertThat(Station.next(a.losses)).isEqualTo(old);
+      assertThat(a.node.lastProblem().orElseThrow())
+          .contains("release 0.3.0, at " + old, "to 0.4.1 first");
     }
   }
 
   @Test
   void whatWaitedForANewPeerIsLostIfItComesBackOlder() {
     Outbox outbox = new Outbox(new Buffers());
-    outbox.add(new Novel(null), Level.V0_4);
+    outbox.add(new Novel(null), Level.V0_5);
 
-    assertThat(outbox.fitTo(Level.V0_3)).isFalse();
+    assertThat(outbox.fitTo(Level.V0_4)).isFalse();
     assertThat(outbox.bytes()).isZero();
   }
 

@@ -2,9 +2,6 @@ package dev.leasehold.internal.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.RequestId;
-import dev.leasehold.store.Receipt;
-import dev.leasehold.store.Store;
 import org.junit.jupiter.api.Test;
 
 class FingerprintsTest {
@@ -28,15 +25,5 @@ class FingerprintsTest {
     long marked = Fingerprints.markDigest(Fingerprints.of(1, 7));
     assertThat(Fingerprints.match(marked, Fingerprints.of(2, 7))).isTrue();
     assertThat(Fingerprints.match(marked, Fingerprints.of(2, 8))).isFalse();
-  }
-
-  @Test
-  void anOldMemberSeesNoMarkAndTakesAMissingResultAsForgotten() {
-    RequestId id = new RequestId("order", 0, 0, 500);
-    Receipt whole = new Receipt(id, Fingerprints.of(CRC, 7), Receipt.Outcome.APPLIED, null);
-    assertThat(Fingerprints.plain(new Store.Lookup(whole, 9)).receipt().fingerprint())
-        .isEqualTo(AS_IN_0_3);
-    assertThat(Fingerprints.plain(new Store.Lookup(whole.erased(), 9)))
-        .isEqualTo(new Store.Lookup(null, 500));
   }
 }

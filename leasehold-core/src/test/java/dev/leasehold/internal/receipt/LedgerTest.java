@@ -41,7 +41,7 @@ class LedgerTest {
   }
 
   private Commit.Write commit(long wallMillis) {
-    Commit.Write write = ledger.seal(KEY, 1, 1, null, VALUE, wallMillis, true);
+    Commit.Write write = ledger.seal(KEY, 1, 1, null, VALUE, wallMillis);
     ledger.committed();
     return write;
   }
@@ -63,8 +63,7 @@ class LedgerTest {
     int patches = 0;
     for (int version = 1; version <= 20_000; version++) {
       Value after = Value.of(edit(before.bytes(), random));
-      Commit.Write write =
-          Ledger.decode(stored, before).seal(KEY, 1, version, before, after, NOW, true);
+      Commit.Write write = Ledger.decode(stored, before).seal(KEY, 1, version, before, after, NOW);
       if (write.isPatch()) {
         patches++;
         assertThat(write.margins().fill(write.row().value(), whole)).isEqualTo(after.bytes());
@@ -101,13 +100,12 @@ class LedgerTest {
     byte[] changed = VALUE.bytes().clone();
     changed[10] = 1;
     Value next = Value.of(changed);
-    Commit.Write first = ledger.seal(KEY, 1, 1, VALUE, VALUE, NOW, true);
+    Commit.Write first = ledger.seal(KEY, 1, 1, VALUE, VALUE, NOW);
     assertThat(first.isPatch()).isFalse();
-    Commit.Write second = reload(first).seal(KEY, 1, 2, VALUE, next, NOW, true);
+    Commit.Write second = reload(first).seal(KEY, 1, 2, VALUE, next, NOW);
     assertThat(second.margins()).isEqualTo(new Margins(10, 989));
     assertThat(second.row().value()).containsExactly(1);
-    assertThat(reload(first).seal(KEY, 1, 2, null, next, NOW, true).row().value())
-        .isEqualTo(changed);
+    assertThat(reload(first).seal(KEY, 1, 2, null, next, NOW).row().value()).isEqualTo(changed);
   }
 
   @Test
@@ -248,28 +246,15 @@ class LedgerTest {
   void deletingAKeyLeavesOnlyDigestsOfItsLargeUpdates() {
     RequestId id = addUpdate(1);
     Value next = Value.of(new byte[1]);
-    byte[] stored = ledger.seal(KEY, 1, 1, null, next, NOW, true).row().ledger();
+    byte[] stored = ledger.seal(KEY, 1, 1, null, next, NOW).row().ledger();
     assertThat(Ledger.decode(stored, next).find(id, NOW, DAY).result()).isEqualTo(VALUE.bytes());
 
-    Commit.Write delete =
-        Ledger.decode(stored, next).seal(KEY, 1, 2, null, Value.ABSENT, NOW, true);
+    Commit.Write delete = Ledger.decode(stored, next).seal(KEY, 1, 2, null, Value.ABSENT, NOW);
     assertThat(delete.row().ledger()).hasSizeLessThan(20);
     Value digest = Value.of(delete.archive().get(0).result());
     assertThat(digest.size()).isLessThan(20);
     assertThat(Receipts.isDigestOf(digest, VALUE)).isTrue();
     assertThat(Receipts.isDigestOf(digest, Value.of(new byte[999]))).isFalse();
-  }
-
-  @Test
-  void aStoreThatWouldShowMarksToOldMembersGetsNone() {
-    RequestId id = supplied("order", NOW, 0).id();
-    ledger.add(
-        new Receipt(id, Fingerprints.of(5, 6), Receipt.Outcome.APPLIED, VALUE.bytes()),
-        true,
-        VALUE);
-    Receipt archived = ledger.seal(KEY, 1, 1, null, VALUE, NOW, false).archive().get(0);
-    assertThat(archived.fingerprint()).isEqualTo(Fingerprints.of(5, 5));
-    assertThat(archived.result()).isEqualTo(VALUE.bytes());
   }
 
   @Test
@@ -304,8 +289,7 @@ class LedgerTest {
   @Test
   void opensALedgerThatMarksALargeUpdate() {
     byte[] stored = HexFormat.of().parseHex("016400010064050900000101" + "07" + "0000" + "0101");
-    Commit.Write delete =
-        Ledger.decode(stored, VALUE).seal(KEY, 1, 2, null, Value.ABSENT, 100, true);
+    Commit.Write delete = Ledger.decode(stored, VALUE).seal(KEY, 1, 2, null, Value.ABSENT, 100);
     assertThat(delete.archive()).singleElement().matches(Fingerprints::lacksResult);
   }
 }

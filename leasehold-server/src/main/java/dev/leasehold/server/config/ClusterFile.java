@@ -55,7 +55,7 @@ public record ClusterFile(
   private static final String ANY_HOST = "0\\.0\\.0\\.0|::";
   private static final String FORMAT = "1";
 
-  /** The format once a shard has been added or removed, which 0.3.0 must not read. */
+  /** The format once a shard has been added or removed. */
   private static final String AMENDED_FORMAT = "2";
 
   private static final String REMOVED = "removed";

@@ -34,9 +34,7 @@ public record Group(Kind kind, int index, List<Address> replicas) {
         : process.named(name());
   }
 
-  /**
-   * The first partitions of a new cluster have ports of their own, where release 0.3.0 has them.
-   */
+  /** The first partitions of a new cluster have ports of their own. */
   static Address directoryAddress(Address coordinator, int partition) {
     return partition < Replica.RAFT_PORT_OFFSET - 1
         ? new Address(coordinator.host(), coordinator.port() + 1 + partition)

@@ -13,7 +13,6 @@ import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.coordinator.LeaseEntry.Admit;
 import dev.leasehold.server.coordinator.LeaseEntry.Change;
 import dev.leasehold.server.coordinator.LeaseEntry.End;
@@ -217,10 +216,8 @@ final class LeaseLeader {
     if (Arrays.equals(swap.expected(), swap.next())
         || !Arrays.equals(swap.expected(), table.storeMark())) {
       afterConfirm.add(answer);
-    } else if (log.level().has(Level.V0_4)) {
-      propose(new LeaseEntry.ReplaceMark(swap.expected(), swap.next()), answer);
     } else {
-      caller.reply(env, new Mark(swap.next()));
+      propose(new LeaseEntry.ReplaceMark(swap.expected(), swap.next()), answer);
     }
   }
 

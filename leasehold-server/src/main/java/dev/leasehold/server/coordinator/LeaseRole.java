@@ -122,15 +122,10 @@ public final class LeaseRole implements Role<Runnable> {
     } else if (leader.full()) {
       caller.busy(env);
     } else if (body instanceof Renew renew && ours(renew.identity().clusterId())) {
-      shapeLeader.renewing(renew.identity().member(), caller.address());
       leader.renew(caller, renew.identity());
     } else if (body instanceof Join join
         && (join.clusterId().isEmpty() || ours(join.clusterId()))) {
-      if (shapeLeader.admits(caller.address(), join.address())) {
-        leader.join(caller, join);
-      } else {
-        caller.busy(env);
-      }
+      leader.join(caller, join);
     } else if (body instanceof Reshape reshape) {
       shapeLeader.serve(caller, reshape);
     } else if (body instanceof Leave leave && ours(leave.identity().clusterId())) {
@@ -198,7 +193,7 @@ public final class LeaseRole implements Role<Runnable> {
   @Override
   public void startedLeading() {
     leader = new LeaseLeader(env, log, shape::layout, generation, table, () -> renewals++);
-    shapeLeader = new ShapeLeader(env, log, shape, table);
+    shapeLeader = new ShapeLeader(env, log, shape);
   }
 
   @Override

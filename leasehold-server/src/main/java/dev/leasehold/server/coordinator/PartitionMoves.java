@@ -6,7 +6,6 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.Blocks;
@@ -66,11 +65,6 @@ final class PartitionMoves implements Leadership {
     log.append(
         Wire.toBytes(out -> Messages.put(out.writeByte(MARK).writeByte(Blocks.VERSION), step)),
         then);
-  }
-
-  @Override
-  public boolean mayReshape() {
-    return log.level().has(Level.V0_4);
   }
 
   @Override

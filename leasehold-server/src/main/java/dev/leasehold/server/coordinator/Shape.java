@@ -54,11 +54,6 @@ final class Shape {
     return layout;
   }
 
-  /** Whether a change has been asked for, after which no member of release 0.3.0 can work. */
-  boolean hasChanged() {
-    return hasChanged(Tier.SHARDS) || hasChanged(Tier.PARTITIONS);
-  }
-
   private boolean hasChanged(Tier tier) {
     return plan(tier).map().version() > 0 || !plan(tier).isDone();
   }

@@ -71,9 +71,10 @@ final class Inquiry {
 
   /** Returns the gateways that serve now. */
   List<Address> gateways() throws IOException {
-    Message answer =
-        calls.leader(groups(Group.Kind.LEASES).get(0), new ListGateways()).await(Message.class);
-    return Gateways.of(answer).serving();
+    return calls
+        .leader(groups(Group.Kind.LEASES).get(0), new ListGateways())
+        .await(Gateways.class)
+        .serving();
   }
 
   List<Member> members() throws IOException {

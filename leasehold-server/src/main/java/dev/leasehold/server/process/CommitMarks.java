@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 /**
  * How far each group is known to have committed. Servers trade these marks and keep the highest, so
  * a group whose disks have been rolled back is found out by servers whose disks have not. A mark is
- * a line of text, in the file and among the names of started groups, where 0.3.0 skips it.
+ * a line of text, in the file and among the names of started groups.
  */
 final class CommitMarks {
   private static final String FORMAT = "format=1";
@@ -68,10 +68,6 @@ final class CommitMarks {
         raise(mark.group(1), new LogPosition(term, Long.parseLong(mark.group(3))));
       }
     }
-    return without(lines);
-  }
-
-  static List<String> without(List<String> lines) {
     return lines.stream().filter(LINE.asMatchPredicate().negate()).toList();
   }
 

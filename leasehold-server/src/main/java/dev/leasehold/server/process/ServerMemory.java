@@ -227,7 +227,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     if (message instanceof Reply reply
         && reply.body() instanceof StartedGroups heard
         && takeIn(heard.names())) {
-      shardCount.answered(from, KnownShardMap.without(CommitMarks.without(heard.names())));
+      shardCount.agreed(from);
       connected.add(from);
       if (answered.add(from) && answered.containsAll(cluster.coordinators())) {
         waitEndNanos = Math.min(waitEndNanos, Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS);

@@ -40,16 +40,7 @@ public final class ShardCount {
 
   /** Whether another server's names show that it does not have this number of shards. */
   public static boolean differs(int count, List<String> heard) {
-    // Only a server of 0.3.0 states no number, and it knows of no shard that was added later.
-    boolean stated = heard.stream().anyMatch(name -> name.startsWith(COUNT));
-    return heard.stream()
-        .anyMatch(
-            name ->
-                name.startsWith(COUNT)
-                    ? !name.equals(COUNT + count)
-                    : !stated
-                        && name.matches(SHARD + "\\d{1,9}")
-                        && Integer.parseInt(name.substring(SHARD.length())) >= count);
+    return heard.stream().anyMatch(name -> name.startsWith(COUNT) && !name.equals(COUNT + count));
   }
 
   /** Of two servers that differ, the one that has seen less of the cluster's life is wrong. */
@@ -64,11 +55,8 @@ public final class ShardCount {
     return names.stream().allMatch(name -> name.startsWith(COUNT)) ? 0 : 1;
   }
 
-  /** A server that states no number, as one of 0.3.0, agrees only while no shard has started. */
-  void answered(Address server, List<String> heard) {
-    if (heard.contains(COUNT + founding) || rank(heard) < 2) {
-      agreeing.add(server);
-    }
+  void agreed(Address server) {
+    agreeing.add(server);
   }
 
   /** Returns the other shards of which no server has agreed yet. */

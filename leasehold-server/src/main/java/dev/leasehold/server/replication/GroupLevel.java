@@ -30,7 +30,7 @@ final class GroupLevel {
 
   private final Env env;
   private final Consumer<Level> raised;
-  private Level level = Level.OLDEST;
+  private Level level = Level.V0_3;
   private boolean proposed;
   private long pauseNanos;
   private long probeNanos;
@@ -44,7 +44,14 @@ final class GroupLevel {
     return level;
   }
 
-  void startedLeading() {
+  /**
+   * Every replica that this one talks to has the oldest level, so that needs no waiting. It goes
+   * into the log before any role's entry, for the replicas of 0.4, which would still admit 0.3.0.
+   */
+  void startedLeading(ReplicatedLog<?> log) {
+    if (!level.has(Level.OLDEST)) {
+      log.append(entry(Level.OLDEST), null);
+    }
     proposed = false;
     pauseNanos = FIRST_PAUSE_NANOS;
     probeNanos = 0;
@@ -101,7 +108,7 @@ final class GroupLevel {
     Level captured = level;
     return folder -> {
       snapshot.writeTo(folder);
-      if (captured != Level.OLDEST) {
+      if (captured != Level.V0_3) {
         Files.write(
             folder.resolveSibling(FILE),
             entry(captured),

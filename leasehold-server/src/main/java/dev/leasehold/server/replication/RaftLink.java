@@ -19,7 +19,6 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -168,7 +167,7 @@ final class RaftLink implements Actor {
     } else if (request instanceof AppendEntriesRequest append) {
       pipeline.follow(append.getData().size(), () -> append(append, done));
     } else if (request instanceof RequestVoteRequest vote) {
-      answer = vote(vote, answerer.caller);
+      answer = vote(vote);
     } else if (request instanceof GetFileRequest file) {
       applier.snapshots.beingCopied();
       inBackground(done, () -> FileService.getInstance().handleGetFile(file, done));
@@ -220,11 +219,11 @@ final class RaftLink implements Actor {
     return request;
   }
 
-  private com.google.protobuf.Message vote(RequestVoteRequest request, Address candidate) {
+  private com.google.protobuf.Message vote(RequestVoteRequest request) {
     LogPosition last = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     // JRaft's leader can grant a pre-vote against itself, to a follower that wakes from a pause.
     if (!rule.mayVote(request.getTerm(), last)
-        || (request.getPreVote() ? raft.isLeader() : isPromised(request, candidate))) {
+        || (request.getPreVote() ? raft.isLeader() : isPromised(request))) {
       long term = Math.max(rule.floorTerm(), folder.term());
       return RequestVoteResponse.newBuilder().setGranted(false).setTerm(term).build();
     }
@@ -239,11 +238,9 @@ final class RaftLink implements Actor {
     return raft.handleRequestVoteRequest(request);
   }
 
-  /** A candidate of 0.3.0 cannot say that it was urged. No lease is used while a group has one. */
-  private boolean isPromised(RequestVoteRequest request, Address candidate) {
-    return env.level(candidate).has(Level.V0_4)
-        && !calls.promise.allowsVote(
-            request.getTerm(), RaftCalls.isUrged(request), env.clock().nanos());
+  private boolean isPromised(RequestVoteRequest request) {
+    return !calls.promise.allowsVote(
+        request.getTerm(), RaftCalls.isUrged(request), env.clock().nanos());
   }
 
   private void inBackground(

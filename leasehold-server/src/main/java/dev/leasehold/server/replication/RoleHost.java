@@ -125,7 +125,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     leading =
         new LeaderTerm<>(term, raft, propose, env.clock()::nanos, task -> whileLeading(term, task));
     succession.startedLeading(term);
-    groupLevel.startedLeading();
+    groupLevel.startedLeading(this);
     role().startedLeading();
     caughtUp();
   }
@@ -286,7 +286,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   @Override
   public boolean holdsLease() {
-    // A replica of 0.3.0 makes no promise.
+    // Until that level is logged, a replica of 0.4 may break its promise for a candidate of 0.3.0.
     return leading != null
         && (replicas.size() == 1
             || (level().has(Level.V0_4)

@@ -138,9 +138,7 @@ public final class Handovers {
   }
 
   public void serve(Address from, long call, Reshaping request) {
-    if (!leader.mayReshape()) {
-      env.send(from, new Busy(call));
-    } else if (request instanceof Order order) {
+    if (request instanceof Order order) {
       leader.propose(order, () -> env.send(from, new Reply(call, holdings.session())));
     } else if (request instanceof Survey survey && survey.group() == holdings.group()) {
       learn(survey.map());
@@ -175,7 +173,7 @@ public final class Handovers {
   /** Logs the newest map, or the steps that lead to it, one at a time. */
   private void followNewest() {
     RangeMap map = newest();
-    if (stepInLog || map.version() == holdings.map().version() || !leader.mayReshape()) {
+    if (stepInLog || map.version() == holdings.map().version()) {
       return;
     }
     Step step;

@@ -9,9 +9,6 @@ public interface Leadership {
   /** Logs a step, and runs {@code then} right after {@link Holdings} has applied it. */
   void propose(Step step, Runnable then);
 
-  /** Whether every replica can apply such steps. */
-  boolean mayReshape();
-
   /** Has the changes that {@link Cargo#isUnsettled} sees end soon, one way or the other. */
   void settle(Predicate<Key> keys);
 }

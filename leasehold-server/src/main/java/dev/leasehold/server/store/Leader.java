@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.shard.ScanMessages.ScanKeys;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
@@ -14,7 +13,6 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
@@ -46,7 +44,6 @@ final class Leader implements Leadership {
   final Rpc rpc;
   final Handovers handovers;
   private final Env env;
-  private final ReplicatedLog<ShardRole.Batch> log;
   private final ShardState state;
 
   private final Proposals proposals;
@@ -79,7 +76,6 @@ final class Leader implements Leadership {
       MapMemory maps) {
 
     this.env = env;
-    this.log = log;
     this.state = state;
 
     this.rpc = new Rpc(env);
@@ -147,8 +143,6 @@ final class Leader implements Leadership {
       load(caller, load);
     } else if (state.summary.loading) {
       caller.busy();
-    } else if (needsUpgrade(request)) {
-      caller.verdict(false);
     } else if (request instanceof CommitWrites commit) {
       commits++;
       commit(caller, commit);
@@ -190,21 +184,8 @@ final class Leader implements Leadership {
   }
 
   @Override
-  public boolean mayReshape() {
-    return log.level().has(Level.V0_4);
-  }
-
-  @Override
   public void settle(Predicate<Key> keys) {
     state.attemptsOn(keys).forEach(lockWaits::resolve);
-  }
-
-  private boolean needsUpgrade(Message request) {
-    return !log.level().has(Level.V0_4)
-        && ((request instanceof CommitWrites commit
-                && CommitForm.needsUpgradedGroup(commit.commit()))
-            || (request instanceof Prepare prepare
-                && CommitForm.needsUpgradedGroup(prepare.part())));
   }
 
   private void load(Caller caller, Load load) {

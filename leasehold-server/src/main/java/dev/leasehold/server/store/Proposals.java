@@ -46,7 +46,7 @@ final class Proposals {
 
   /**
    * Proposes the claims that a commit carries, and returns the commit without them. As steps of
-   * their own they need no rule of their own, and a replica of 0.3.0 can apply them.
+   * their own they need no rule of their own.
    */
   Commit claimFor(Commit commit) {
     if (!commit.claims()) {

@@ -2,7 +2,6 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.shard.CommitForm;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Commit;
 
@@ -32,11 +31,6 @@ final class SpanMessages {
     @Override
     public int tag() {
       return CommitForm.tag(part, PREPARE, PREPARE_PATCHES, PREPARE_FLAGGED);
-    }
-
-    @Override
-    public Prepare at(Level level) {
-      return level.has(Level.V0_4) ? this : new Prepare(attempt, CommitForm.forOldShard(part));
     }
 
     @Override

@@ -19,7 +19,7 @@ final class Summary {
   /** The version of all of a shard's {@link Records}. 1 has no patches, and 2 no erasures. */
   private static final int VERSION = 3;
 
-  /** Whether a key has been erased. Until then the records are of version 2, which 0.3.0 reads. */
+  /** Whether a key has been erased. Until then the records are of version 2. */
   boolean hasErased;
 
   /** The wall time that leaders have put in the log. It never goes back once a key is written. */

@@ -8,7 +8,6 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Answer;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
@@ -33,7 +32,6 @@ final class Script implements Env, Clock, ReplicatedLog<Runnable> {
   final ArrayDeque<Runnable> entries = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
   final Role<Runnable> role;
-  Level callersLevel = Level.CURRENT;
   private final Map<Long, List<Message>> answers = new HashMap<>();
   private long nanos;
   private long calls;
@@ -111,11 +109,6 @@ final class Script implements Env, Clock, ReplicatedLog<Runnable> {
   @Override
   public List<Address> replicas() {
     return GROUP;
-  }
-
-  @Override
-  public Level level(Address peer) {
-    return callersLevel;
   }
 
   @Override

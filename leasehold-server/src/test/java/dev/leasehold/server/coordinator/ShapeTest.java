@@ -2,14 +2,7 @@ package dev.leasehold.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.lease.LeaseMessages.Identity;
-import dev.leasehold.internal.lease.LeaseMessages.Join;
-import dev.leasehold.internal.lease.LeaseMessages.Joined;
-import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.protocol.Tier;
-import dev.leasehold.internal.rpc.Busy;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.Plan;
 import dev.leasehold.server.reshape.PlanMessages.Progress;
@@ -34,32 +27,6 @@ class ShapeTest {
 
   private final Script script =
       new Script(s -> new LeaseRole(s, s, Script.LAYOUT, Generation.ONLY, Audit.NONE));
-
-  @Test
-  void aMemberOfAnOlderReleaseIsNamedAndStopsTheChangeUntilItHasGone() {
-    script.callersLevel = Level.V0_3;
-    List<Message> joined = call(new Join("", 7, new Address("old", 7000)));
-    call(new Renew(new Identity("one", ((Joined) joined.get(0)).member(), 7)));
-    assertThat(progress(ADD_A_PARTITION).problem()).contains("old:7000", "0.3.0");
-
-    script.run(4000, true);
-    assertThat(progress(ADD_A_PARTITION).plan().changes()).containsOnlyKeys(1);
-  }
-
-  @Test
-  void aMemberThatHasNotRenewedYetMayBeOfAnOlderRelease() {
-    call(new Join("", 7, new Address("new", 7000)));
-    assertThat(call(ADD_A_PARTITION)).singleElement().isInstanceOf(Busy.class);
-  }
-
-  @Test
-  void noMemberOfAnOlderReleaseJoinsAfterwards() {
-    progress(ADD_A_PARTITION);
-    script.callersLevel = Level.V0_3;
-    assertThat(call(new Join("", 7, new Address("old", 7000))))
-        .singleElement()
-        .isInstanceOf(Busy.class);
-  }
 
   @Test
   void theStoredPlanIsReadFromTheLogAndFromASnapshot(@TempDir Path folder) throws IOException {

@@ -36,7 +36,7 @@ class GroupLevelTest {
       Address leader = group.leader();
 
       assertThat(group.role(leader).level()).isEqualTo(Level.CURRENT);
-      assertThat(answerToOldGreeting(absent, leader)).contains("cannot go back", "not 0.3.0");
+      assertThat(answerToOldGreeting(absent, leader)).contains("cannot go back", "not 0.4.1");
     }
   }
 
@@ -47,6 +47,8 @@ class GroupLevelTest {
               Wire.putString(out, "test/numbers/1");
               Address.put(out, Peers.raftAddress(from));
               Wire.putString(out, "");
+              Wire.putString(out, "0.4.1");
+              out.writeByte(Level.V0_4_1.ordinal());
             });
     ByteBuffer greeting = ByteBuffer.allocate(7 + body.length);
     greeting.putInt(0x4C484C44).put((byte) 1).putShort((short) body.length).put(body);

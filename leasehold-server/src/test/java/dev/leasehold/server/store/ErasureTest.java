@@ -5,10 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.protocol.Fingerprints;
-import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
-import dev.leasehold.internal.shard.ShardMessages.Verdict;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.store.Commit;
@@ -74,31 +70,6 @@ class ErasureTest {
     cluster.shards.get(1).changeLeaderBySnapshot(folder);
     cluster.resume();
     assertThat(cluster.findReceipt(b, ID).join().receipt()).isEqualTo(RECEIPT.erased());
-  }
-
-  @Test
-  void anErasureIsRejectedUntilEveryReplicaOfItsShardsCanApplyIt() {
-    cluster.shards.get(1).level = Level.V0_3;
-    assertThat(cluster.commit(erasure(1, b)).join()).isFalse();
-    assertThat(cluster.commit(erasure(1, a, b)).join()).isFalse();
-    Message toAnOldLeader = new CommitWrites(erasure(1, a)).at(Level.V0_3);
-    assertThat(cluster.call(0, toAnOldLeader).join()).isEqualTo(new Verdict(false));
-    assertThat(cluster.commit(1, a, b).join()).isTrue();
-  }
-
-  @Test
-  void soIsAReceiptThatAnOldLeaderWouldShowWithItsMarks() {
-    List<Receipt> marked =
-        List.of(
-            new Receipt(ID, Fingerprints.markDigest(5), Receipt.Outcome.APPLIED, bytes("digest")));
-    cluster.shards.get(1).level = Level.V0_3;
-    assertThat(cluster.commit(cluster.commitOf(row(1, "v"), marked, b)).join()).isFalse();
-    assertThat(cluster.commit(cluster.commitOf(row(1, "v"), marked, a, b)).join()).isFalse();
-    Message toAnOldLeader =
-        new CommitWrites(cluster.commitOf(row(1, "v"), marked, a)).at(Level.V0_3);
-    assertThat(cluster.call(0, toAnOldLeader).join()).isEqualTo(new Verdict(false));
-    assertThat(cluster.commit(cluster.commitOf(row(1, "v"), List.of(RECEIPT), a, b)).join())
-        .isTrue();
   }
 
   @Test

@@ -8,7 +8,6 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.store.Steps.Purge;
 import dev.leasehold.server.store.Steps.Tick;
 import dev.leasehold.store.Call;
@@ -320,8 +319,7 @@ class ShardTest {
   }
 
   @Test
-  void aCommitWithItsClaimIsOneRoundOfStepsThatAnOldReplicaCanApply() {
-    shard.level = Level.V0_3;
+  void aCommitWithItsClaimIsOneRound() {
     Commit.Write write = cluster.commitOf(1, cluster.key(0, "cold")).writes().get(0).claiming();
     shard.pause();
     var commit = cluster.commit(new Commit(7, 99, 0, List.of(write)));

@@ -17,7 +17,6 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
@@ -250,7 +249,6 @@ final class TestShards implements AutoCloseable {
     private final int number;
     private final List<Map.Entry<byte[], ShardRole.Batch>> uncommitted = new ArrayList<>();
     private final List<Runnable> unconfirmed = new ArrayList<>();
-    Level level = Level.CURRENT;
     private int leader;
     private long index;
     private boolean paused;
@@ -353,11 +351,6 @@ final class TestShards implements AutoCloseable {
     public void confirm(Runnable then) {
       unconfirmed.add(then);
       tasks.add(this::commitAll);
-    }
-
-    @Override
-    public Level level() {
-      return level;
     }
 
     @Override

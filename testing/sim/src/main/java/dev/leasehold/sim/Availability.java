@@ -1,6 +1,5 @@
 package dev.leasehold.sim;
 
-import dev.leasehold.RequestOutcome;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.world.World;
@@ -23,12 +22,6 @@ final class Availability {
 
   void ended(Answer answer) {
     if (answer.settled() || !cluster.mix.gentle()) {
-      return;
-    }
-    if (cluster.mix.oldReleases() > 0 && answer.text().contains("too old to tell")) {
-      // That is how release 0.3.0 hears "applied, and the result is gone". Both must be true.
-      cluster.history.requireCauseForNoResult(request);
-      cluster.history.answered(request, Answer.told(request, RequestOutcome.APPLIED).orElseThrow());
       return;
     }
     cluster.world.require(

@@ -7,7 +7,6 @@ import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.peer.AlarmMessages;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.rpc.Envelopes;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.ShardRole;
 import dev.leasehold.sim.check.History;
@@ -40,7 +39,7 @@ final class Cluster implements AutoCloseable {
   final World world;
   final Mix mix;
 
-  /** The chance that a member starts on release 0.3.0. */
+  /** The chance that a member starts on release 0.4.0. */
   double oldReleases;
 
   final Network network;
@@ -92,21 +91,6 @@ final class Cluster implements AutoCloseable {
     }
     services.set(index, new Service(this, ended.machine(), oldBuild));
     return services.get(index);
-  }
-
-  /** Restarts the members of release 0.3.0 on the current one. */
-  void finishUpgrade() {
-    oldReleases = 0;
-    for (Service service : List.copyOf(services)) {
-      if (service.machine().level() != Level.CURRENT) {
-        service.crash();
-        replace(service, false);
-      }
-    }
-    world.require(
-        world.runUntil(() -> services.stream().allMatch(Service::steady), 30 * World.SECOND),
-        "recovery",
-        () -> "an upgraded member is not back");
   }
 
   /** Returns the processes that believe that they own a key, rightly or not, the latest last. */

@@ -63,7 +63,7 @@ final class Service implements Observer {
     this.world = cluster.world;
     this.machine = machine;
     machine.stallInClock(0, 0);
-    machine.install(world.chance(cluster.oldReleases) ? Level.V0_3 : Level.CURRENT);
+    machine.install(world.chance(cluster.oldReleases) ? Level.OLDEST : Level.CURRENT);
     boolean small = world.chance(cluster.mix.smallMembers());
     world.trace(
         () ->
@@ -154,10 +154,6 @@ final class Service implements Observer {
 
   private void call(
       long thread, Request request, @Nullable RequestId id, Consumer<@Nullable Answer> then) {
-    if (request.kind() == Request.Kind.ERASE && engine.ownLevel() == Level.V0_3) {
-      then.accept(new Answer(Answer.Outcome.NOT_APPLIED, "That release has no such call", null));
-      return;
-    }
     if (!admitted || engine.dead()) {
       then.accept(null);
       return;
@@ -177,8 +173,7 @@ final class Service implements Observer {
     Waiting call = new Waiting(request, id, then);
     waiting.add(call);
     engine.callFrom(thread);
-    // An owner of 0.3.0 may run a late copy of a write after the write that followed it.
-    cluster.history.called(request, cluster.mix.oldReleases() > 0 ? null : List.of(this, thread));
+    cluster.history.called(request, List.of(this, thread));
     try {
       when(request.call(leasehold(), id).handle(call::answer), call::end);
     } catch (IllegalArgumentException e) {

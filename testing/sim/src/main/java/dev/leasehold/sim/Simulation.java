@@ -86,8 +86,7 @@ public final class Simulation {
     world.trace(() -> "MIX " + mix);
     try (Cluster cluster = new Cluster(world, mix)) {
       Simulation simulation = new Simulation(cluster);
-      // A member of an older release could not come back once the shape has changed.
-      simulation.storm(seed % 3 == 2 && mix.oldReleases() == 0);
+      simulation.storm(seed % 3 == 2);
       simulation.recover();
       simulation.retryLongAfterwards();
       simulation.fallIdle();
@@ -186,10 +185,7 @@ public final class Simulation {
   /** Within the stated times a retry must settle; after them it may only not run twice. */
   private void retryLongAfterwards() {
     boolean remembered =
-        mix.retention().equals(Mix.DAY)
-            && !mix.faults().contains(Faults.Kind.BREAK_WALL_CLOCK)
-            // Release 0.3.0 cannot be told of a receipt without its result, and hears "unknown".
-            && !(mix.oldReleases() > 0 && (mix.bulky() || mix.calls().contains(Kind.ERASE)));
+        mix.retention().equals(Mix.DAY) && !mix.faults().contains(Faults.Kind.BREAK_WALL_CLOCK);
     if (world.chance(0.2)) {
       long millis =
           world
@@ -211,14 +207,6 @@ public final class Simulation {
               .await(world.pick(cluster.services), write.getKey(), write.getValue())
               .settled()
           && remembered) {
-        if (world.now() >= deadlineNanos
-            && cluster.oldReleases > 0
-            && write.getKey().kind() == Kind.LAMBDA) {
-          // Any value can outgrow what an update's receipt keeps. Once upgraded, the retry must
-          // settle.
-          cluster.finishUpgrade();
-          deadlineNanos = world.now() + RECOVERY_NANOS;
-        }
         world.require(world.now() < deadlineNanos, "receipts", () -> "no retry settles " + write);
         world.runFor(100 * MILLISECOND);
       }

@@ -107,28 +107,6 @@ class GameScenarioTest extends Stage {
   }
 
   @Test
-  void theOldestReleaseHearsUnknownOfALargeUpdateUntilItIsUpgraded() {
-    for (int i = 0; i < 150; i++) {
-      write(a);
-    }
-    Request update = cluster.request(Request.Kind.LAMBDA, Rules.Temper.WILLING, 0);
-    assertThat(cluster.await(a, update, order("large")).settled()).isTrue();
-    write(a);
-    cluster.oldReleases = 1;
-    b.crash();
-    Service old = cluster.replace(b, false);
-    assertThat(world.runUntil(old::up, World.SECOND)).isTrue();
-
-    assertThat(cluster.await(old, update, order("large")).outcome())
-        .isEqualTo(Answer.Outcome.UNKNOWN);
-
-    cluster.finishUpgrade();
-    assertThat(cluster.await(cluster.services.get(1), update, order("large")).outcome())
-        .isEqualTo(Answer.Outcome.APPLIED);
-    assertThat(stored()).containsOnlyOnce(update.number());
-  }
-
-  @Test
   void aFieldThatANewBuildAddedSurvivesAnOldBuildsWrites() {
     AsyncTable<NewHero> newer = a.leasehold().table("heroes", Codecs.json(NewHero.class)).async();
     AsyncTable<OldHero> older = b.leasehold().table("heroes", Codecs.json(OldHero.class)).async();

@@ -36,7 +36,7 @@ public final class History {
    *
    * @param thread names the thread that makes it, or is null if its order is not promised
    */
-  public void called(Request request, @Nullable Object thread) {
+  public void called(Request request, Object thread) {
     Story story = stories.get(request.number());
     if (story == null) {
       story = new Story(request, durable.nextPosition(), world.now());

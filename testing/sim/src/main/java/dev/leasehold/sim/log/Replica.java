@@ -189,7 +189,7 @@ public final class Replica<T> {
 
     @Override
     public boolean holdsLease() {
-      return leadingTerm != 0 && group.level.has(Level.V0_4) && lease.holds(leadingTerm);
+      return leadingTerm != 0 && lease.holds(leadingTerm);
     }
 
     @Override
