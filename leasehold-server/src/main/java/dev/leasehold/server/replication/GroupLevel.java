@@ -48,9 +48,9 @@ final class GroupLevel {
    * Every replica that this one talks to has the oldest level, so that needs no waiting. It goes
    * into the log before any role's entry, for the replicas of 0.4, which would still admit 0.3.0.
    */
-  void startedLeading(ReplicatedLog<?> log) {
+  void startedLeading(Consumer<byte[]> append) {
     if (!level.has(Level.OLDEST)) {
-      log.append(entry(Level.OLDEST), null);
+      append.accept(entry(Level.OLDEST));
     }
     proposed = false;
     pauseNanos = FIRST_PAUSE_NANOS;

@@ -125,7 +125,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     leading =
         new LeaderTerm<>(term, raft, propose, env.clock()::nanos, task -> whileLeading(term, task));
     succession.startedLeading(term);
-    groupLevel.startedLeading(this);
+    groupLevel.startedLeading(entry -> append(entry, null));
     role().startedLeading();
     caughtUp();
   }

@@ -9,6 +9,9 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +41,19 @@ class GroupLevelTest {
       assertThat(group.role(leader).level()).isEqualTo(Level.CURRENT);
       assertThat(answerToOldGreeting(absent, leader)).contains("cannot go back", "not 0.4.1");
     }
+  }
+
+  @Test
+  void aGroupThatLoggedNoLevelLogsTheOldestOnceWithoutAskingItsReplicas() {
+    List<Level> raised = new ArrayList<>();
+    List<byte[]> entries = new ArrayList<>();
+    GroupLevel level = new GroupLevel(null, raised::add);
+    level.startedLeading(entries::add);
+    assertThat(level.apply(entries.get(0))).isTrue();
+    level.startedLeading(entries::add);
+
+    assertThat(raised).containsExactly(Level.V0_4);
+    assertThat(entries).hasSize(1);
   }
 
   private static String answerToOldGreeting(Address from, Address to) throws Exception {

@@ -83,8 +83,7 @@ public final class WorldCheck {
       case REFUSED -> kind.isWrite() && !kind.isFaulty() && kind != Kind.PUT && kind != Kind.DELETE;
       case ALREADY_APPLIED -> kind == Kind.UPDATE;
       case ID_REUSED -> kind == Kind.REUSED_ID;
-      // A member of 0.3.0 reports a reused id as a failure.
-      case FAILED -> kind == Kind.THROW || kind == Kind.REUSED_ID;
+      case FAILED -> kind == Kind.THROW;
       case UNKNOWN -> kind.isWrite() || kind == Kind.SNAPSHOT;
       case BROKEN -> false;
     };

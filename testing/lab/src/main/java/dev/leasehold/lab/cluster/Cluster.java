@@ -242,9 +242,8 @@ public final class Cluster implements AutoCloseable {
         shard++) {
       init.add("--shard=" + group(options.replicas, ports));
     }
-    int gateways = Objects.requireNonNullElse(options.gateways, build.hasGateways() ? 2 : 0);
-    if (options.store == ClusterOptions.StoreKind.POSTGRES && gateways > 0) {
-      init.add("--gateways=" + group(gateways, ports));
+    if (options.store == ClusterOptions.StoreKind.POSTGRES && options.gateways > 0) {
+      init.add("--gateways=" + group(options.gateways, ports));
     }
     if (options.tls) {
       operate(build, List.of("certs", "--out=" + path.getParent()));

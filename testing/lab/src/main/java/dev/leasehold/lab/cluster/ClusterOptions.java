@@ -44,9 +44,8 @@ public final class ClusterOptions {
   @Option(
       names = "--gateways",
       paramLabel = "N",
-      description =
-          "Gateways to PostgreSQL; 0 has each member connect. Default: 2, or 0 on release 0.3.0.")
-  @Nullable Integer gateways;
+      description = "Gateways to PostgreSQL; 0 has each member connect. Default: 2.")
+  int gateways = 2;
 
   /** The JDBC URL of a database that is not the lab's. */
   @Nullable String database;
@@ -80,7 +79,7 @@ public final class ClusterOptions {
     options.store = shards == 0 ? StoreKind.POSTGRES : StoreKind.BUNDLED;
     options.shards = Math.max(1, shards);
     options.directories = 2;
-    options.gateways = direct ? Integer.valueOf(0) : null;
+    options.gateways = direct ? 0 : options.gateways;
     return options;
   }
 

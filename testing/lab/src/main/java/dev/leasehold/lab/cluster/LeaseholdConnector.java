@@ -60,11 +60,7 @@ public record LeaseholdConnector(
     if (access.postgres() != null) {
       builder.store(PostgresStore.at(access.postgres()));
     }
-    if (Release3Hooks.areInUse()) {
-      Release3Hooks.install(builder, watch);
-    } else {
-      OwnHooks.install(builder, watch);
-    }
+    builder.hooks(new OwnHooks(watch));
     Backend backend =
         new LeaseholdBackend(
             builder.start(), values.codec(), calls == Calls.FUTURES ? null : calls.threads());

@@ -1,6 +1,5 @@
 package dev.leasehold.lab.cluster;
 
-import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.member.Observer;
@@ -8,16 +7,12 @@ import dev.leasehold.internal.runtime.Hooks;
 import dev.leasehold.lab.member.Watch;
 import dev.leasehold.store.Key;
 
-/** Lets the lab watch a member of this build, and delay its messages. */
+/** Lets the lab watch a member, and delay its messages. */
 final class OwnHooks implements Hooks, Observer {
   private final Watch watch;
 
-  private OwnHooks(Watch watch) {
+  OwnHooks(Watch watch) {
     this.watch = watch;
-  }
-
-  static void install(LeaseholdBuilder builder, Watch watch) {
-    builder.hooks(new OwnHooks(watch));
   }
 
   @Override

@@ -14,14 +14,12 @@ import java.util.List;
 /** The jars that a member or a server runs on: the lab's own, or those of another Leasehold. */
 public final class Build {
   /** The build that the lab is part of. */
-  public static final Build OWN = new Build(System.getProperty("java.class.path"), false);
+  public static final Build OWN = new Build(System.getProperty("java.class.path"));
 
   private final String classPath;
-  private final boolean release3;
 
-  private Build(String classPath, boolean release3) {
+  private Build(String classPath) {
     this.classPath = classPath;
-    this.release3 = release3;
   }
 
   /**
@@ -43,18 +41,15 @@ public final class Build {
       throw new IllegalArgumentException(
           place + " holds no build of Leasehold; run ./leasehold --help in that checkout first");
     }
+    if (Files.exists(jars.resolve("leasehold-core-0.3.0.jar"))) {
+      throw new IllegalArgumentException(place + " is release 0.3.0; use the lab of 0.4.1 for it");
+    }
     return new Build(
         String.join(
             File.pathSeparator,
             jarOf(Build.class),
             jarOf(Member.class),
-            jars.toAbsolutePath().resolve("*").toString()),
-        Files.exists(jars.resolve("leasehold-core-0.3.0.jar")));
-  }
-
-  /** Whether it can run gateways to PostgreSQL, which came after release 0.3.0. */
-  public boolean hasGateways() {
-    return !release3;
+            jars.toAbsolutePath().resolve("*").toString()));
   }
 
   private static String jarOf(Class<?> type) throws IOException {
