@@ -238,8 +238,8 @@ final class Switchboard {
       return other.refusal();
     }
     if (!other.level().has(Level.OLDEST)) {
-      return "release %s, at %s, cannot run beside %s, at %s; upgrade every server and member to 0.4.1 first"
-          .formatted(other.release(), other.sender(), Release.NAME, self);
+      return "release %s, at %s, cannot run beside %s; upgrade every server and member to 0.4.1 first"
+          .formatted(other.release(), other.sender(), Release.NAME);
     }
     if (!other.level().has(leastLevel)) {
       return "the group of %s has been upgraded to %s, and cannot go back; run that or later at %s, not %s"
