@@ -45,3 +45,39 @@ peer's level, and whatever they write into a row must be safe in the hands of an
 `lab run tidewater --members 4 --rate 4000 --upgrade-from` 9ee0334 replaced six servers and four members in a seeded
 order: 292,174 operations, no error and no violation. `LevelsTest` and `GroupLevelTest` play an old process with its
 greeting's bytes.
+
+## Dropping 0.3.0 (in 0.5.0)
+
+The code for running 0.3.0 processes was in 76 files, and about 600 lines went. A greeting without a level is now refused
+by the listener and by the dialler, and 0.3.0 logs the sentence that it is sent.
+
+Three things looked like code for 0.3.0 and were not:
+
+- **The short form of `Forward`** (tag 16). Every release sends it for reads, which need none of the last three fields.
+- **The ordinal of `ID_REUSED`.** It is never sent, but two later constants are.
+- **The level 0.3 itself.** A group that has logged no level is at it, also in a new cluster.
+
+The last one set a trap. A shard at that level rejected marked receipts, and members then fell back to plain ones for 5 s.
+With the fall-back deleted, a group that lost a replica before its first mark would have stopped such keys for good.
+
+| Option | Verdict |
+|---|---|
+| Keep the members' doubts and the shards' rejection | 110 lines for a process that is refused |
+| Take a group without a mark to be at 0.4 | A follower of 0.4 would still admit a replica of 0.3.0, and could pass it entries that it misreads |
+| The leader logs 0.4 before any other entry, without asking | Chosen. Followers of 0.4 then refuse 0.3.0 too, and no role needs to look at the level |
+
+I expected the common case to be a cluster that was stopped at 0.3.0 and comes back with a replica missing. It is not: a
+group that has wholly restarted waits for every replica anyway. The trap needs a replica that dies just after that election, or a group of five.
+
+The PostgreSQL migration still patches the procedures of format 1 (25 lines). Dropping them would "refuse" a 0.3.0 member
+that runs under coordinators of 0.4, but then one early process of 0.5 would stop a whole old fleet. And `finish_upgrade` of 0.4.x expects them.
+
+Checked with real processes of 9ee0334, on seven servers and on PostgreSQL with three coordinators. A member of 0.3.0 wrote 900 keys with 1,800
+requests under its own ids. Each later check read every key and retried every request.
+
+| Step | Result |
+|---|---|
+| A new member, gateway or `status` calls old servers | Each names the refusal. The database is not migrated |
+| One new coordinator and one new shard replica among old ones | Both sides log it. Their folders then open under 0.4.1 |
+| All servers killed at 0.3.0 and started new | No wrong key or retry on either store, also after `finish_upgrade`. A backup of 0.3.0 restores as whole |
+| An old member or server calls new servers | It fails to start, or logs the refusal and never gets ready |

@@ -10,18 +10,11 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
 import java.lang.management.ManagementFactory;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -37,9 +30,7 @@ class MessageFuzzTest {
 
   @TestFactory
   Stream<DynamicTest> anyBytesAreRejectedOrReadAsAMessageThatWritesBackTheSame() throws Exception {
-    Map<String, Message.Reader> readers = new TreeMap<>();
-    addReaders(Message.class, readers);
-    addReaders(Main.class, readers);
+    Map<String, Message.Reader> readers = ProductClasses.readers();
     assertThat(readers).containsKeys("CoordinatorMessages", "ShardMessages", "RaftMessages");
     readers.put("Envelopes", Envelopes.reader(readers.get("ShardMessages")));
     return readers.entrySet().stream()
@@ -108,31 +99,5 @@ class MessageFuzzTest {
       Arrays.fill(bytes, at, at + 1 + random.nextInt(10), (byte) 0xFF);
     }
     return bytes;
-  }
-
-  private static void addReaders(Class<?> module, Map<String, Message.Reader> readers)
-      throws Exception {
-    Path location = Path.of(module.getProtectionDomain().getCodeSource().getLocation().toURI());
-    try (FileSystem jar = Files.isDirectory(location) ? null : FileSystems.newFileSystem(location);
-        Stream<Path> files = Files.walk(jar == null ? location : jar.getPath("/"))) {
-      for (Path file : files.toList()) {
-        String name = file.toString().replaceAll("[/\\\\]", ".");
-        if (name.contains("dev.leasehold.") && name.endsWith(".class")) {
-          addReader(
-              name.substring(name.lastIndexOf("dev.leasehold."), name.lastIndexOf('.')), readers);
-        }
-      }
-    }
-  }
-
-  private static void addReader(String className, Map<String, Message.Reader> readers)
-      throws ReflectiveOperationException {
-    Class<?> type = Class.forName(className, false, Main.class.getClassLoader());
-    for (Field field : type.getDeclaredFields()) {
-      if (field.getType() == Message.Reader.class && Modifier.isStatic(field.getModifiers())) {
-        field.setAccessible(true);
-        readers.put(type.getSimpleName(), (Message.Reader) field.get(null));
-      }
-    }
   }
 }

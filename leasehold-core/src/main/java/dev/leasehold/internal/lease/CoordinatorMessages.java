@@ -5,10 +5,10 @@ import dev.leasehold.internal.wire.Message;
 /** Reads the messages of the lease group (tags 48-63) and of the directory (64-79). */
 public final class CoordinatorMessages {
   public static final Message.Reader READER =
-      ((Message.Reader) LeaseMessages::read)
-          .or(MarkMessages::read)
-          .or(GatewayMessages::read)
-          .or(DirectoryMessages::read);
+      DirectoryMessages.READER
+          .or(LeaseMessages::read)
+          .or(MarkMessages.READER)
+          .or(GatewayMessages.READER);
 
   private CoordinatorMessages() {}
 }

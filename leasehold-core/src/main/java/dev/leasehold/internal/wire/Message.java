@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something that one actor sends another. It is immutable, arrays included.
  *
+ * <p>Most are records with a {@link Tag}, and are written in their {@link Form}. Those that every
+ * call sends, or that have several forms, override {@link #tag} and {@link #write} instead.
+ *
  * <p>Each family of messages has a range of tags: calls 1-15, members' peers 16-47, coordinator
  * 48-79, store 80-111 and 176-207, replication 112-143, operations 144-175.
  */
@@ -13,10 +16,14 @@ public interface Message {
   int MAX_BYTES = 64 << 20;
 
   /** Returns the byte that tells this kind of message from all others. */
-  int tag();
+  default int tag() {
+    return Messages.tagOf(this);
+  }
 
   /** Writes the fields, without the tag. */
-  void write(Buffer out);
+  default void write(Buffer out) {
+    Messages.putFields(out, this);
+  }
 
   /**
    * Returns what a peer of that level is sent in place of this message: the message itself, an

@@ -1,7 +1,24 @@
 package dev.leasehold.internal.wire;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /** How a whole message is written: its tag, then its fields. */
 public final class Messages {
+  private record Declared(int tag, Form form) {}
+
+  private static final ClassValue<Declared> DECLARED =
+      new ClassValue<>() {
+        @Override
+        protected Declared computeValue(Class<?> type) {
+          try {
+            return new Declared(type.getAnnotation(Tag.class).value(), Form.ofRecord(type));
+          } catch (ReflectiveOperationException e) {
+            throw unwrap(e);
+          }
+        }
+      };
+
   private Messages() {}
 
   public static void put(Buffer out, Message message) {
@@ -16,5 +33,45 @@ public final class Messages {
       throw new MalformedException("a message with the unknown tag " + tag);
     }
     return message;
+  }
+
+  /** Returns a reader of the records with a {@link Tag} that are declared in a class's file. */
+  public static Message.Reader declaredIn(Class<?> family) {
+    Map<Integer, Class<? extends Message>> types = new HashMap<>();
+    for (Class<?> type : family.getNestMembers()) {
+      Tag tag = type.getAnnotation(Tag.class);
+      if (tag != null && types.put(tag.value(), type.asSubclass(Message.class)) != null) {
+        throw new IllegalArgumentException(family + " uses the tag " + tag.value() + " twice");
+      }
+    }
+    return (tag, in) -> types.containsKey(tag) ? getFields(in, types.get(tag)) : null;
+  }
+
+  /** Reads what {@link Message#write} wrote of a record that has a {@link Tag}. */
+  public static <M extends Message> M getFields(Buffer in, Class<M> type) {
+    try {
+      return type.cast(DECLARED.get(type).form.get(in));
+    } catch (ReflectiveOperationException e) {
+      throw unwrap(e);
+    }
+  }
+
+  static void putFields(Buffer out, Message message) {
+    try {
+      DECLARED.get(message.getClass()).form.put(out, message);
+    } catch (ReflectiveOperationException e) {
+      throw unwrap(e);
+    }
+  }
+
+  static int tagOf(Message message) {
+    return DECLARED.get(message.getClass()).tag;
+  }
+
+  private static RuntimeException unwrap(ReflectiveOperationException e) {
+    if (e.getCause() instanceof Error error) {
+      throw error;
+    }
+    return e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
   }
 }

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * the bytes that are left before it allocates; bad input ends in a {@link RuntimeException}.
  */
 public final class Wire {
-
   private Wire() {}
 
   /** Writes a number in 7-bit groups, lowest first. A negative one takes ten bytes. */
@@ -96,7 +95,7 @@ public final class Wire {
   }
 
   /** Reads one byte as the ordinal of one of {@code values}. */
-  public static <E extends Enum<E>> E getEnum(Buffer in, List<E> values) {
+  public static <E> E getEnum(Buffer in, List<E> values) {
     int ordinal = in.readUnsignedByte();
     if (ordinal >= values.size()) {
       throw new MalformedException("an unknown constant " + ordinal);
