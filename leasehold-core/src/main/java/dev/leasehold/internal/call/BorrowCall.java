@@ -13,6 +13,9 @@ final class BorrowCall extends PendingCall {
   private final Ask.Plain ask;
   private final Borrower.Reply listener;
 
+  /** The steady clock when it was last sent. */
+  private long askedMillis;
+
   BorrowCall(Router router, Key key, Ask.Plain ask, Borrower.Reply listener) {
     super(router, key);
     this.ask = ask;
@@ -21,6 +24,7 @@ final class BorrowCall extends PendingCall {
 
   @Override
   Ask ask(Member owner) {
+    askedMillis = router.context.steadyClock.millis(router.context.now());
     return ask;
   }
 
@@ -39,8 +43,7 @@ final class BorrowCall extends PendingCall {
     router.end(this);
     if (result instanceof Result.Lent lent) {
       router.host.keys.table(key.table()).saw(Value.of(lent.loan().row().value()));
-      listener.lent(Objects.requireNonNull(callee).address(), lent.loan());
-
+      listener.lent(Objects.requireNonNull(callee).address(), lent.loan().askedAt(askedMillis));
     } else {
       throw unexpected(result);
     }

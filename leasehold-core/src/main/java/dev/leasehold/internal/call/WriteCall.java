@@ -201,7 +201,7 @@ public final class WriteCall extends PendingCall {
     for (int i = 0; i < keys.size(); i++) {
       // An earlier write may have yet to borrow the key, and this one waits for that write.
       if (!keys.get(i).equals(key) && places[i].isFirst()) {
-        Loan loan = router.host.lender.lendAhead(keys.get(i), owner.address());
+        Loan loan = router.host.lender.lendAhead(keys.get(i), owner);
         if (loan != null) {
           loans.add(loan);
         }

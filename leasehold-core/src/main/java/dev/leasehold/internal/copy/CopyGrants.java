@@ -132,7 +132,7 @@ public final class CopyGrants {
     }
     entry.addCredit(1);
     sharing.untilNanos.merge(reader, untilNanos, Math::max);
-    keys.copiesUntilNanos = Math.max(keys.copiesUntilNanos, untilNanos);
+    keys.vouchedUntilNanos = Math.max(keys.vouchedUntilNanos, untilNanos);
   }
 
   /** Starts to end a key's copies, unless that has begun. Its queue runs again once they have. */

@@ -4,6 +4,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Call;
@@ -33,6 +34,9 @@ public final class Batch {
 
   /** What it holds besides the owned key's value. */
   private long bytes;
+
+  /** The earliest of its loans' {@linkplain Loan#promisedMillis promises}. */
+  long promisedMillis = Long.MAX_VALUE;
 
   private @Nullable ByteBudget budget;
   private long budgetBytes;
@@ -86,6 +90,7 @@ public final class Batch {
     } else {
       borrowed.batch = this;
       loans.add(borrowed);
+      promisedMillis = Math.min(promisedMillis, borrowed.loan.promisedMillis());
     }
     borrowed.batchBytes = (long) borrowed.draft.value.size() + borrowed.loan.row().ledger().length;
     bytes += borrowed.batchBytes;

@@ -64,8 +64,9 @@ public final class Committer {
   private void send(Batch batch, @Nullable KeyState state) {
     List<Commit.Write> writes = new ArrayList<>(batch.loans.size() + 1);
     boolean claims = state != null && ownership.unowned.commits(state);
-    // A lender that gives up reloads its key, and may show this commit before we hear of it.
-    boolean showsOld = batch.loans.isEmpty() && state != null && state.tenure() == Tenure.GRANTED;
+    // Whoever claims a borrowed key may show this commit before we hear of it.
+    boolean showsOld =
+        batch.promisedMillis != 0 && state != null && state.tenure() == Tenure.GRANTED;
     Value value = state == null ? Value.ABSENT : state.draft().value;
     if (state != null) {
       Entry entry = state.entry;
@@ -73,6 +74,9 @@ public final class Committer {
       writes.add(claims ? own.claiming() : own);
       if (showsOld) {
         entry.showBriefly(context.env.clock());
+        if (!batch.loans.isEmpty()) {
+          entry.showOnlyBefore(batch.promisedMillis, context.steadyClock, context.env.clock());
+        }
       } else {
         entry.hide();
       }

@@ -3,6 +3,7 @@ package dev.leasehold.internal.key;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.member.SteadyClock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
@@ -176,6 +177,18 @@ public final class Entry {
       window =
           new Window(clock.nanos() + nanos, clock.wallMillis() + nanos / Timing.MILLISECOND_NANOS);
     }
+  }
+
+  /** Ends the showing of the old value by a time on the steady clock, if that comes sooner. */
+  void showOnlyBefore(long untilMillis, SteadyClock steady, Clock clock) {
+    long nanos = clock.nanos();
+    long wallMillis = clock.wallMillis();
+    long leftNanos = steady.nanosBefore(untilMillis);
+    Window shown = window;
+    window =
+        new Window(
+            Math.min(shown.untilNanos, nanos + leftNanos),
+            Math.min(shown.untilWallMillis, wallMillis + leftNanos / Timing.MILLISECOND_NANOS));
   }
 
   /** Shows another owner's value, for as long as its lease on that copy lasts. */

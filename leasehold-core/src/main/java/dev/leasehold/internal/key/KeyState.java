@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * allowed, and that the invariants hold afterwards.
  */
 public final class KeyState extends Timer {
-  /** A loan that is out. */
-  public record Lent(long loan, Address borrower, long sinceNanos) {}
+  /** A loan that is out. Nobody may claim its key before {@code promisedNanos}. */
+  public record Lent(long loan, Address borrower, long sinceNanos, long promisedNanos) {}
 
   /** Who gets the key, once the queue has passed this many jobs in all. */
   public record Heir(Member member, Reason reason, long afterJobs) {}
@@ -274,6 +274,11 @@ public final class KeyState extends Timer {
 
   public @Nullable Lent lent() {
     return lent;
+  }
+
+  /** Returns the time before which it must not be given up or fenced, for its borrower's sake. */
+  public long promisedNanos() {
+    return lent == null ? Long.MIN_VALUE : lent.promisedNanos;
   }
 
   public @Nullable Reservation reservation() {

@@ -27,8 +27,11 @@ public final class OwnedKeys {
   private final Observer observer;
   private @Nullable Alarms alarms;
 
-  /** Until when any reader may show a copy of one of these keys. It outlasts a failed engine. */
-  public long copiesUntilNanos;
+  /**
+   * Until when another member may show a value on the strength of this one's lease: a copy, or the
+   * old value of a key that it has committed with a loan. It outlasts a failed engine.
+   */
+  public long vouchedUntilNanos;
 
   public OwnedKeys(Counters counters, Observer observer) {
     this.counters = counters;
@@ -87,6 +90,9 @@ public final class OwnedKeys {
 
   private void stop(Key key, Entry entry) {
     entry.hide();
+    if (entry.state != null) {
+      vouchedUntilNanos = Math.max(vouchedUntilNanos, entry.state.promisedNanos());
+    }
     if (entry.loaded()) {
       counters.add(Counter.OWNED_KEYS, -1);
       counters.add(Counter.OWNED_BYTES, -entry.heapBytes);

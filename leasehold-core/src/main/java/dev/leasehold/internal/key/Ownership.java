@@ -362,6 +362,9 @@ public final class Ownership {
       return;
     }
     Invariant.check(state.sharing() == null || !context.joined(), "copies end before a tenure");
+    Invariant.check(
+        state.lent() == null || context.now() >= state.promisedNanos() || !context.joined(),
+        "a loan's promise ends before a tenure");
     takes -= entry.loaded() ? 0 : 1;
     agenda.drop(state);
     Taking taking = state.taking();

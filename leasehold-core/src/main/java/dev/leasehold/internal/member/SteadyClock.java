@@ -34,4 +34,9 @@ public final class SteadyClock {
     }
     return nowMillis + addedMillis;
   }
+
+  /** Returns a time for which it will surely not have reached {@code untilMillis}. */
+  public long nanosBefore(long untilMillis) {
+    return (untilMillis - millis(clock.nanos()) - NOISE_MILLIS - 1) * Timing.MILLISECOND_NANOS;
+  }
 }

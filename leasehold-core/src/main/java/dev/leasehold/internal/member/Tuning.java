@@ -73,8 +73,8 @@ public final class Tuning {
   /** No further transaction starts on a loan of this age, though it has joined it. */
   public static final long OLD_LOAN_NANOS = 500 * MS;
 
-  /** A lender takes its key back from a borrower that is quiet for this long. */
-  public static final long QUIET_BORROWER_NANOS = 100 * MS;
+  /** A lender takes its key back from a borrower that is quiet for this long, and no sooner. */
+  public static final long QUIET_BORROWER_NANOS = Timing.LOAN_PROMISE_NANOS;
 
   /** A borrower that still talks gets longer, so that a slow store does not fence every loan. */
   public static final long LONGEST_LOAN_NANOS = 1000 * MS;

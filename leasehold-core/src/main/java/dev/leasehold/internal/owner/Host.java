@@ -84,7 +84,7 @@ public final class Host implements Directory.Listener {
     evictor = new Evictor(context, keys, ownership, alarms);
     coldKeys = new ColdKeys(context, keys, ownership, hints);
     copyGrants = new CopyGrants(context, keys, agenda);
-    inspector = new Inspector(context, keys, agenda, ownership, copyGrants);
+    inspector = new Inspector(context, keys, agenda, ownership, this::whenUnseen);
     procedures = new Procedures(context.settings.procedures(), keys);
     Committer committer = new Committer(context, keys, agenda, jobs, ownership, budgets);
     Writer writer = new Writer(context, keys, agenda, jobs, procedures, committer, sideThread);
@@ -316,7 +316,14 @@ public final class Host implements Directory.Listener {
 
   @Override
   public void recalled(Key key, long epoch) {
-    copyGrants.whenUnshared(key, () -> ownership.recalled(key, epoch, Reason.RECALLED));
+    whenUnseen(key, () -> ownership.recalled(key, epoch, Reason.RECALLED));
+  }
+
+  /** Runs an action once no other member shows a value on the strength of this key's tenure. */
+  private void whenUnseen(Key key, Runnable action) {
+    if (!lender.defers(key, () -> whenUnseen(key, action))) {
+      copyGrants.whenUnshared(key, action);
+    }
   }
 
   @Override

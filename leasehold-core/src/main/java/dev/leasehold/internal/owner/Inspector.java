@@ -1,7 +1,6 @@
 package dev.leasehold.internal.owner;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.copy.CopyGrants;
 import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.internal.inspect.Departure;
 import dev.leasehold.internal.inspect.Holding;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,15 +51,19 @@ public final class Inspector {
   private final OwnedKeys owned;
   private final Agenda agenda;
   private final Ownership ownership;
-  private final CopyGrants copyGrants;
+  private final BiConsumer<Key, Runnable> whenUnseen;
   private final Queue<Consumer<Message>> watchers = new ArrayDeque<>();
   private final Map<Long, Call> storeCalls = new LinkedHashMap<>();
   private final Timer samplerTimer = Timer.of(this::sample);
   private @Nullable HotKeySampler sampler;
 
   Inspector(
-      Context context, OwnedKeys owned, Agenda agenda, Ownership ownership, CopyGrants copyGrants) {
-    this.copyGrants = copyGrants;
+      Context context,
+      OwnedKeys owned,
+      Agenda agenda,
+      Ownership ownership,
+      BiConsumer<Key, Runnable> whenUnseen) {
+    this.whenUnseen = whenUnseen;
     this.context = context;
     this.owned = owned;
     this.agenda = agenda;
@@ -74,7 +78,7 @@ public final class Inspector {
     } else if (body instanceof Explain explain) {
       reply.accept(explain(explain.key()));
     } else if (body instanceof Evict evict) {
-      copyGrants.whenUnshared(evict.key(), () -> evict(evict, reply));
+      whenUnseen.accept(evict.key(), () -> evict(evict, reply));
     } else if (body instanceof Watch) {
       watch(reply);
     } else if (body instanceof ReadKey read) {

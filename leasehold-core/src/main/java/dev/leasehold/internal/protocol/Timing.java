@@ -17,6 +17,9 @@ public final class Timing {
   /** The longest lease on a read copy, and so the most that a dead reader costs a writer. */
   public static final long COPY_LEASE_NANOS = 200 * MILLISECOND_NANOS;
 
+  /** For how long a lender promises that nobody will claim its key. */
+  public static final long LOAN_PROMISE_NANOS = 100 * MILLISECOND_NANOS;
+
   private Timing() {}
 
   /** Returns a time on this clock within which {@code nanos} cannot have passed on any other. */

@@ -169,7 +169,7 @@ final class Supervisor implements Actor {
         () -> {
           engine.left();
           // The keys are free once the coordinator hears that this member has left.
-          drain(() -> engine.context.now() >= keys.copiesUntilNanos, Tuning.LEAVING_NANOS, done);
+          drain(() -> engine.context.now() >= keys.vouchedUntilNanos, Tuning.LEAVING_NANOS, done);
         };
     long nowNanos = engine.context.now();
     long handedOverNanos = nowNanos + (host.mover.close(nowNanos) ? Tuning.HANDING_OVER_NANOS : 0);

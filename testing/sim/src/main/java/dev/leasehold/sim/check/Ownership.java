@@ -71,6 +71,11 @@ public final class Ownership {
   }
 
   /** Returns how many leases have run out. */
+  /** Returns the epoch of a key's last grant. */
+  public long epochOf(Key key) {
+    return epochs.getOrDefault(key, 0L);
+  }
+
   public int expiries() {
     return expiries;
   }
