@@ -70,7 +70,9 @@ final class UnknownFields {
    */
   static Message carry(Message stored, Message next) {
     refuseDoubt(nested(stored).toList(), nested(next).toList(), List.of());
-    return withOwnOf(stored, next);
+    Message kept = withOwnOf(stored, next);
+    refuseNewChoices(all(stored).toList(), all(kept).toList());
+    return kept;
   }
 
   private static Message withOwnOf(Message stored, Message next) {
@@ -93,6 +95,33 @@ final class UnknownFields {
       all(next).forEach(outputs::add);
     }
     refuseDoubt(inputs, outputs, all(result).filter(shown -> !hasOwn(shown)).toList());
+    refuseNewChoices(inputs, outputs);
+  }
+
+  /**
+   * An unknown field may be the case of a oneof that looks unset. It is written last, and so would
+   * override a case that this build sets.
+   */
+  private static void refuseNewChoices(List<Message> inputs, List<Message> outputs) {
+    Set<List<Object>> chosen = new HashSet<>();
+    Set<Unknown> read = new HashSet<>();
+    for (Message input : inputs) {
+      read.add(Unknown.of(input));
+      choices(input).forEach(chosen::add);
+    }
+    for (Message output : outputs) {
+      if (read.contains(Unknown.of(output)) && !choices(output).allMatch(chosen::contains)) {
+        throw doubt(output, "One may be a case of the oneof that it sets");
+      }
+    }
+  }
+
+  /** Returns the oneofs that are set beside unknown fields, each with those fields. */
+  private static Stream<List<Object>> choices(Message message) {
+    return message.getDescriptorForType().getOneofs().stream()
+        .filter(oneof -> hasOwn(message) && message.hasOneof(oneof))
+        .filter(oneof -> !oneof.getField(0).toProto().getProto3Optional())
+        .map(oneof -> List.of(oneof, Unknown.of(message)));
   }
 
   /** Fails if a message with unknown fields is gone, and a new one of its type may be it. */
@@ -112,19 +141,19 @@ final class UnknownFields {
     for (Message input : inputs) {
       if (gone.getOrDefault(Unknown.of(input), 0) > 0
           && added.contains(input.getDescriptorForType())) {
-        throw doubt(input);
+        throw doubt(input, "Change messages with toBuilder(), which keeps them");
       }
     }
   }
 
-  private static CodecException doubt(Message input) {
+  private static CodecException doubt(Message input, String advice) {
     return new CodecException(
         "A newer build gave a stored "
             + input.getDescriptorForType().getFullName()
             + " the fields "
             + input.getUnknownFields().asMap().keySet()
-            + ", and this write leaves no sure place for them. Change messages with toBuilder(),"
-            + " which keeps them",
+            + ", and this write leaves no sure place for them. "
+            + advice,
         null);
   }
 

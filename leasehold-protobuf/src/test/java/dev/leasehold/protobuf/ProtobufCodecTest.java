@@ -109,6 +109,30 @@ class ProtobufCodecTest {
   }
 
   @Test
+  void anOldBuildDoesNotSetAOneofThatAnUnknownCaseWouldOverride() {
+    String cases =
+        "oneof_decl { name: 'pet' } field { name: 'cat' number: 4 type: TYPE_INT32 oneof_index: 0 }";
+    Build older = Build.of("", GOLD + cases);
+    Build newer =
+        Build.of(
+            "",
+            GOLD
+                + TITLE
+                + cases
+                + "field { name: 'dog' number: 5 type: TYPE_INT32 oneof_index: 0 }");
+    Codec<DynamicMessage> codec = older.codec("Player");
+    byte[] dog = newer.player("dog: 1").toByteArray();
+    assertThatThrownBy(() -> codec.encodeOver(older.player("cat: 2"), dog))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("oneof");
+    assertThat(newer.codec("Player").decode(codec.encodeOver(older.player("gold: 2"), dog)))
+        .isEqualTo(newer.player("gold: 2 dog: 1"));
+    byte[] cat = newer.player("cat: 1 title: 'Dr'").toByteArray();
+    assertThat(newer.codec("Player").decode(codec.encodeOver(older.player("cat: 2"), cat)))
+        .isEqualTo(newer.player("cat: 2 title: 'Dr'"));
+  }
+
+  @Test
   void anOldBuildKeepsNewFieldsThroughATrade() {
     Table<DynamicMessage> newer = players(NEW);
     newer.put("ada", NEW.player(ADA));

@@ -243,8 +243,8 @@ public final class ScratchCells implements Cells {
 
     void put(Value value) {
       boolean keeps =
-          codec instanceof JsonCodec
-              ? value.bytes() != null && stored.hasUnknownFields(codec)
+          codec instanceof JsonCodec<V> json
+              ? value.bytes() != null && (stored.hasUnknownFields(json) || json.mayWriteMore())
               : codec.keepsUnknownFields();
       if (keeps) {
         set(value.decode(codec));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -113,6 +114,19 @@ class ReproductionTest {
     }
   }
 
+  static final class Ladder {
+    public Set<String> tags;
+    private List<String> v;
+
+    public List<String> getV() {
+      return v;
+    }
+
+    public void setV(List<String> all) {
+      v = all.stream().sorted().toList();
+    }
+  }
+
   static Stream<Arguments> changed() {
     return Stream.of(
         Arguments.of(Tags.class, "['sword','sword']"),
@@ -131,6 +145,7 @@ class ReproductionTest {
         Arguments.of(Level.class, "60"),
         Arguments.of(Levels.class, "[{'v':1},{'v':60}]"),
         Arguments.of(Sorted.class, "['b','a']"),
+        Arguments.of(Ladder.class, "['b','a']"),
         Arguments.of(Motto.class, "'onward'"),
         Arguments.of(Scattered.class, "['a','b','a']"));
   }
@@ -211,6 +226,16 @@ class ReproductionTest {
         .hasMessageContaining("Account.score");
   }
 
+  record Contacts(Set<Account> all) {}
+
+  @Test
+  void norDoesItExcuseLosingTheUnknownFieldsBesideIt() {
+    Codec<Contacts> codec = Codecs.json(Contacts.class);
+    assertThat(rewritten(codec, "{'all':[{'mail':'0:ada','score':1.0}]}")).contains(":ada'");
+    assertThatThrownBy(() -> rewritten(codec, "{'all':[{'mail':'0:ada','score':1.0,'x':1}]}"))
+        .hasMessageContaining("Contacts.all");
+  }
+
   record Tool(int wear) {
     public boolean isBroken() {
       return wear > 99;
@@ -222,24 +247,93 @@ class ReproductionTest {
     }
   }
 
-  record Shed(List<Tool> tools) {}
+  @Test
+  void theResultOfOneThatAsksIsReplacedByEachWrite() {
+    assertThat(rewritten(Codecs.json(Tool.class), "{'wear':1,'life':7}"))
+        .isEqualTo("{'wear':1,'life':99}");
+  }
+
+  record Hero(long xp, Set<String> tags) {
+    public long getLevel() {
+      return xp / 100;
+    }
+  }
+
+  record Party(List<Hero> heroes) {}
 
   @Test
-  void aComputedGetterIsStoredOnlyIfItAsksToBe() {
-    for (Codec<Tool> codec :
-        List.of(Codecs.json(Tool.class), Codecs.json(new ObjectMapper() {}, Tool.class))) {
-      assertThat(text(Value.encode(codec, new Tool(1)))).isEqualTo("{'wear':1,'life':99}");
+  void aGetterThatANewerBuildMayHaveMadeAFieldIsNeverDropped() {
+    Codec<Hero> codec = Codecs.json(Hero.class);
+    Value before = Value.encode(codec, new Hero(700, null));
+    assertThat(text(before)).isEqualTo("{'xp':700,'tags':null}");
+    assertThat(stored(Writes.put(codec, json("{'xp':500,'tags':null,'level':5}"), before)))
+        .containsExactly("{'xp':700,'tags':null,'level':7}");
+    assertThat(
+            stored(
+                Writes.update(
+                    Codecs.json(Party.class),
+                    json("{'heroes':[{'xp':500,'level':5}]}"),
+                    party -> new Party(List.of(new Hero(600, null))))))
+        .containsExactly("{'heroes':[{'xp':600,'tags':null,'level':6}]}");
+    assertThat(rewritten(codec, "{'xp':500,'tags':null,'level':9}"))
+        .as("anything but its result is an unknown field")
+        .isEqualTo("{'xp':500,'tags':null,'level':9}");
+    assertThat(Value.encode(codec, new Hero(700, null)).canonical(codec).bytes())
+        .as("a retry is the same request")
+        .isEqualTo(before.canonical(codec).bytes());
+  }
+
+  @Retired("rich")
+  record Banker(long gold) {
+    public boolean isRich() {
+      return gold > 100;
     }
   }
 
   @Test
-  void aGettersStoredResultIsDroppedAndAnythingElseUnderItsNameIsKept() {
-    Codec<Shed> codec = Codecs.json(Shed.class);
-    Value earlier = json("{'tools':[{'wear':1,'broken':false,'life':7}]}");
-    assertThat(stored(Writes.update(codec, earlier, shed -> new Shed(List.of(new Tool(2))))))
-        .containsExactly("{'tools':[{'wear':2,'life':98}]}");
-    assertThat(rewritten(codec, "{'tools':[{'wear':1,'broken':true}]}"))
-        .isEqualTo("{'tools':[{'wear':1,'life':99,'broken':true}]}");
+  void aRetiredGettersResultIsDropped() {
+    assertThat(rewritten(Codecs.json(Banker.class), "{'gold':500,'rich':true}"))
+        .isEqualTo("{'gold':500}");
+  }
+
+  static final class Computes {
+    public long xp;
+
+    public long getLevel() {
+      return xp / 100;
+    }
+  }
+
+  static final class Holds {
+    public long xp;
+    public long level;
+  }
+
+  @Test
+  void aBuildThatComputesAFieldDoesNotRunThePutsOfOneThatHoldsIt() {
+    assertThat(Value.model(Codecs.json(Computes.class)))
+        .isNotEqualTo(Value.model(Codecs.json(Holds.class)));
+  }
+
+  static final class Marker {
+    @JsonFormat private int xPos;
+
+    public int getXPos() {
+      return xPos;
+    }
+  }
+
+  @Test
+  void aFieldThatJacksonStoredUnderTwoNamesIsKeptTheSameUnderBoth() {
+    Effect moved =
+        Writes.update(
+            Codecs.json(Marker.class),
+            json("{'xpos':3,'xPos':1}"),
+            marker -> {
+              marker.xPos++;
+              return marker;
+            });
+    assertThat(stored(moved)).containsExactly("{'xPos':4,'xpos':4}");
   }
 
   static final class Library {

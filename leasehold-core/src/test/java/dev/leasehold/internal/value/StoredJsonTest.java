@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import java.io.IOException;
@@ -120,8 +119,7 @@ class StoredJsonTest {
           .withEqualsForType(Double::equals, Double.class)
           .isEqualTo(value);
       assertThat(trees.readTree(Value.encode(codec, value).bytes()))
-          .as("all but the computed getter")
-          .isEqualTo(((ObjectNode) trees.readTree(lines.get(i))).without("rich"));
+          .isEqualTo(trees.readTree(lines.get(i)));
     }
   }
 

@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -23,10 +25,13 @@ import dev.leasehold.Command;
 import dev.leasehold.Identity;
 import dev.leasehold.Retired;
 import dev.leasehold.Transfer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -306,6 +311,56 @@ class UnknownFieldsTest {
     for (int i = 0; i < 30; i++) {
       assertThat(after).contains("{'age':" + (100 + i) + ",'x':" + i + "}");
     }
+  }
+
+  static final class Ring {
+    public List<String> gems = new ArrayList<>();
+  }
+
+  static final class Casket {
+    public HashSet<Ring> rings = new HashSet<>();
+  }
+
+  @Test
+  void soDoThoseThatDifferOnlyInHowMuchTheyHold() {
+    List<String> rings =
+        IntStream.range(0, 12)
+            .mapToObj(n -> "{'gems':" + Collections.nCopies(n, "'ruby'") + ",'x':" + n + "}")
+            .map(ring -> ring.replace(" ", ""))
+            .toList();
+    assertThat(updated(Casket.class, "{'rings':" + rings + "}", casket -> casket)).contains(rings);
+  }
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.IntSequenceGenerator.class)
+  static final class Relic {
+    public String name;
+  }
+
+  static final class Vault {
+    public List<Relic> relics;
+    public long gold;
+  }
+
+  private static Effect changeVault(String unknown, Consumer<Vault> change) {
+    return Writes.update(
+        Codecs.json(Vault.class),
+        json("{'relics':[{'@id':1,'name':'a'},{'@id':2,'name':'b'}],'gold':0,'x':" + unknown + "}"),
+        vault -> {
+          change.accept(vault);
+          return vault;
+        });
+  }
+
+  @Test
+  void anIdInAnUnknownFieldNeverComesToMeanAnotherObject() {
+    assertInDoubt(changeVault("1", vault -> Collections.reverse(vault.relics)));
+    assertInDoubt(changeVault("[2]", vault -> vault.relics.remove(1)));
+    assertInDoubt(changeVault("{'@id':3,'name':'c'}", vault -> vault.relics.add(new Relic())));
+    assertThat(stored(changeVault("1", vault -> vault.gold++)).get(0)).endsWith("'gold':1,'x':1}");
+    assertThat(stored(changeVault("1", vault -> vault.relics.remove(1))))
+        .containsExactly("{'relics':[{'@id':1,'name':'a'}],'gold':0,'x':1}");
+    assertThat(stored(changeVault("9", vault -> vault.relics.remove(0))))
+        .containsExactly("{'relics':[{'@id':1,'name':'b'}],'gold':0,'x':9}");
   }
 
   record Charms(Set<Item> charms) {}

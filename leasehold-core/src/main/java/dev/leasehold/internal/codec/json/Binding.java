@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How the objects of one type become JSON, and back. */
@@ -26,6 +27,11 @@ interface Binding {
   /** Whether annotations make the two texts names of one enum constant, or of one subtype. */
   default boolean areSynonyms(String one, String other) {
     return false;
+  }
+
+  /** Returns the fields in which {@code JsonIdentityInfo} may store an object's id. */
+  default Set<String> idNames() {
+    return Set.of("@id");
   }
 
   /** Returns a digest of every name and type, or 0 if code that cannot be seen into takes part. */

@@ -3,6 +3,7 @@ package dev.leasehold.internal.codec.json;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -10,38 +11,58 @@ import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps computed getters out of what is stored, so that a class can gain and lose them freely. It
- * also keeps Jackson from filling the collection that one returns. Jackson does that for a getter
- * with no setter, which is right only if the class has a field that nothing else fills.
+ * Keeps computed getters out of what is stored, so that a class can gain and lose them freely.
+ *
+ * <p>A stored object may hold a getter's result all the same. An earlier release stored those, and
+ * a newer build may have made the getter a field. Nothing tells the two apart, so from then on this
+ * process writes that getter too.
+ *
+ * <p>It also keeps Jackson from filling the collection that one returns. Jackson does that for a
+ * getter with no setter, which is right only if the class has a field that nothing else fills.
  */
 final class DerivedGetters extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
+
+  private static final PerClass<Set<String>> FOUND_STORED =
+      new PerClass<>(unused -> ConcurrentHashMap.newKeySet());
+  static volatile boolean anyFoundStored;
+
+  static void keepWriting(Class<?> type, String name) {
+    FOUND_STORED.get(type).add(name);
+    anyFoundStored = true;
+  }
 
   /**
    * Whether decoding can set a property. Jackson's {@code couldDeserialize()} says no to a private
@@ -59,11 +80,21 @@ final class DerivedGetters extends BeanDeserializerModifier {
           @Override
           public List<BeanPropertyWriter> changeProperties(
               SerializationConfig config, BeanDescription bean, List<BeanPropertyWriter> writers) {
-            List<BeanPropertyDefinition> getters = computed(mapper, bean);
-            getters.stream()
+            Set<String> found = FOUND_STORED.get(bean.getBeanClass());
+            Set<String> optional = new HashSet<>();
+            computed(mapper, bean).stream()
                 .filter(getter -> !getter.isExplicitlyIncluded())
-                .forEach(getter -> writers.removeIf(w -> w.getName().equals(getter.getName())));
-            return writers;
+                .forEach(getter -> optional.add(getter.getName()));
+            Map<String, String> copies = secondNames(bean);
+            List<BeanPropertyWriter> all = new ArrayList<>();
+            for (BeanPropertyWriter writer : writers) {
+              String name = writer.getName();
+              if (copies.containsKey(name)) {
+                all.add(new IfFoundStored(writer, copies.get(name), found));
+              }
+              all.add(optional.contains(name) ? new IfFoundStored(writer, name, found) : writer);
+            }
+            return all;
           }
         };
     mapper.registerModule(
@@ -95,6 +126,46 @@ final class DerivedGetters extends BeanDeserializerModifier {
       }
     }
     return getters;
+  }
+
+  /**
+   * Jackson alone stores an annotated private field such as {@code xPos} twice: as that, and as its
+   * getter's "xpos". Returns the first kind of name by the second.
+   */
+  static Map<String, String> secondNames(BeanDescription written) {
+    Map<String, String> names = new HashMap<>();
+    for (BeanPropertyDefinition property : written.findProperties()) {
+      AnnotatedField field = property.getField();
+      if (field != null && !field.getName().equals(property.getInternalName())) {
+        names.put(property.getName(), field.getName());
+      }
+    }
+    written.findProperties().forEach(property -> names.values().remove(property.getName()));
+    return names;
+  }
+
+  private static final class IfFoundStored extends BeanPropertyWriter {
+    private static final long serialVersionUID = 1;
+
+    private final transient Set<String> found;
+
+    IfFoundStored(BeanPropertyWriter plain, String name, Set<String> found) {
+      super(plain, PropertyName.construct(name));
+      this.found = found;
+    }
+
+    @Override
+    protected BeanPropertyWriter _new(PropertyName name) {
+      return new IfFoundStored(this, name.getSimpleName(), found);
+    }
+
+    @Override
+    public void serializeAsField(Object bean, JsonGenerator out, SerializerProvider provider)
+        throws Exception {
+      if (found.contains(getName())) {
+        super.serializeAsField(bean, out, provider);
+      }
+    }
   }
 
   private static @Nullable Object readerOf(ObjectMapper mapper, BeanDescription bean) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Comparison;
+import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Immutability;
 import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Structure;
@@ -15,6 +16,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -202,6 +204,30 @@ public final class JsonCodec<V> implements Codec<V> {
 
   boolean areSynonyms(String one, String other) {
     return binding.areSynonyms(one, other);
+  }
+
+  /** Returns a digest of each object that has an id. A whole value is known by its place alone. */
+  @SuppressWarnings("ReferenceEquality")
+  Map<String, Long> objectIds(Node tree) {
+    Map<String, Long> ids = new HashMap<>();
+    addIds(tree, tree, ids);
+    return ids;
+  }
+
+  private void addIds(Node node, Node root, Map<String, Long> ids) {
+    for (Node child : node.children) {
+      if (!child.isScalar()) {
+        addIds(child, root, ids);
+      } else if (binding.idNames().contains(child.name)) {
+        long object = node == root ? 0 : node.look(name -> true);
+        ids.merge(child.text, Digest.mix(Digest.ofText(child.text), object), Long::sum);
+      }
+    }
+  }
+
+  /** Whether a value may have been encoded without a getter that this process now writes. */
+  public boolean mayWriteMore() {
+    return DerivedGetters.anyFoundStored && binding instanceof MapperBinding;
   }
 
   Trace trace(Object value) throws IOException {

@@ -16,8 +16,15 @@ public final class JsonForms {
   /** Returns the same bytes for equal values. They are the given ones, if order cannot vary. */
   public static byte[] canonical(JsonCodec<?> codec, byte[] bytes) {
     Reproduction stored = codec.inspect(bytes);
-    Node tree = stored.seen.withUnknownFields(stored.unknownFields(bytes)::get);
-    return sort(codec, tree) ? toBytes(codec, tree) : bytes;
+    Node tree = stored.seen;
+    boolean trimmed = false;
+    for (Node node : tree.all().filter(node -> node.source != null).toList()) {
+      Members members = codec.members(node.type());
+      trimmed |= node.children.removeIf(field -> members.isOptional(field.name));
+    }
+    return sort(codec, tree.withUnknownFields(stored.unknownFields(bytes)::get)) || trimmed
+        ? toBytes(codec, tree)
+        : bytes;
   }
 
   /**

@@ -26,6 +26,7 @@ final class MapperBinding implements Binding {
   private final ObjectWriter writer;
   private final long model;
   private final Collection<Set<String>> synonyms;
+  private final Set<String> idNames;
 
   /** Uses the library's own mapper unless one is given. */
   MapperBinding(@Nullable ObjectMapper given, Type declared) {
@@ -36,6 +37,7 @@ final class MapperBinding implements Binding {
     writer = mapper.writerFor(type);
     reader = mapper.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     synonyms = survey.synonyms.values();
+    idNames = survey.idNames;
   }
 
   @Override
@@ -69,6 +71,11 @@ final class MapperBinding implements Binding {
   }
 
   @Override
+  public Set<String> idNames() {
+    return idNames;
+  }
+
+  @Override
   public Members members(Class<?> type) {
     Structure structure = Structure.of(type);
     DeserializationConfig config = mapper.getDeserializationConfig();
@@ -89,7 +96,11 @@ final class MapperBinding implements Binding {
     Members members = new Members(type, readable, ExcusedFields.allBut(config, type));
     for (BeanPropertyDefinition getter : DerivedGetters.computed(mapper, written)) {
       members.computed.put(getter.getName(), holder -> resultOf(getter, holder));
+      if (getter.isExplicitlyIncluded()) {
+        members.shown.add(getter.getName());
+      }
     }
+    DerivedGetters.secondNames(written).forEach((name, second) -> members.copies.put(second, name));
     return members;
   }
 
@@ -112,6 +123,7 @@ final class MapperBinding implements Binding {
         property.getName(),
         property.getRawPrimaryType(),
         aliases == null ? List.of() : aliases.stream().map(PropertyName::getSimpleName).toList(),
-        property.hasField() || property.hasConstructorParameter());
+        property.hasField() || property.hasConstructorParameter(),
+        property.hasField() && property.getField().getRawType() == property.getRawPrimaryType());
   }
 }

@@ -20,8 +20,10 @@ final class Members {
    * Something that can be read from JSON.
    *
    * @param fixedPlace false if it has only methods, whose order varies between JVMs
+   * @param backed a field of its own type holds it
    */
-  record Property(String name, Class<?> type, List<String> aliases, boolean fixedPlace) {}
+  record Property(
+      String name, Class<?> type, List<String> aliases, boolean fixedPlace, boolean backed) {}
 
   /** The fields that must read back, which are all but those that annotations leave out. */
   final Field[] kept;
@@ -31,11 +33,16 @@ final class Members {
   /** For each computed getter, what gives an object's result of it as JSON, or null on failure. */
   final Map<String, Function<Object, @Nullable Node>> computed = new HashMap<>();
 
+  /** The computed getters that ask to be stored. Each write replaces their results. */
+  final List<String> shown = new ArrayList<>();
+
+  /** For each second name under which a field may be stored, its first. */
+  final Map<String, String> copies = new HashMap<>();
+
   /** The stored fields that need not be given back. */
   final List<String> retired;
 
-  /** False if a getter may make a list from a set or a map, in an order that can vary. */
-  final boolean ordered;
+  private final boolean ordered;
 
   /** The JSON fields that tell its objects apart, or null if the class does not say. */
   private final @Nullable List<String> identity;
@@ -83,6 +90,17 @@ final class Members {
   boolean hasFixedPlace(String name) {
     Property property = readable.get(name);
     return property != null && property.fixedPlace;
+  }
+
+  /** False if a getter may make the field's list from a set or a map, in an order that can vary. */
+  boolean keepsOrder(String name) {
+    Property property = readable.get(name);
+    return ordered || (property != null && property.backed);
+  }
+
+  /** Whether one process may write the field, and another of the same build not. */
+  boolean isOptional(String name) {
+    return copies.containsKey(name) || (computed.containsKey(name) && !shown.contains(name));
   }
 
   boolean isTime(String name) {

@@ -11,10 +11,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,6 +171,28 @@ final class Node {
     return digest;
   }
 
+  /** Returns a digest of all that it holds under some names, in any order. */
+  long look(Predicate<String> names) {
+    long sum = Digest.ofText(text);
+    for (Node child : children) {
+      sum += names.test(child.name) ? Digest.mix(child.name.hashCode(), child.look(names)) : 0;
+    }
+    return sum;
+  }
+
+  /** Returns the names of all fields inside it, at any depth. */
+  Set<String> names() {
+    return children.stream()
+        .flatMap(Node::all)
+        .map(node -> node.name)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Returns it and all that is inside it. */
+  Stream<Node> all() {
+    return Stream.concat(Stream.of(this), children.stream().flatMap(Node::all));
+  }
+
   /** Returns a digest of some fields and their names, in any order. */
   static long digestOf(List<Node> fields) {
     long sum = 0;
@@ -188,7 +214,8 @@ final class Node {
           throw UnknownFields.perhapsRenamed(type(), unknown.fields().get(0).name, unset);
         }
       }
-      children.addAll(unknown.fields().stream().filter(f -> field(f.name) == null).toList());
+      unknown.fields().forEach(kept -> children.removeIf(child -> child.name.equals(kept.name)));
+      children.addAll(unknown.fields());
       byName = null;
     }
     return this;

@@ -3,6 +3,7 @@ package dev.leasehold.internal.codec.json;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,14 @@ public final class Output {
   public byte[] bytes() {
     IdentityHashMap<Node, @Nullable UnknownFields> unknown = new IdentityHashMap<>();
     spots.forEach(spot -> unknown.put(spot.node, spot.unknown));
+    Map<String, Long> ids = codec.objectIds(tree.withUnknownFields(unknown::get));
+    for (UnknownFields kept : unknown.values()) {
+      if (kept != null && kept.referents() != UnknownFields.referents(kept.fields(), ids)) {
+        throw kept.doubt();
+      }
+    }
     try {
-      return tree.withUnknownFields(unknown::get).toBytes();
+      return tree.toBytes();
     } catch (IOException e) {
       throw codec.failure("cannot be written as JSON", e);
     }

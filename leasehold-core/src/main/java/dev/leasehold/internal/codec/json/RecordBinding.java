@@ -220,7 +220,7 @@ final class RecordBinding implements Binding {
     List<Field> fields = Structure.of(of).state();
     List<Members.Property> properties = new ArrayList<>();
     for (Field field : fields) {
-      properties.add(new Members.Property(field.getName(), field.getType(), List.of(), true));
+      properties.add(new Members.Property(field.getName(), field.getType(), List.of(), true, true));
     }
     return new Members(of, properties, fields);
   }

@@ -1,6 +1,8 @@
 package dev.leasehold.internal.codec.json;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +22,7 @@ final class Reproduction {
   private record Holder(Node stored, Node seen, List<Node> unknown) {}
 
   final Node seen;
+  private final Node stored;
 
   /** The fields that decoding has changed, each as its class's name and its own. */
   final List<String> changed = new ArrayList<>();
@@ -31,6 +34,7 @@ final class Reproduction {
   /** Compares all but the excused fields. */
   Reproduction(JsonCodec<?> codec, Node stored, Node seen, List<String> excused) {
     this.codec = codec;
+    this.stored = stored;
     this.seen = seen;
     this.excused = excused;
     if (!givesBack(stored, seen, true) && !excused.contains("the value")) {
@@ -41,6 +45,7 @@ final class Reproduction {
   /** Returns the seen objects that have unknown fields, given the stored tree's bytes. */
   IdentityHashMap<Node, UnknownFields> unknownFields(byte[] bytes) {
     IdentityHashMap<Node, UnknownFields> found = new IdentityHashMap<>();
+    Map<String, Long> ids = codec.objectIds(stored);
     for (Holder holder : holders) {
       Members members = codec.members(holder.seen.type());
       found.put(
@@ -51,6 +56,7 @@ final class Reproduction {
               holder.seen == seen,
               members.identityOf(holder.seen),
               holder.unknown,
+              UnknownFields.referents(holder.unknown, ids),
               UnknownFields.unset(members, holder.stored, holder.seen, holder.unknown)));
     }
     return found;
@@ -84,25 +90,37 @@ final class Reproduction {
       String name = members.currentName(field.name);
       Node counterpart = seen.field(name);
       Function<Object, @Nullable Node> getter = members.computed.get(name);
-      if (getter != null && (counterpart != null || isResultOf(getter, field, seen))) {
+      if (members.shown.contains(name)) {
         continue;
       }
-      if (counterpart == null && !members.readable.containsKey(name)) {
-        if (!members.retired.contains(name)) {
+      boolean copy =
+          members.copies.containsKey(name) && stored.field(members.copies.get(name)) != null;
+      if (copy || getter != null || (counterpart == null && !members.readable.containsKey(name))) {
+        if (members.retired.contains(name)) {
+          continue;
+        }
+        if (copy || (getter != null && isResultOf(getter, field, seen))) {
+          DerivedGetters.keepWriting(seen.type(), name);
+        } else {
           unknown.add(field);
         }
         continue;
       }
       // A class may leave out its empty fields.
       boolean back =
-          counterpart == null ? field.isEmpty() : givesBack(field, counterpart, members.ordered);
+          counterpart == null
+              ? field.isEmpty()
+              : givesBack(field, counterpart, members.keepsOrder(name));
       if (counterpart != null && field.kind == Node.Kind.NUMBER && members.isTime(name)) {
         // A time that was not written as one may be in any unit.
         back &= field.text.equals(counterpart.text);
       }
       if (!back && !members.retired.contains(field.name)) {
         String place = seen.type().getName() + "." + field.name;
-        if (!excused.contains(place)) {
+        // An excuse does not cover unknown fields that would be lost inside.
+        if (!excused.contains(place)
+            || counterpart == null
+            || !counterpart.names().containsAll(field.names())) {
           changed.add(place);
         }
       }
@@ -112,10 +130,6 @@ final class Reproduction {
     }
   }
 
-  /**
-   * Earlier releases stored what computed getters return. Anything else under such a name may be a
-   * newer build's field.
-   */
   private boolean isResultOf(Function<Object, @Nullable Node> getter, Node field, Node holder) {
     Node result = getter.apply(Objects.requireNonNull(holder.source));
     return result != null && new Reproduction(codec, field, result, excused).changed.isEmpty();
@@ -126,36 +140,35 @@ final class Reproduction {
     if (size > seen.children.size()) {
       return false;
     }
-    if (ordered && (seen.source instanceof List || seen.source instanceof Object[])) {
+    if (ordered
+        && (seen.source instanceof List
+            || seen.source instanceof Deque
+            || seen.source instanceof Object[])) {
       boolean all = true;
       for (int i = 0; i < size; i++) {
         all &= givesBack(stored.children.get(i), seen.children.get(i), true);
       }
       return all;
     }
-    // A hash set reorders its elements. Each is tried first against those that look like it.
+    // A hash set reorders its elements. Those that look alike are paired before any others, since
+    // an element is also given back by one that holds more.
+    Set<String> names = stored.names();
+    names.retainAll(seen.names());
     Set<Node> left = new LinkedHashSet<>(seen.children);
     Map<Long, Set<Node>> alike = new HashMap<>();
     for (Node element : seen.children) {
-      alike.computeIfAbsent(look(element, seen), unused -> new LinkedHashSet<>()).add(element);
+      alike
+          .computeIfAbsent(element.look(names::contains), unused -> new LinkedHashSet<>())
+          .add(element);
     }
+    List<Node> unlike = new ArrayList<>();
     for (Node element : stored.children) {
-      if (!pair(element, alike.getOrDefault(look(element, seen), Set.of()), left)
-          && !pair(element, left, left)) {
-        return false;
+      if (!pair(element, alike.getOrDefault(element.look(names::contains), Set.of()), left)) {
+        unlike.add(element);
       }
     }
-    return true;
-  }
-
-  /** Returns a digest of an element's text, or of the scalars that the seen elements have. */
-  private static long look(Node element, Node seenArray) {
-    Node first = seenArray.children.get(0);
-    return element.text.hashCode()
-        + Node.digestOf(
-            element.children.stream()
-                .filter(field -> field.isScalar() && first.field(field.name) != null)
-                .toList());
+    unlike.sort(Comparator.comparingLong(element -> -element.all().count()));
+    return unlike.stream().allMatch(element -> pair(element, left, left));
   }
 
   private boolean pair(Node stored, Set<Node> candidates, Set<Node> left) {

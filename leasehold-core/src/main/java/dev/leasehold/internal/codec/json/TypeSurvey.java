@@ -17,6 +17,7 @@ import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.introspect.ObjectIdInfo;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Structure;
@@ -48,6 +49,8 @@ final class TypeSurvey {
 
   /** For each enum constant and subtype, the texts that may stand for it. */
   final Map<Object, Set<String>> synonyms = new HashMap<>();
+
+  final Set<String> idNames = new HashSet<>(Set.of("@id"));
 
   /** A digest of every name and type. Builds that differ in any of them differ in this. */
   long digest;
@@ -112,6 +115,7 @@ final class TypeSurvey {
               + " name its classes with @JsonTypeInfo(use = NAME) and @JsonSubTypes");
     }
     custom |= isCustom(annotated) || bean.findJsonValueAccessor() != null || delegates(bean);
+    addIdName(introspector.findObjectIdInfo(annotated));
     Map<String, BeanPropertyDefinition> properties = new TreeMap<>();
     bean.findProperties().forEach(property -> properties.put(property.getName(), property));
     properties.values().forEach(property -> visitProperty(config, property));
@@ -126,7 +130,9 @@ final class TypeSurvey {
       return;
     }
     AnnotationIntrospector introspector = config.getAnnotationIntrospector();
-    note(property.getName() + introspector.findPropertyAliases(member));
+    String mark = DerivedGetters.isFilled(property) ? "" : "()";
+    note(property.getName() + mark + introspector.findPropertyAliases(member));
+    addIdName(introspector.findObjectIdInfo(member));
     // This also refuses a class name as a type's id now, and not at the first write.
     boolean typed = introspector.findPolymorphicTypeInfo(config, member) != null;
     custom |= isCustom(member);
@@ -155,6 +161,12 @@ final class TypeSurvey {
   private static boolean delegates(BeanDescription bean) {
     return Stream.concat(bean.getConstructors().stream(), bean.getFactoryMethods().stream())
         .anyMatch(c -> c.getParameterCount() == 1 && c.hasAnnotation(JsonCreator.class));
+  }
+
+  private void addIdName(@Nullable ObjectIdInfo id) {
+    if (id != null) {
+      idNames.add(id.getPropertyName().getSimpleName());
+    }
   }
 
   private void addAliases(Field constant) {

@@ -3,6 +3,7 @@ package dev.leasehold.internal.codec.json;
 import dev.leasehold.CodecException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param type the name of the object's class
  * @param root whether the object was a whole value
  * @param identity a digest of the fields that its class's {@code Identity} names, or 0
+ * @param referents a digest of the objects to which the fields may refer by their ids
  * @param unset the class's fields that the stored object lacked, and that an unknown one could be
  *     under another name
  */
@@ -22,6 +24,7 @@ record UnknownFields(
     boolean root,
     long identity,
     List<Node> fields,
+    long referents,
     List<String> unset) {
 
   /** Names a stored object: its bytes, compared by identity, and its number among their holders. */
@@ -47,6 +50,16 @@ record UnknownFields(
       }
     }
     return unset;
+  }
+
+  /** Any scalar may be a reference, and ids are given anew at each write. */
+  static long referents(List<Node> fields, Map<String, Long> objectIds) {
+    return objectIds.isEmpty()
+        ? 0
+        : fields.stream()
+            .flatMap(Node::all)
+            .mapToLong(f -> objectIds.getOrDefault(f.text, 0L))
+            .sum();
   }
 
   /** Returns the kind of JSON that a type takes, or null if it could be any. */
