@@ -3,8 +3,11 @@ package dev.leasehold.internal.peer;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Fixed;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
@@ -12,29 +15,23 @@ import org.jspecify.annotations.Nullable;
 
 /** What members say to each other. A member also sends these to itself, without encoding them. */
 public sealed interface PeerMessage extends Message {
-  Message.Reader READER =
-      (tag, in) ->
-          switch (tag) {
-            case Forward.TAG, Forward.SHORT_TAG -> inForm(tag, Forward.get(in, tag == Forward.TAG));
-            case Response.TAG -> new Response(in.readLong(), Result.get(in), Wire.getNumber(in));
-            case Offer.TAG ->
-                new Offer(Encodings.getKey(in), Wire.getNumber(in), (int) Wire.getNumber(in));
-            case LoanEnd.TAG ->
-                new LoanEnd(
-                    Encodings.getKey(in),
-                    Wire.getNumber(in),
-                    in.readLong(),
-                    in.readBoolean(),
-                    in.readBoolean() ? Encodings.getRow(in) : null);
-            case Settled.TAG -> new Settled(Encodings.getKey(in), Encodings.getRequestId(in));
-            case UsedTogether.TAG ->
-                new UsedTogether(
-                    Encodings.getKey(in), Wire.getNumber(in), (int) Wire.getNumber(in));
-            case WantedBack.TAG -> new WantedBack(Encodings.getKey(in), in.readLong());
-            case Ping.TAG -> new Ping();
-            case Pong.TAG -> new Pong(Wire.getNumber(in));
-            default -> null;
-          };
+  Message.Reader READER = Messages.declaredIn(PeerMessage.class).or(PeerMessage::read);
+
+  private static @Nullable Message read(int tag, Buffer in) {
+    return switch (tag) {
+      case Forward.TAG, Forward.SHORT_TAG -> inForm(tag, Forward.get(in, tag == Forward.TAG));
+      case Response.TAG -> new Response(in.readLong(), Result.get(in), Wire.getNumber(in));
+      case LoanEnd.TAG ->
+          new LoanEnd(
+              Encodings.getKey(in),
+              Wire.getNumber(in),
+              in.readLong(),
+              in.readBoolean(),
+              in.readBoolean() ? Encodings.getRow(in) : null);
+      case Settled.TAG -> new Settled(Encodings.getKey(in), Encodings.getRequestId(in));
+      default -> null;
+    };
+  }
 
   private static Message inForm(int tag, Message message) {
     if (message.tag() != tag) {
@@ -146,21 +143,8 @@ public sealed interface PeerMessage extends Message {
    *
    * @param recentCalls the key's recent calls from non-owners, so that it does not bounce back
    */
-  record Offer(Key key, long epoch, int recentCalls) implements PeerMessage {
-    static final int TAG = 18;
-
-    @Override
-    public int tag() {
-      return TAG;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      Encodings.putKey(out, key);
-      Wire.putNumber(out, epoch);
-      Wire.putNumber(out, recentCalls);
-    }
-  }
+  @Tag(18)
+  record Offer(Key key, long epoch, int recentCalls) implements PeerMessage {}
 
   /**
    * Gives a borrowed key back.
@@ -193,37 +177,12 @@ public sealed interface PeerMessage extends Message {
    *
    * @param calls how many more of the loan's transactions came from others than from the lender
    */
-  record UsedTogether(Key key, long member, int calls) implements PeerMessage {
-    static final int TAG = 151;
-
-    @Override
-    public int tag() {
-      return TAG;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      Encodings.putKey(out, key);
-      Wire.putNumber(out, member);
-      Wire.putNumber(out, calls);
-    }
-  }
+  @Tag(151)
+  record UsedTogether(Key key, long member, int calls) implements PeerMessage {}
 
   /** Tells a borrower that other calls are waiting for the key, so that it ends the loan soon. */
-  record WantedBack(Key key, long loan) implements PeerMessage {
-    static final int TAG = 152;
-
-    @Override
-    public int tag() {
-      return TAG;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      Encodings.putKey(out, key);
-      out.writeLong(loan);
-    }
-  }
+  @Tag(152)
+  record WantedBack(Key key, @Fixed long loan) implements PeerMessage {}
 
   /** The caller has its answer and no other copy of the request exists, so its receipt can go. */
   record Settled(Key key, RequestId id) implements PeerMessage {
@@ -242,30 +201,10 @@ public sealed interface PeerMessage extends Message {
   }
 
   /** Asks whether the receiver's engine runs, to tell a slow answer from a dead member. */
-  record Ping() implements PeerMessage {
-    static final int TAG = 21;
-
-    @Override
-    public int tag() {
-      return TAG;
-    }
-
-    @Override
-    public void write(Buffer out) {}
-  }
+  @Tag(21)
+  record Ping() implements PeerMessage {}
 
   /** Names the member that takes calls at the sender's address; 0 if none does. */
-  record Pong(long member) implements PeerMessage {
-    static final int TAG = 22;
-
-    @Override
-    public int tag() {
-      return TAG;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      Wire.putNumber(out, member);
-    }
-  }
+  @Tag(22)
+  record Pong(long member) implements PeerMessage {}
 }
