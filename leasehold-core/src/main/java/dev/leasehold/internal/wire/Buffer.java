@@ -19,9 +19,12 @@ public final class Buffer {
   /** Past this size it grows by less than double: a value of 4 MiB must not take 8. */
   private static final int LARGE_BYTES = 64 << 10;
 
-  private byte[] array;
-  private int readerIndex;
-  private int writerIndex;
+  
+
+  // Wire works on these directly, since it runs for each field of each message.
+  byte[] array;
+  int readerIndex;
+  int writerIndex;
 
   /** Makes an empty one, with room for so many bytes at first. */
   public Buffer(int firstBytes) {
@@ -118,10 +121,14 @@ public final class Buffer {
   int take(int length) {
     int start = readerIndex;
     if (length < 0 || length > writerIndex - start) {
-      throw new MalformedException(length + " bytes are wanted, with " + readableBytes() + " left");
+      throw tooShort(length);
     }
     readerIndex = start + length;
     return start;
+  }
+
+  MalformedException tooShort(long length) {
+    return new MalformedException(length + " bytes are wanted, with " + readableBytes() + " left");
   }
 
   public Buffer skipBytes(int length) {
@@ -177,16 +184,22 @@ public final class Buffer {
   public int extend(int length) {
     int start = writerIndex;
     if (length > array.length - start) {
-      int spareBytes = Math.max(Math.min(start + length, LARGE_BYTES), start / 2);
-      array = Arrays.copyOf(array, Math.addExact(Math.addExact(start, length), spareBytes));
+      grow(length);
     }
     writerIndex = start + length;
     return start;
   }
 
+  void grow(int length) {
+    int spareBytes = Math.max(Math.min(writerIndex + length, LARGE_BYTES), writerIndex / 2);
+    array = Arrays.copyOf(array, Math.addExact(Math.addExact(writerIndex, length), spareBytes));
+  }
+
   public Buffer writeByte(int value) {
-    int at = extend(1);
-    array[at] = (byte) value;
+    if (writerIndex == array.length) {
+      grow(1);
+    }
+    array[writerIndex++] = (byte) value;
     return this;
   }
 
@@ -195,7 +208,10 @@ public final class Buffer {
   }
 
   public Buffer writeShort(int value) {
-    return writeByte(value >> Byte.SIZE).writeByte(value);
+    int at = extend(Short.BYTES);
+    array[at] = (byte) (value >> Byte.SIZE);
+    array[at + 1] = (byte) value;
+    return this;
   }
 
   public Buffer writeInt(int value) {

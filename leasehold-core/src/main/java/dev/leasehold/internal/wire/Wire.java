@@ -14,22 +14,33 @@ import org.jspecify.annotations.Nullable;
  * the bytes that are left before it allocates; bad input ends in a {@link RuntimeException}.
  */
 public final class Wire {
+
+  private static final int MOST_NUMBER_BYTES = 10;
+
   private Wire() {}
 
   /** Writes a number in 7-bit groups, lowest first. A negative one takes ten bytes. */
   public static void putNumber(Buffer out, long value) {
-    long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      out.writeByte((int) (rest & 0x7F) | 0x80);
-      rest >>>= 7;
+    if (out.array.length - out.writerIndex < MOST_NUMBER_BYTES) {
+      out.grow(MOST_NUMBER_BYTES);
     }
-    out.writeByte((int) rest);
+    byte[] array = out.array;
+    int at = out.writerIndex;
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      array[at++] = (byte) (rest | 0x80);
+    }
+    array[at] = (byte) rest;
+    out.writerIndex = at + 1;
   }
 
   public static long getNumber(Buffer in) {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      byte next = in.readByte();
+      if (in.readerIndex >= in.writerIndex) {
+        throw in.tooShort(1);
+      }
+      byte next = in.array[in.readerIndex++];
       value |= (long) (next & 0x7F) << shift;
       if (next >= 0) {
         return value;
@@ -41,7 +52,7 @@ public final class Wire {
   /** Reads a length, or a count of items that take at least a byte each. */
   public static int getCount(Buffer in) {
     long count = getNumber(in);
-    if (count < 0 || count > in.readableBytes()) {
+    if (count < 0 || count > in.writerIndex - in.readerIndex) {
       throw new MalformedException(
           "a count of " + count + " with " + in.readableBytes() + " bytes left");
     }
@@ -51,7 +62,7 @@ public final class Wire {
   public static void putBytes(Buffer out, byte[] bytes) {
     putNumber(out, bytes.length);
 
-    out.writeBytes(bytes);
+    out.writeBytes(bytes, 0, bytes.length);
   }
 
   public static byte[] getBytes(Buffer in) {
@@ -75,7 +86,7 @@ public final class Wire {
 
   public static String getString(Buffer in) {
     int length = getCount(in);
-    return new String(in.array(), in.take(length), length, StandardCharsets.UTF_8);
+    return new String(in.array, in.take(length), length, StandardCharsets.UTF_8);
   }
 
   public static <T> void putList(Buffer out, Collection<T> items, BiConsumer<Buffer, T> put) {
