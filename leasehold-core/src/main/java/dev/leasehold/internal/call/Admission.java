@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
@@ -18,7 +19,7 @@ import java.util.function.Consumer;
  * by call. So a delay that comes at once and then stays the same is the way's own, and holds
  * nothing up.
  */
-final class Admission {
+final class Admission implements Lines.Line {
   private static final int LEAST_WINDOW = 64;
   private static final int NO_WINDOW = 1 << 20;
 
@@ -93,14 +94,17 @@ final class Admission {
       return true;
     }
     line.add(call);
-    return false;
-  }
+ context.lines.add(this);
+ return false;
+ }
 
-  /** Starts the held calls that there is room for, and returns whether there was any. */
-  boolean startHeld() {
-    if (line.isEmpty()) {
-      return false;
-    }
+@Override
+public boolean isEmpty() {
+return line.isEmpty();
+}
+
+  @Override
+public boolean startWaiting() {
     long nowNanos = context.now();
     endRound(nowNanos);
     boolean any = false;

@@ -50,7 +50,7 @@ public final class Router {
   final Map<Key, ReserveCall> reserving = new HashMap<>();
   final DirectReads directReads;
   final RunnerChoice runnerChoice;
-  final WriteOrder order = new WriteOrder();
+  final WriteOrder order;
 
   private final Admission reads;
   private final Admission writes;
@@ -64,7 +64,8 @@ public final class Router {
     peers = new Peers(context, this::waitOutAll);
     hints = new Hints(context.settings.maxMemoryBytes() / 32);
     sideThread = new SideThread(context);
-    directReads = new DirectReads(context);
+    order = new WriteOrder(context.lines);
+directReads = new DirectReads(context);
     host = new Host(context, keys, peers, hints, sideThread, this::borrow);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
     reads = new Admission(context, this::start, callers);
@@ -426,11 +427,5 @@ public final class Router {
     setTimer(call);
   }
 
-  /** Starts the calls for which this turn has made room, and returns whether there was any. */
-  public boolean advance() {
-    boolean any = order.attemptUnblocked();
-    any |= reads.startHeld();
-    any |= writes.startHeld();
-    return large.startHeld() || any;
-  }
+
 }

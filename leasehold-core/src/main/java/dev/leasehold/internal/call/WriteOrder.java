@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * until the one before has ended. One that ends with a copy unanswered keeps its place until no
  * owner would start that copy any more.
  */
-final class WriteOrder {
+final class WriteOrder implements Lines.Line {
   static final long WAIT = -1;
 
   /** An owner that turns a write away turns away all that follow it, and all are sent again. */
@@ -66,6 +67,11 @@ final class WriteOrder {
   private final Map<Place, Place> lanes = new HashMap<>();
 
   private final Queue<WriteCall> unblocked = new ArrayDeque<>();
+private final Lines lines;
+
+WriteOrder(Lines lines) {
+this.lines = lines;
+}
 
   /** Adds a new write, and returns where it is admitted: behind an earlier one that is held. */
   Admission add(WriteCall write, Admission usual) {
@@ -195,13 +201,17 @@ final class WriteOrder {
   private void unblock(@Nullable Place place) {
     if (place != null && write(place).blocked) {
       unblocked.add(write(place));
+lines.add(this);
     }
   }
 
-  /**
-   * Gives the writes that need wait no longer another attempt, and returns whether there was any.
-   */
-  boolean attemptUnblocked() {
+  @Override
+public boolean isEmpty() {
+return unblocked.isEmpty();
+}
+
+@Override
+public boolean startWaiting() {
     boolean any = false;
     for (WriteCall write = unblocked.poll(); write != null; write = unblocked.poll()) {
       if (write.blocked && !write.done) {

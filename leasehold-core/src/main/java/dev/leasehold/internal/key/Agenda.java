@@ -68,7 +68,7 @@ public final class Agenda {
       return;
     }
     state.inLine = true;
-    budget.await(
+    budget.await(context.lines,
         () -> {
           state.inLine = false;
           if (isUnderWay(state)) {

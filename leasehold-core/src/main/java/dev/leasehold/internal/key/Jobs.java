@@ -35,7 +35,7 @@ public final class Jobs {
   public final Loans loans;
 
   /** The keys that large transactions keep in memory, whatever the cap says. */
-  public final ByteBudget roomForKeys;
+  private final ByteBudget roomForKeys;
 
   private final Context context;
   private final Agenda agenda;
@@ -102,7 +102,7 @@ public final class Jobs {
     long lastStartNanos =
         Math.max(
             context.now() + Tuning.FIRST_PAUSE_NANOS, job.expiresNanos - Tuning.LONGEST_LOAN_NANOS);
-    roomForKeys.await(
+    roomForKeys.await(context.lines,
         () -> {
           if (context.now() > lastStartNanos) {
             answer(job, Result.Plain.OVERLOADED);

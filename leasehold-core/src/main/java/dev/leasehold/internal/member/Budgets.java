@@ -20,9 +20,5 @@ public final class Budgets {
     return isLarge(bytes) ? large : small;
   }
 
-  /** Starts the work that there is room for, and returns whether there was any. */
-  public boolean startWaiting() {
-    boolean any = small.startWaiting();
-    return large.startWaiting() || any;
-  }
+
 }

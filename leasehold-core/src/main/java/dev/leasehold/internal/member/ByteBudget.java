@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
  * Bounds the bytes of one kind of work that is under way. Work that finds no room waits in line.
  * There is always room for one, so a value that is larger than the budget still gets through.
  */
-public final class ByteBudget {
+public final class ByteBudget implements Lines.Line {
   private final long limitBytes;
   private final ArrayDeque<Runnable> line = new ArrayDeque<>();
   private long usedBytes;
@@ -32,12 +32,18 @@ public final class ByteBudget {
     usedBytes -= bytes;
   }
 
-  /** Has {@link #startWaiting} run some work once there is room. */
-  public void await(Runnable start) {
+  /** Has some work run once there is room. */
+  public void await(Lines lines, Runnable start) {
     line.add(start);
+    lines.add(this);
   }
 
-  /** Starts the work that there is room for, and returns whether there was any. */
+  @Override
+  public boolean isEmpty() {
+    return line.isEmpty();
+  }
+
+  @Override
   public boolean startWaiting() {
     boolean any = false;
     while (!line.isEmpty() && hasRoom()) {

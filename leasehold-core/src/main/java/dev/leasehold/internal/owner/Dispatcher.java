@@ -184,7 +184,7 @@ final class Dispatcher {
       advance(state);
       submitResumed();
     }
-    return budgets.startWaiting() || any;
+    return any;
   }
 
   private boolean submitResumed() {

@@ -338,9 +338,8 @@ public final class Host implements Directory.Listener {
 
   /** Runs what is due, and returns whether there was anything. */
   public boolean advance() {
-    boolean any = jobs.roomForKeys.startWaiting();
-    return dispatcher.advance() || any;
-  }
+ return dispatcher.advance();
+}
 
   /** Sends the turn's commits, and evicts if memory is short. */
   public void endTurn(long nowNanos) {

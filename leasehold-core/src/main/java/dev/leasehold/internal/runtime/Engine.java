@@ -181,8 +181,8 @@ public final class Engine implements Actor {
           message = context.nextToSelf()) {
         handle(message, context.now());
       }
-      boolean routed = router.advance();
-      if (!host.advance() && !routed) {
+      boolean started = context.lines.startWaiting();
+if (!host.advance() && !started) {
         return true;
       }
     }

@@ -111,7 +111,7 @@ class AdmissionTest {
       while (!lost.isEmpty() && Router.startByNanos(lost.get(0)) <= env.nanos) {
         admission.ended(lost.remove(0));
       }
-      admission.startHeld();
+      admission.startWaiting();
     }
     return answeredInTime / (double) millis;
   }
@@ -235,7 +235,7 @@ class AdmissionTest {
     assertThat(server).hasSize(4);
 
     admission.ended(server.remove());
-    admission.startHeld();
+    admission.startWaiting();
 
     assertThat(server).hasSize(4);
   }
