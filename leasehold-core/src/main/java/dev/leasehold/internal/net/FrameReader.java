@@ -27,44 +27,47 @@ final class FrameReader {
 
   /** Reads one frame, or reads nothing and returns false if only a part of one has arrived. */
   boolean read(Buffer in) {
-    if (in.readableBytes() < Frame.HEADER_BYTES) {
+    int arrivedBytes = in.readableBytes() - Frame.HEADER_BYTES;
+    if (arrivedBytes < 0) {
       return false;
     }
     int header = in.getInt(in.readerIndex());
     Frame kind = Frame.kind(header);
     int length = Frame.length(header);
-    boolean fits =
-        switch (kind) {
-          case MESSAGE -> length <= Message.MAX_BYTES;
-          case PIECE -> length == Outbox.PIECE_BYTES && length <= Message.MAX_BYTES - pieceBytes;
-          case LAST_PIECE -> length <= Message.MAX_BYTES - pieceBytes;
-          default -> length == 0;
-        };
-    if (!fits) {
+    if (kind == Frame.MESSAGE ? length > Message.MAX_BYTES : !fits(kind, length)) {
       throw new MalformedException("a " + kind + " frame of " + length + " bytes");
     }
-    if (in.readableBytes() < Frame.HEADER_BYTES + length) {
+    if (arrivedBytes < length) {
       return false;
     }
     in.skipBytes(Frame.HEADER_BYTES);
-    switch (kind) {
-      case MESSAGE -> listener.message(decode(in, length));
-      case PIECE -> addPiece(in, length);
-      case LAST_PIECE -> {
-        addPiece(in, length);
-        Buffer whole = Buffer.joining(pieces);
-        pieces.clear();
-        pieceBytes = 0;
-        listener.message(decode(whole, whole.readableBytes()));
-      }
-      default -> listener.signal(kind);
+    if (kind == Frame.MESSAGE) {
+      listener.message(decode(in, length));
+    } else if (kind == Frame.PIECE || kind == Frame.LAST_PIECE) {
+      addPiece(in.readBytes(length), kind == Frame.LAST_PIECE);
+    } else {
+      listener.signal(kind);
     }
     return true;
   }
 
-  private void addPiece(Buffer in, int length) {
-    pieces.add(in.readBytes(length));
-    pieceBytes += length;
+  private boolean fits(Frame kind, int length) {
+    return switch (kind) {
+      case PIECE -> length == Outbox.PIECE_BYTES && length <= Message.MAX_BYTES - pieceBytes;
+      case LAST_PIECE -> length <= Message.MAX_BYTES - pieceBytes;
+      default -> length == 0;
+    };
+  }
+
+  private void addPiece(byte[] piece, boolean last) {
+    pieces.add(piece);
+    pieceBytes += piece.length;
+    if (last) {
+      Buffer whole = Buffer.joining(pieces);
+      pieces.clear();
+      pieceBytes = 0;
+      listener.message(decode(whole, whole.readableBytes()));
+    }
   }
 
   private Message decode(Buffer in, int length) {

@@ -30,6 +30,8 @@ final class Link implements Connection.Listener, FrameReader.Listener {
   private final Silence silence = new Silence();
 
   private @Nullable Hello hello;
+  private Level level = Level.OLDEST;
+  private @Nullable Address peer;
   private @Nullable Buffer large;
   private boolean closed;
   private boolean retiring;
@@ -47,6 +49,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     this.connection = new Connection(poller, channel, this);
     this.frames = new FrameReader(reader, this);
     this.dialled = dialled;
+peer = dialled;
   }
 
   /** Returns the other end's hello, or null if the two have not accepted each other yet. */
@@ -54,14 +57,14 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     return hello;
   }
 
-  Level level() {
-    return hello == null ? Level.OLDEST : hello.level();
-  }
+Level level() {
+return level;
+}
 
   /** Returns the address that the actor knows the other end by, if it is known. */
-  @Nullable Address peer() {
-    return dialled != null || hello == null ? dialled : hello.sender();
-  }
+@Nullable Address peer() {
+return peer;
+}
 
   @Override
   public void opened() {
@@ -85,7 +88,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
         readHello(in);
       }
       boolean more = hello != null;
-      while (more && !closed) {
+      while (more && !closed && in.isReadable()) {
         more = frames.read(in);
       }
     } catch (RuntimeException e) {
@@ -108,6 +111,8 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     }
     if (refusal.isEmpty()) {
       hello = other;
+level = other.level();
+peer = dialled != null ? dialled : other.sender();
       idleSweeps = 0;
       board.opened(this);
     } else {
@@ -118,7 +123,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
   @Override
   public void message(Message message) {
     idleSweeps = 0;
-    board.deliver(Objects.requireNonNull(peer()), message);
+    board.deliver(Objects.requireNonNull(peer), message);
   }
 
   @Override
@@ -148,9 +153,9 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     if (small != null) {
       connection.add(small);
     }
-    if (large == null) {
-      large = outbox.takeLarge();
-    }
+    if (large == null && !outbox.isEmpty()) {
+large = outbox.takeLarge();
+}
     if (large != null && connection.hasRoom()) {
       addPiece(large);
     }

@@ -44,7 +44,7 @@ final class Outbox {
     if (readable == null) {
       return 0;
     }
-    if (bytes() == 0) {
+    if (isEmpty()) {
       encodedFor = assumed;
       holdsOthers = false;
     } else if (assumed.has(encodedFor)) {
@@ -62,7 +62,7 @@ final class Outbox {
   /** Leaves only what a peer of that level can read, and returns false if more than that went. */
   boolean fitTo(Level level) {
     boolean whole = true;
-    if (!level.has(encodedFor) && bytes() > 0) {
+    if (!level.has(encodedFor) && !isEmpty()) {
       whole = !holdsOthers;
       List<Message> again = List.copyOf(provisional);
       clear();
@@ -121,6 +121,10 @@ final class Outbox {
   long bytes() {
     return largeBytes + (frames == null ? 0 : frames.readableBytes());
   }
+
+boolean isEmpty() {
+return largeBytes == 0 && (frames == null || !frames.isReadable());
+}
 
   void clear() {
     frames = null;

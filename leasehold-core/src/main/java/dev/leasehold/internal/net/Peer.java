@@ -34,4 +34,9 @@ final class Peer {
   long unsentBytes() {
     return outbox.bytes() + (link == null ? 0 : link.unsentBytes());
   }
+
+/** Whether any of its messages has yet to be given to the socket. */
+boolean hasUnwritten() {
+return !outbox.isEmpty() || (link != null && link.midMessage());
+}
 }

@@ -28,9 +28,12 @@ final class Switchboard {
   /** Once this much waits for one peer, further messages to it are dropped. */
   static final int MAX_UNSENT_BYTES = 32 << 20;
 
+  /** While no more than this waits for all peers together, none is short of room. */
+  private static final int PLENTY_BYTES = MAX_UNSENT_BYTES / 2;
+
   /** Once this much waits for all peers together, each may have little. At twice this, nothing. */
   private static final long SHORT_OF_BUFFERS_BYTES =
-      Math.max(MAX_UNSENT_BYTES / 2, Runtime.getRuntime().maxMemory() / 8);
+      Math.max(PLENTY_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long FIRST_REDIAL_NANOS = 25 * Timing.MILLISECOND_NANOS;
@@ -75,7 +78,7 @@ final class Switchboard {
       return;
     }
     Peer peer = peer(to);
-    if (isFull(peer)) {
+    if (bufferBytes > PLENTY_BYTES && isFull(peer)) {
       reportLoss(peer);
     } else {
       bufferBytes += peer.outbox.add(message, peer.link == null ? null : peer.link.level());
@@ -116,7 +119,7 @@ final class Switchboard {
       Link link = peer.link;
       if (link != null) {
         flush(peer, link, now);
-      } else if (!peer.dialling && peer.outbox.bytes() > 0) {
+      } else if (!peer.dialling && !peer.outbox.isEmpty()) {
         dial(peer);
       }
     }
@@ -132,23 +135,30 @@ final class Switchboard {
       sockets.watchCertificate(now);
       peers.values().removeIf(peer -> unused(peer, now));
     }
-    return !toFlush.isEmpty() ? now : isIdle() ? Long.MAX_VALUE : sweepNanos;
+    return !toFlush.isEmpty() ? now : links.isEmpty() && peers.isEmpty() ? Long.MAX_VALUE : sweepNanos;
   }
 
   private void flush(Peer peer, Link link, long now) {
-    if (!peer.outbox.fitTo(link.level())) {
-      reportLoss(peer);
-    }
-    if ((link.midMessage() || peer.outbox.bytes() > 0) && !link.flush(peer.outbox, now)) {
+    if (peer.hasUnwritten() && !link.flush(peer.outbox, now)) {
       replaceSilent(peer, now);
     }
-    if (link.midMessage() || peer.outbox.bytes() > 0) {
+    if (peer.hasUnwritten()) {
       if (link.connection.hasRoom()) {
         flushSoon(peer);
       }
     } else if (leaving) {
       link.sendSignal(Frame.LEAVE);
     }
+  }
+
+  /** Has a peer's messages take another link, or none. */
+  private void use(Peer peer, @Nullable Link link, @Nullable Link spare) {
+    peer.link = link;
+    peer.spare = spare;
+    if (link != null && !peer.outbox.fitTo(link.level())) {
+      reportLoss(peer);
+    }
+    flushSoon(peer);
   }
 
   /** The silent link stays open, so nothing is lost if the other end is only slow. */
@@ -166,9 +176,7 @@ final class Switchboard {
         && now - peer.failedNanos > FORGET_FAILURE_NANOS;
   }
 
-  private boolean isIdle() {
-    return links.isEmpty() && peers.isEmpty();
-  }
+
 
   private void dial(Peer peer) {
     peer.dialling = true;
@@ -280,9 +288,7 @@ final class Switchboard {
     }
     // The newest link is the one known to work: the other end may have lost the earlier one.
     Link earlier = peer.link;
-    peer.link = link;
-    peer.spare = earlier;
-    flushSoon(peer);
+    use(peer, link, earlier);
     if (earlier == null) {
       return;
     }
@@ -313,9 +319,7 @@ final class Switchboard {
   void stopUsing(Link link) {
     Peer peer = peers.get(link.peer());
     if (peer != null && (peer.link == link || peer.spare == link)) {
-      peer.link = peer.link == link ? peer.spare : peer.link;
-      peer.spare = null;
-      flushSoon(peer);
+      use(peer, peer.link == link ? peer.spare : peer.link, null);
     }
   }
 
@@ -384,7 +388,7 @@ final class Switchboard {
   }
 
   boolean hasLeft() {
-    return peers.values().stream().allMatch(peer -> peer.link == null && peer.outbox.bytes() == 0);
+    return peers.values().stream().allMatch(peer -> peer.link == null && peer.outbox.isEmpty());
   }
 
   int openLinks() {

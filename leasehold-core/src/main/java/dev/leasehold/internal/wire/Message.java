@@ -47,11 +47,8 @@ public interface Message {
     @Nullable Message read(int tag, Buffer in);
 
     /** Returns a reader of this one's families and the other's. */
-    default Reader or(Reader other) {
-      return (tag, in) -> {
-        Message message = read(tag, in);
-        return message != null ? message : other.read(tag, in);
-      };
-    }
+default Reader or(Reader other) {
+return new Families(this, other);
+}
   }
 }
