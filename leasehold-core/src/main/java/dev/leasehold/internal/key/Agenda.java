@@ -1,5 +1,9 @@
 package dev.leasehold.internal.key;
 
+import java.util.Objects;
+import dev.leasehold.internal.receipt.Ledger;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
@@ -45,6 +49,18 @@ public final class Agenda {
     }
     wake(state);
     return state;
+  }
+
+  /** Drops a served key's receipt. An idle key stays idle, since that needs no commit. */
+  public void settle(Entry entry, RequestId id) {
+    if (entry.state != null) {
+      entry.state.draft().ledger.settle(id);
+    } else {
+      Value value = entry.committed();
+      Ledger ledger = Ledger.decode(Objects.requireNonNull(entry.ledger), value);
+      ledger.settle(id);
+      keys.setLedger(entry, ledger.encode(value));
+    }
   }
 
   KeyState begin(Key key, OwnedTable table, Entry entry, @Nullable Taking taking) {

@@ -25,8 +25,7 @@ public final class Batch {
 
   final List<Job> jobs = new ArrayList<>(1);
 
-  /** What each job is told once the commit is durable. */
-  final List<Result> results = new ArrayList<>(1);
+  
 
   List<Borrowed> loans = List.of();
   @Nullable Call call;
@@ -57,10 +56,7 @@ public final class Batch {
     return ids.contains(id);
   }
 
-  void add(Job job, Result result) {
-    jobs.add(job);
-    results.add(result);
-  }
+
 
   /** Takes over a job's loans, and counts all that it now holds against the store's budget. */
   void grow(Job job, long resultBytes, int ownValueBytes, Budgets budgets) {

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import java.util.Objects;
 import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.key.Transition.Tenure;
 import dev.leasehold.internal.member.Budgets;
@@ -123,7 +124,8 @@ public final class Committer {
       jobs.loans.landed(batch.loans.get(i), batch, sent.get(firstLoan + i).row());
     }
     for (int i = 0; i < batch.jobs.size(); i++) {
-      jobs.answer(batch.jobs.get(i), batch.results.get(i));
+      Job job = batch.jobs.get(i);
+jobs.answer(job, Objects.requireNonNull(job.result));
     }
   }
 

@@ -216,7 +216,7 @@ public final class Entry {
   }
 
   /** Returns the bytes of the committed value. */
-  int size() {
+  public int size() {
     return bytes == null ? 0 : bytes.length;
   }
 

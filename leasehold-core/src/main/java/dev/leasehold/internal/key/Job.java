@@ -1,5 +1,7 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.member.Invariant;
+import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.peer.Ask;
@@ -62,7 +64,10 @@ public final class Job extends Timer {
   /** Whether it has had its turn in the queue, and so comes back to the front. */
   public boolean resumed;
 
-  Stage stage = Stage.WAITING;
+  private Stage stage = Stage.WAITING;
+
+/** What it is told once its commit is durable. */
+@Nullable Result result;
 
   /** The owned key that it keeps from being lent while it is away for a loan or a look-up. */
   @Nullable KeyState held;
@@ -88,7 +93,13 @@ public final class Job extends Timer {
   /** What a large transaction has taken of the room for their keys. */
   long keysBytes;
 
+  /** The size of its argument or value. */
+  final int carriedBytes;
+
   private final Jobs jobs;
+  private final Ask ask;
+  private final boolean isTransaction;
+  private final boolean borrowsAll;
   private List<Value> sideInputs = List.of();
   private @Nullable Effect sideEffect;
 
@@ -98,6 +109,20 @@ public final class Job extends Timer {
     this.forward = forward;
     this.table = table;
     this.expiresNanos = expiresNanos;
+    ask = forward.ask();
+    Ask.Run run = ask instanceof Ask.Run asked ? asked : null;
+    isTransaction = run != null && run.keys().size() > 1;
+    borrowsAll = run != null && run.logic() != null;
+    carriedBytes = run != null ? run.argument().size() : ask instanceof Ask.Swap swap ? swap.value().size() : 0;
+  }
+
+  Stage stage() {
+    return stage;
+  }
+
+  void enter(Stage next) {
+    Invariant.check(!isAnswered(), "a job is answered once, and does not run afterwards");
+    stage = next;
   }
 
   public boolean isAnswered() {
@@ -149,9 +174,9 @@ public final class Job extends Timer {
     return forward.key();
   }
 
-  public Ask ask() {
-    return forward.ask();
-  }
+public Ask ask() {
+return ask;
+}
 
   /** Returns the key's present entry, which may be another than when the job came. */
   public @Nullable Entry entry() {
@@ -162,14 +187,14 @@ public final class Job extends Timer {
     return new Member(forward.fromMember(), from);
   }
 
-  public boolean isTransaction() {
-    return ask() instanceof Ask.Run run && run.keys().size() > 1;
-  }
+public boolean isTransaction() {
+return isTransaction;
+}
 
   /** Whether it is a transaction that borrows all of its keys, and so waits on no key here. */
-  public boolean borrowsAll() {
-    return ask() instanceof Ask.Run run && run.logic() != null;
-  }
+public boolean borrowsAll() {
+return borrowsAll;
+}
 
   /** Returns the keys that it has yet to borrow. */
   public List<Key> missingLoans() {

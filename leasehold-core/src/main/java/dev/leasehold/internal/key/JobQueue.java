@@ -139,7 +139,7 @@ public final class JobQueue {
     return jobs.isEmpty() && reads.isEmpty();
   }
 
-  boolean isIdle() {
+  public boolean isIdle() {
     return isEmpty() && away == 0 && outside == 0;
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.actor.LongMap;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.key.Job.Stage;
@@ -42,7 +43,7 @@ public final class Jobs {
   private final Peers peers;
 
   /** By the numbers of their calls, which start at random in each process. */
-  private final Map<Long, Job> writes = new HashMap<>();
+  private final LongMap<Job> writes = new LongMap<>();
 
   /**
    * Writes that have lately ended with none behind them. Without it, a write that crossed the
@@ -51,7 +52,9 @@ public final class Jobs {
   private final long[] ended = new long[ENDED_WRITES];
 
   private final Queue<Job> resumed = new ArrayDeque<>();
-  private int size;
+  private final long mostJobs;
+private final long mostBytes;
+private int size;
   private long bytes;
 
   public Jobs(Context context, Agenda agenda, Peers peers) {
@@ -59,24 +62,26 @@ public final class Jobs {
     this.agenda = agenda;
     this.peers = peers;
     loans = new Loans(context);
-    roomForKeys = new ByteBudget(context.settings.bytesHeld() / 2);
+    mostJobs = 2L * context.settings.maxInFlight();
+mostBytes = context.settings.bytesHeld();
+roomForKeys = new ByteBudget(mostBytes / 2);
   }
 
   /** Whether there is no room for another member's call. */
   public boolean isFull() {
-    return size >= 2L * context.settings.maxInFlight() || bytes >= context.settings.bytesHeld();
+    return size >= mostJobs || bytes >= mostBytes;
   }
 
   public boolean isEmpty() {
     return size == 0;
   }
 
-  public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
+  /** Takes a call. Unless it is answered at once, {@link #expireIfWaiting} must follow. */
+public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
     Job job = new Job(this, from, forward, table, expiresNanos);
     size++;
-    bytes += carriedBytes(job);
-    context.timers.set(job, expiresNanos);
-    if (forward.ask() instanceof Ask.Write) {
+    bytes += job.carriedBytes;
+    if (job.ask() instanceof Ask.Write) {
       writes.put(forward.call(), job);
       if (forward.after() != 0) {
         job.earlier = writes.get(forward.after());
@@ -86,7 +91,7 @@ public final class Jobs {
         }
       }
     }
-    if (forward.ask() instanceof Ask.Run run) {
+    if (job.ask() instanceof Ask.Run run && !run.loans().isEmpty()) {
       for (Loan loan : run.loans()) {
         Borrowed borrowed = loans.receive(from, loan, job);
         addLoan(job, borrowed);
@@ -94,6 +99,13 @@ public final class Jobs {
       }
     }
     return job;
+  }
+
+  /** Most writes have run by now, and so never need a timer. */
+  public void expireIfWaiting(Job job) {
+    if (job.stage() == Stage.WAITING) {
+      context.timers.setBy(job, job.expiresNanos);
+    }
   }
 
   /** Starts a job once there is room for its keys. It must neither load nor ask for any before. */
@@ -123,10 +135,10 @@ public final class Jobs {
     Job earlier = job.earlier;
     if (job.forward.after() == 0 || job.followsEnded) {
       return true;
-    } else if (earlier == null || earlier.stage == Stage.TURNED_AWAY || !earlier.leavesReceipt) {
+    } else if (earlier == null || earlier.stage() == Stage.TURNED_AWAY || !earlier.leavesReceipt) {
       answer(job, Result.Plain.OUT_OF_ORDER);
       return false;
-    } else if (earlier.stage == Stage.WAITING) {
+    } else if (earlier.stage() == Stage.WAITING) {
       if (earlier.later.isEmpty()) {
         earlier.later = new ArrayList<>(1);
       }
@@ -143,7 +155,7 @@ public final class Jobs {
   /** Turns a write away unless it has run, and returns whether it did. */
   public boolean withdraw(long call) {
     Job job = writes.get(call);
-    boolean waiting = job != null && job.stage == Stage.WAITING;
+    boolean waiting = job != null && job.stage() == Stage.WAITING;
     if (job != null && waiting) {
       answer(job, Result.Plain.EXPIRED);
     }
@@ -189,7 +201,8 @@ public final class Jobs {
   /** Gives a job its result once a batch is durable. */
   public void answerAfter(Batch batch, Job job, Result result) {
     leaveWaiting(job, Stage.RAN);
-    batch.add(job, result);
+job.result = result;
+batch.jobs.add(job);
   }
 
   public void answer(Job job, Result result) {
@@ -201,11 +214,11 @@ public final class Jobs {
       job.onAnswer.run();
     }
     size--;
-    bytes -= carriedBytes(job);
+    bytes -= job.carriedBytes;
 
     if (job.ask() instanceof Ask.Write) {
       writes.remove(job.forward.call());
-      if (job.stage == Stage.ENDED && !job.followed) {
+      if (job.stage() == Stage.ENDED && !job.followed) {
         ended[slot(job.forward.call())] = job.forward.call();
       }
     }
@@ -213,7 +226,7 @@ public final class Jobs {
   }
 
   private void leaveWaiting(Job job, Stage next) {
-    job.stage = next;
+    job.enter(next);
     // From here on its batch counts its keys, at their real size.
     roomForKeys.giveBack(job.keysBytes);
     job.keysBytes = 0;
@@ -317,10 +330,5 @@ public final class Jobs {
     }
   }
 
-  private static int carriedBytes(Job job) {
-    if (job.ask() instanceof Ask.Swap swap) {
-      return swap.value().size();
-    }
-    return job.ask() instanceof Ask.Run run ? run.argument().size() : 0;
-  }
+
 }

@@ -330,6 +330,11 @@ public final class KeyState extends Timer {
     return phase == Phase.SERVING && open == null && sent == null && hold != Hold.LENT;
   }
 
+/** Whether the key is served, and under no hold. */
+  public boolean isFree() {
+    return phase == Phase.SERVING && hold == Hold.FREE;
+  }
+
   public boolean isIdle() {
     return taking == null && isQuiet();
   }

@@ -109,9 +109,10 @@ final class Dispatcher {
       state.queue.addFirst(job);
     } else if (job.ask().borrows() && Lender.refuses(job, state, nowNanos)) {
       jobs.answer(job, Result.Plain.OVERLOADED);
+    } else if (isUnhindered(job, state)) {
+      start(job, state);
     } else {
-      if (job.ask() == Ask.Plain.RESERVE) {
-        dropEarlierReserve(job, state);
+      if (job.ask() == Ask.Plain.RESERVE) { dropEarlierReserve(job, state);
       }
       // A hold that it still has is on an entry that has since been dropped.
       jobs.unhold(job);
@@ -123,6 +124,21 @@ final class Dispatcher {
         agenda.lookBy(state, nowNanos + Tuning.DIRECT_READ_NANOS);
       }
     }
+  }
+
+  /** Whether it is a write to one key which would be the first to leave the queue, and at once. */
+  private boolean isUnhindered(Job job, KeyState state) {
+    return job.ask() instanceof Ask.Write
+        && !job.isTransaction()
+        && state.isFree()
+        && state.queue.isIdle()
+        && state.heir() == null
+        && isReady(job, state)
+        && mayRunInThisTurn(job);
+  }
+
+  private boolean mayRunInThisTurn(Job job) {
+    return !context.env.inline() || writer.mayRunInline(job);
   }
 
   /** One that only waited for its thread's earlier write does not queue again behind borrowers. */
@@ -205,7 +221,7 @@ final class Dispatcher {
     if (state.hold() == Hold.SHARED && (state.queue.first() != null || state.heir() != null)) {
       copyGrants.revoke(state);
     }
-    runQueue(state);
+        runQueue(state);
     lender.askBackIfWanted(state);
     if (state.hold() == Hold.RESERVED && state.queue.size() > 1) {
       context.env.hurry();
@@ -264,7 +280,7 @@ final class Dispatcher {
   }
 
   private void runQueue(KeyState state) {
-    while (state.phase() == Phase.SERVING && state.hold() == Hold.FREE) {
+    while (state.isFree()) {
       Job job = state.queue.first();
       KeyState.Heir heir = state.heir();
       if (heir != null && (job == null || state.queue.passed() >= heir.afterJobs())) {
@@ -276,7 +292,7 @@ final class Dispatcher {
       if (job == null || !isReady(job, state)) {
         return;
       }
-      if (context.env.inline() && !writer.mayRunInline(job)) {
+      if (!mayRunInThisTurn(job)) {
         context.env.execute(() -> agenda.wake(state));
         return;
       }
@@ -307,7 +323,7 @@ final class Dispatcher {
    */
   private boolean hasRoomToCommit(KeyState state) {
 
-    ByteBudget budget = budgets.forSize(state.entry.committed().size());
+    ByteBudget budget = budgets.forSize(state.entry.size());
     boolean fits =
         (state.open() != null || state.wasJustLoaded()) ? !budget.isOverrun() : budget.hasRoom();
     if (!fits) {

@@ -158,8 +158,9 @@ public final class Host implements Directory.Listener {
     if (job.isTransaction() && Budgets.isLarge(bytesToGather(job))) {
       jobs.startWithRoom(job, this::bytesToGather, this::start);
     } else {
-      start(job);
-    }
+start(job);
+}
+jobs.expireIfWaiting(job);
   }
 
   /** Returns the likely size of the values that a transaction will add to those in use here. */
@@ -282,10 +283,9 @@ public final class Host implements Directory.Listener {
   }
 
   public void receive(PeerMessage.Settled settled) {
-    OwnedTable table = keys.table(settled.key().table());
-    Entry entry = table.entries.get(settled.key().name());
+    Entry entry = keys.get(settled.key());
     if (entry != null && entry.loaded()) {
-      agenda.open(settled.key(), table, entry).draft().ledger.settle(settled.id());
+      agenda.settle(entry, settled.id());
     }
   }
 
