@@ -1,8 +1,8 @@
 package dev.leasehold.internal.call;
 
-import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import java.util.ArrayDeque;
@@ -94,23 +94,23 @@ final class Admission implements Lines.Line {
       return true;
     }
     line.add(call);
- context.lines.add(this);
- return false;
- }
-
-@Override
-public boolean isEmpty() {
-return line.isEmpty();
-}
+    context.lines.add(this);
+    return false;
+  }
 
   @Override
-public boolean startWaiting() {
+  public boolean isEmpty() {
+    return line.isEmpty();
+  }
+
+  @Override
+  public boolean startWaiting() {
     long nowNanos = context.now();
     endRound(nowNanos);
     boolean any = false;
     for (PendingCall call = line.peek(); call != null; call = line.peek()) {
       // Its own timer ends one that is too late.
-      boolean wanted = !call.done && nowNanos < lastStartNanos(call);
+      boolean wanted = !call.hasEnded() && nowNanos < lastStartNanos(call);
       if (wanted && !hasRoom()) {
         context.timers.setBy(recheck, nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS);
         break;

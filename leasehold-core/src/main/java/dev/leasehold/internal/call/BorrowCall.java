@@ -43,7 +43,7 @@ final class BorrowCall extends PendingCall {
     router.end(this);
     if (result instanceof Result.Lent lent) {
       router.host.keys.table(key.table()).saw(Value.of(lent.loan().row().value()));
-      listener.lent(Objects.requireNonNull(callee).address(), lent.loan().askedAt(askedMillis));
+      listener.lent(Objects.requireNonNull(callee()).address(), lent.loan().askedAt(askedMillis));
     } else {
       throw unexpected(result);
     }

@@ -60,13 +60,13 @@ final class DirectReads {
     @Override
     protected void due(long nowNanos) {
       context.troubles.storeIsLate(key, sentNanos, nowNanos);
-      calls.removeIf(each -> each.done);
+      calls.removeIf(each -> each.hasEnded());
       if (calls.isEmpty()) {
         Objects.requireNonNull(call).cancel();
         end(this);
       } else {
         if (!next.isEmpty()) {
-          next.removeIf(each -> each.done);
+          next.removeIf(each -> each.hasEnded());
         }
         context.timers.set(this, nowNanos + Tuning.RESEND_NANOS);
       }
@@ -117,7 +117,7 @@ final class DirectReads {
     budgets.forSize(flight.bytes).giveBack(flight.bytes);
     context.timers.cancel(flight);
     if (!flight.next.isEmpty()) {
-      flight.next.removeIf(each -> each.done);
+      flight.next.removeIf(each -> each.hasEnded());
       if (!flight.next.isEmpty()) {
         send(flight.next);
       }

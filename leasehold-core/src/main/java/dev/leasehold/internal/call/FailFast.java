@@ -36,7 +36,7 @@ public final class FailFast extends Timer {
 
   @Override
   protected void due(long nowNanos) {
-    if (write.done) {
+    if (write.hasEnded()) {
       if (lookup != null) {
         lookup.cancel();
       }
@@ -71,7 +71,7 @@ public final class FailFast extends Timer {
   }
 
   private void fail(Key key, Member silent) {
-    if (!write.done && !context.isAbandoned() && router.withdraw(write)) {
+    if (!write.hasEnded() && !context.isAbandoned() && router.withdraw(write)) {
       router.giveUp(write, "The owner of " + key + ", " + Waits.name(silent) + ", is silent");
     }
   }

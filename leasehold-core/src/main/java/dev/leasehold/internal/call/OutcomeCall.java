@@ -43,9 +43,11 @@ public final class OutcomeCall extends PendingCall {
               keys,
               (outcome, waitNanos) -> {
                 found = outcome;
-                if (waitNanos > 0) {
+                if (hasEnded()) {
+                  return;
+                } else if (waitNanos > 0) {
                   router.pause(this, waitNanos);
-                } else if (!done) {
+                } else {
                   attempt();
                 }
               });

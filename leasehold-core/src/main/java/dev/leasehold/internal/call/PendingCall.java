@@ -1,6 +1,7 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.cluster.Peer;
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
@@ -13,6 +14,21 @@ import org.jspecify.annotations.Nullable;
  * needed, and ends it at its deadline; a subclass says what to ask and what the answers mean.
  */
 public abstract class PendingCall extends Timer {
+  /** What a call is doing. Only the methods of this class change it. */
+  enum Step {
+    /** It waits to be admitted. */
+    HELD,
+    /** It is making an attempt, or waits for something of its own, such as the store. */
+    ACTIVE,
+    /** It is a write, and waits for an earlier one of its thread. */
+    BLOCKED,
+    /** A forward is out. */
+    SENT,
+    /** It makes its next attempt at {@link PendingCall#retryNanos}. */
+    PAUSED,
+    ENDED
+  }
+
   final Router router;
   Key key;
   long startNanos;
@@ -24,22 +40,8 @@ public abstract class PendingCall extends Timer {
   long admittedNanos;
   long admittedBytes;
 
-  /** The number of the forward that is waiting for its response; 0 if none is. */
-  long number;
-
-  long lastNumber;
-
   /** The first forward that was sent again because it was slow; 0 if none was. */
   long slowNumber;
-
-  /** Where the last forward went. The peer is null if that was this member. */
-  @Nullable Member callee;
-
-  @Nullable Peer peer;
-  long sentNanos;
-
-  /** When to try again after a pause; 0 if it is not pausing. */
-  long retryNanos;
 
   int redirects;
   int pauses;
@@ -56,11 +58,86 @@ public abstract class PendingCall extends Timer {
   /** Whether the last answer, other than that time had run out, was that the owner had no room. */
   boolean wasRefusedRoom;
 
-  boolean done;
+  private Step step = Step.HELD;
+
+  // The last forward. The peer is null if it went to this member.
+  private long lastNumber;
+  private @Nullable Member callee;
+  private @Nullable Peer peer;
+  private long sentNanos;
+
+  private long retryNanos;
 
   PendingCall(Router router, Key key) {
     this.router = router;
     this.key = key;
+  }
+
+  final Step step() {
+    return step;
+  }
+
+  final boolean hasEnded() {
+    return step == Step.ENDED;
+  }
+
+  /** Returns the number of the forward that is waiting for its response; 0 if none is. */
+  final long number() {
+    return step == Step.SENT ? lastNumber : 0;
+  }
+
+  final long lastNumber() {
+    return lastNumber;
+  }
+
+  final @Nullable Member callee() {
+    return callee;
+  }
+
+  final @Nullable Peer peer() {
+    return peer;
+  }
+
+  final long sentNanos() {
+    return sentNanos;
+  }
+
+  final long retryNanos() {
+    return retryNanos;
+  }
+
+  /** Leaves the step in which it has been waiting. */
+  final void goOnFrom(Step awaited) {
+    enter(Step.ACTIVE, step == awaited);
+  }
+
+  /** A blocked write may be run with the lambda before it, and so be sent or blocked anew. */
+  final void block() {
+    enter(Step.BLOCKED, step == Step.ACTIVE || step == Step.BLOCKED);
+  }
+
+  final void sent(long number, Member to, @Nullable Peer at, long nowNanos) {
+    enter(Step.SENT, step == Step.ACTIVE || step == Step.BLOCKED);
+    lastNumber = number;
+    callee = to;
+    peer = at;
+    sentNanos = nowNanos;
+  }
+
+  final void pauseUntil(long nanos) {
+    enter(Step.PAUSED, step == Step.ACTIVE);
+    retryNanos = nanos;
+  }
+
+  final void end() {
+    step = Step.ENDED;
+  }
+
+  private void enter(Step next, boolean allowed) {
+    if (!allowed) {
+      Invariant.check(false, "a call that is " + step + " is not " + next + " next");
+    }
+    step = next;
   }
 
   /** Returns the bytes that it carries or is likely to bring back. */

@@ -2,6 +2,7 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.lease.Locator;
@@ -54,12 +55,13 @@ public final class ReadCall extends PendingCall {
 
   /** Returns the owner that answered, or null if the store did. */
   public @Nullable Address alarmOwner() {
-    return foundByOwner && callee != null ? callee.address() : null;
+    Member owner = callee();
+    return foundByOwner && owner != null ? owner.address() : null;
   }
 
   /** Returns the name of the alarm that the owner's answer came with. */
   public long alarm() {
-    return lastNumber;
+    return lastNumber();
   }
 
   @Override
@@ -105,7 +107,7 @@ public final class ReadCall extends PendingCall {
       succeed(found.value());
     } else if (result == Result.Plain.NO_LEASE) {
       // An owner that has lost touch with a coordinator that is up is about to lose the key.
-      if (peer != null && router.context.hearsCoordinator(router.context.now())) {
+      if (peer() != null && router.context.hearsCoordinator(router.context.now())) {
         router.hints.put(key, null);
       }
       askOtherNanos = 0;
@@ -123,7 +125,7 @@ public final class ReadCall extends PendingCall {
 
   /** Takes the store's value, which may be shown from {@code fromNanos} on. */
   void stored(Value value, long fromNanos, long nowNanos) {
-    if (done) {
+    if (hasEnded()) {
       return;
     }
     table.saw(value);
@@ -150,7 +152,8 @@ public final class ReadCall extends PendingCall {
     if (stored != null && nowNanos >= showsNanos) {
       showsNanos = Long.MAX_VALUE;
       // It goes on while the owner says nothing, or keys that are only read would never be taken.
-      if (number != 0 && peer != null && !peer.heardSince(sentNanos)) {
+      Peer peer = peer();
+      if (step() == Step.SENT && peer != null && !peer.heardSince(sentNanos())) {
         answerCaller(stored);
       } else {
         succeed(stored);

@@ -36,7 +36,7 @@ final class ReserveCall extends PendingCall {
   }
 
   private void startIfWanted() {
-    waiting.removeIf(write -> write.done);
+    waiting.removeIf(WriteCall::hasEnded);
     if (waiting.isEmpty()) {
       router.reserving.remove(key);
     } else {
@@ -56,7 +56,7 @@ final class ReserveCall extends PendingCall {
     }
     router.end(this);
     router.host.keys.table(key.table()).saw(reserved.value());
-    Member owner = Objects.requireNonNull(callee);
+    Member owner = Objects.requireNonNull(callee());
     List<WriteCall> chain = chain();
     long name = reserved.lastWrite();
     Value value = reserved.value();
@@ -65,7 +65,7 @@ final class ReserveCall extends PendingCall {
     for (int i = 0; i < chain.size(); i++) {
       WriteCall write = chain.get(i);
       if (ended) {
-        if (!write.blocked) {
+        if (write.step() != Step.BLOCKED) {
           write.attempt();
         }
       } else if (write.runsAside(owner, value)) {
@@ -78,8 +78,8 @@ final class ReserveCall extends PendingCall {
         bytes += value.size();
         ended = i == chain.size() - 1 || bytes > MAX_CHAIN_BYTES;
         Value after = write.runOn(owner, name, value, ended);
-        if (write.number != 0) {
-          name = write.number;
+        if (write.step() == Step.SENT) {
+          name = write.number();
           value = after;
         }
       }
@@ -92,7 +92,7 @@ final class ReserveCall extends PendingCall {
     for (WriteCall first : waiting) {
       int size = chain.size();
       for (WriteCall write = first;
-          write != null && !write.done && write.canRunHere();
+          write != null && !write.hasEnded() && write.canRunHere();
           write = router.order.blockedBehind(write)) {
         chain.add(write);
         size = write.runsHere() ? chain.size() : size;
@@ -111,7 +111,7 @@ final class ReserveCall extends PendingCall {
   @Override
   void giveUp(String reason) {
     for (WriteCall write : waiting) {
-      if (write.done) {
+      if (write.hasEnded()) {
         continue;
       }
       if (write.deadlineNanos <= deadlineNanos) {

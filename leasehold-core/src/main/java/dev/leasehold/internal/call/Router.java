@@ -1,6 +1,8 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.LongMap;
+import dev.leasehold.internal.call.PendingCall.Step;
 import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.cluster.Peers;
@@ -57,7 +59,7 @@ public final class Router {
   private final Admission large;
 
   /** The calls that wait for a response, by the numbers of their forwards. */
-  private final Map<Long, PendingCall> out = new HashMap<>();
+  private final LongMap<PendingCall> out = new LongMap<>();
 
   public Router(Context context, OwnedKeys keys, Callers callers) {
     this.context = context;
@@ -65,7 +67,7 @@ public final class Router {
     hints = new Hints(context.settings.maxMemoryBytes() / 32);
     sideThread = new SideThread(context);
     order = new WriteOrder(context.lines);
-directReads = new DirectReads(context);
+    directReads = new DirectReads(context);
     host = new Host(context, keys, peers, hints, sideThread, this::borrow);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
     reads = new Admission(context, this::start, callers);
@@ -99,10 +101,9 @@ directReads = new DirectReads(context);
    */
   public void takeOver(Router failed) {
     for (WriteCall write : failed.order.writes()) {
-      if (write.hasLostCopy || (write.number != 0 && write.peer != null)) {
+      if (write.hasLostCopy || (write.step() == Step.SENT && write.peer() != null)) {
         write.hasLostCopy = true;
-        write.done = true;
-        write.number = 0;
+        write.end();
         order.add(write, writes);
         leaveOrder(write);
       }
@@ -136,6 +137,7 @@ directReads = new DirectReads(context);
   }
 
   private void start(PendingCall call) {
+    call.goOnFrom(Step.HELD);
     call.attempt();
     if (!call.isSet()) {
       setTimer(call);
@@ -144,9 +146,9 @@ directReads = new DirectReads(context);
 
   /** Ends a call. A response that comes later counts for nothing. */
   void end(PendingCall call) {
-    call.done = true;
     context.timers.cancel(call);
     forget(call);
+    call.end();
     if (call.slowNumber != 0) {
       out.remove(call.slowNumber);
     }
@@ -206,12 +208,9 @@ directReads = new DirectReads(context);
               : peer.clockBy(to.id(), startByNanos);
     }
     Ask ask = call.ask(to);
-    call.number = context.nextNumber();
-    call.lastNumber = call.number;
-    call.callee = to;
-    call.peer = peer;
-    call.sentNanos = nowNanos;
-    out.put(call.number, call);
+    long number = context.nextNumber();
+    call.sent(number, to, peer, nowNanos);
+    out.put(number, call);
     setTimer(call);
     if (peer != null) {
       context.count(Counters.Counter.FORWARDS);
@@ -219,7 +218,7 @@ directReads = new DirectReads(context);
     context.send(
         to.address(),
         new PeerMessage.Forward(
-            call.number,
+            number,
             peer == null ? 0 : peers.call(peer, nowNanos),
             context.self().id(),
             to.id(),
@@ -247,14 +246,14 @@ directReads = new DirectReads(context);
     PendingCall call = out.get(response.call());
     // A copy that was only slow may still bring the outcome, which holds for every copy.
     if (call == null
-        || (response.call() != call.number && !(response.result() instanceof Result.Done))) {
+        || (response.call() != call.number() && !(response.result() instanceof Result.Done))) {
       return;
     }
-    if (call.peer != null && response.call() == call.number) {
-      long member = Objects.requireNonNull(call.callee).id();
-      call.peer.clockShowed(member, response.clockMillis(), nowNanos);
+    if (call.peer() != null && response.call() == call.number()) {
+      long member = Objects.requireNonNull(call.callee()).id();
+      call.peer().clockShowed(member, response.clockMillis(), nowNanos);
     }
-    if (call.number != 0) {
+    if (call.step() == Step.SENT) {
       stopWaiting(call);
     }
     Result result = response.result();
@@ -265,7 +264,7 @@ directReads = new DirectReads(context);
       follow(call, redirect);
     } else if (result == Result.Plain.GONE) {
       // The network may repeat a message, and the member that is gone may have run the first copy.
-      call.inDoubt |= call.peer != null;
+      call.inDoubt |= call.peer() != null;
       waitOut(call);
     } else if (result == Result.Plain.OVERLOADED) {
       call.overloaded();
@@ -298,12 +297,12 @@ directReads = new DirectReads(context);
 
   /** Stops waiting for a callee, and waits for its lease to end or for it to answer a ping. */
   private void waitOut(PendingCall call) {
-    Member callee = Objects.requireNonNull(call.callee);
-    if (call.number != 0) {
+    Member callee = Objects.requireNonNull(call.callee());
+    if (call.step() == Step.SENT) {
       call.silentCallee = callee.id();
     }
     forget(call);
-    if (call.peer == null && (!context.joined() || callee.id() == context.self().id())) {
+    if (call.peer() == null && (!context.joined() || callee.id() == context.self().id())) {
       backOff(call);
     } else {
       peers.markSilent(peers.at(callee.address()), callee.id(), context.now());
@@ -314,11 +313,11 @@ directReads = new DirectReads(context);
   private void waitOutAll(Peer peer) {
     List<PendingCall> calls =
         out.values().stream()
-            .filter(call -> call.peer == peer)
-            .sorted(Comparator.comparingLong(call -> call.number))
+            .filter(call -> call.peer() == peer)
+            .sorted(Comparator.comparingLong(PendingCall::number))
             .toList();
     for (PendingCall call : calls) {
-      if (call.number != 0 && call.peer == peer) {
+      if (call.step() == Step.SENT && call.peer() == peer) {
         waitOut(call);
       }
     }
@@ -338,7 +337,7 @@ directReads = new DirectReads(context);
   }
 
   void pause(PendingCall call, long nanos) {
-    call.retryNanos = context.now() + nanos + 1;
+    call.pauseUntil(context.now() + nanos + 1);
     setTimer(call);
   }
 
@@ -349,10 +348,10 @@ directReads = new DirectReads(context);
 
   /** Takes back a call's forward if it has not started here, and returns whether none is out. */
   boolean withdraw(PendingCall call) {
-    if (call.number != 0 && call.peer == null && host.withdraw(call.number)) {
+    if (call.step() == Step.SENT && call.peer() == null && host.withdraw(call.number())) {
       stopWaiting(call);
     }
-    return call.number == 0;
+    return call.step() != Step.SENT;
   }
 
   private void expire(PendingCall call) {
@@ -361,7 +360,7 @@ directReads = new DirectReads(context);
 
   /** Gives up on the forward that is out, which may still run. */
   private void forget(PendingCall call) {
-    if (call.number != 0) {
+    if (call.step() == Step.SENT) {
       stopWaiting(call);
       call.inDoubt = true;
       call.hasLostCopy = true;
@@ -369,20 +368,20 @@ directReads = new DirectReads(context);
   }
 
   private void stopWaiting(PendingCall call) {
-    out.remove(call.number);
-    call.number = 0;
-    if (call.peer != null) {
-      peers.answered(call.peer);
+    out.remove(call.number());
+    call.goOnFrom(Step.SENT);
+    if (call.peer() != null) {
+      peers.answered(call.peer());
     }
   }
 
   void setTimer(PendingCall call) {
-    if (call.done) {
+    if (call.hasEnded()) {
       return;
     }
     long dueNanos = Math.min(endNanos(call), call.lookNanos());
-    if (call.retryNanos != 0) {
-      dueNanos = Math.min(dueNanos, call.retryNanos);
+    if (call.step() == Step.PAUSED) {
+      dueNanos = Math.min(dueNanos, call.retryNanos());
     } else if (isResent(call)) {
       dueNanos = Math.min(dueNanos, resendNanos(call));
     }
@@ -390,33 +389,33 @@ directReads = new DirectReads(context);
   }
 
   private static long endNanos(PendingCall call) {
-    return call.admission != null && call.admittedNanos == 0
+    return call.step() == Step.HELD
         ? Admission.lastStartNanos(call)
         : call.deadlineNanos - EARLY_NANOS;
   }
 
   private static boolean isResent(PendingCall call) {
-    return call.number != 0 && call.peer != null && call.isRepeatable();
+    return call.step() == Step.SENT && call.peer() != null && call.isRepeatable();
   }
 
   private long resendNanos(PendingCall call) {
-    return call.sentNanos + Tuning.RESEND_NANOS + peers.slownessNanos(call.sentNanos);
+    return call.sentNanos() + Tuning.RESEND_NANOS + peers.slownessNanos(call.sentNanos());
   }
 
   void timeOut(PendingCall call, long nowNanos) {
     if (nowNanos >= call.lookNanos()) {
       call.look(nowNanos);
     }
-    if (call.done) {
+    if (call.hasEnded()) {
       return;
     }
     if (nowNanos >= endNanos(call)) {
       expire(call);
-    } else if (call.retryNanos != 0 && nowNanos >= call.retryNanos) {
-      call.retryNanos = 0;
+    } else if (call.step() == Step.PAUSED && nowNanos >= call.retryNanos()) {
+      call.goOnFrom(Step.PAUSED);
       call.attempt();
     } else if (isResent(call) && nowNanos >= resendNanos(call)) {
-      long slow = call.number;
+      long slow = call.number();
       forget(call);
       if (call.slowNumber == 0) {
         call.slowNumber = slow;
@@ -426,6 +425,4 @@ directReads = new DirectReads(context);
     }
     setTimer(call);
   }
-
-
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.call.PendingCall.Step;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.Taking;
@@ -18,10 +19,7 @@ final class Waits {
   private Waits() {}
 
   static String timedOut(PendingCall call) {
-    String awaited =
-        call.admission != null && call.admittedNanos == 0
-            ? "room. " + Router.OVERLOADED
-            : call.awaited();
+    String awaited = call.step() == Step.HELD ? "room. " + Router.OVERLOADED : call.awaited();
     String text = "The call on " + call.key + " timed out waiting for " + awaited;
     return call.router.context.troubles.isStoreLate() && !awaited.equals(STORE)
         ? text + ". The store is not answering this process"
@@ -37,10 +35,10 @@ final class Waits {
     String here = atKey(router, call.key);
     if (here != null) {
       return here;
-    } else if (call.peer != null) {
+    } else if (call.peer() != null) {
       return (call.wasRefusedRoom ? "room at " : "")
           + "its owner, "
-          + name(Objects.requireNonNull(call.callee));
+          + name(Objects.requireNonNull(call.callee()));
     }
     return call.wasRefusedRoom ? "room in this process" : "other calls in this process";
   }

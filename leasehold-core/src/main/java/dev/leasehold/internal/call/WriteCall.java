@@ -38,9 +38,6 @@ public final class WriteCall extends PendingCall {
   final long thread;
   final WriteOrder.Place[] places;
 
-  /** Whether it waits for an earlier write of its thread. */
-  boolean blocked;
-
   /** The forward that its last copy was to follow, and one that an owner did not have. */
   long afterNumber;
 
@@ -117,7 +114,7 @@ public final class WriteCall extends PendingCall {
 
   /** Whether it was computed from the value that another write leaves, and so needs that one. */
   boolean isChainedTo(WriteCall earlier) {
-    return swap != null && swap.after() == earlier.number;
+    return swap != null && swap.after() == earlier.number();
   }
 
   @Override
@@ -141,8 +138,8 @@ public final class WriteCall extends PendingCall {
     if (!router.context.joined()) {
       router.backOff(this);
     } else if (earlier != null
-        && (runsHere || earlier.number == 0 || !keys.contains(earlier.key))) {
-      blocked = true;
+        && (runsHere || earlier.step() != Step.SENT || !keys.contains(earlier.key))) {
+      block();
     } else if (borrowsAll()) {
       router.send(this, router.context.self(), true);
     } else if (runsHere) {
@@ -232,7 +229,9 @@ public final class WriteCall extends PendingCall {
    * attempt is over.
    */
   void runAsideOn(Member owner, long name, Value value, Runnable then) {
-    blocked = false;
+    if (step() == Step.BLOCKED) {
+      goOnFrom(Step.BLOCKED);
+    }
     afterAttempt = then;
     Consumer<Effect> send =
         effect -> {
@@ -244,7 +243,12 @@ public final class WriteCall extends PendingCall {
         };
     router.sideThread.run(
         new SideThread.Run(
-            key, change.stamp().id(), List.of(value), () -> effectOn(value), () -> !done, send),
+            key,
+            change.stamp().id(),
+            List.of(value),
+            () -> effectOn(value),
+            () -> !hasEnded(),
+            send),
         false);
   }
 
@@ -263,7 +267,7 @@ public final class WriteCall extends PendingCall {
             change.stamp(), name, endsReservation, effect.outcome(), after, effect.result());
     cause = effect.cause();
     router.send(this, owner, false);
-    if (blocked) {
+    if (step() == Step.BLOCKED) {
       endAttempt();
     }
   }
@@ -283,7 +287,7 @@ public final class WriteCall extends PendingCall {
       attempt();
     } else if (result == Result.Plain.NO_PROCEDURE && change.logic() != null) {
       runsHere = true;
-      sentBack = keys.size() > 1 && peer != null;
+      sentBack = keys.size() > 1 && peer() != null;
       attempt();
     } else if (result == Result.Plain.NO_PROCEDURE) {
       router.giveUp(
@@ -333,6 +337,7 @@ public final class WriteCall extends PendingCall {
         };
     // The receipt must stay if another copy may still arrive, or if the caller may ask again.
     Stamp stamp = change.stamp();
+    Member callee = callee();
     if (heard && !inDoubt && !stamp.supplied() && callee != null) {
       router.peers.sendWithNextCall(callee.address(), new PeerMessage.Settled(key, stamp.id()));
     }
@@ -376,7 +381,7 @@ public final class WriteCall extends PendingCall {
 
   @Override
   String awaited() {
-    WriteCall earlier = blocked ? router.order.earlier(this) : null;
+    WriteCall earlier = step() == Step.BLOCKED ? router.order.earlier(this) : null;
     if (earlier != null) {
       return "an earlier write of its thread, on " + earlier.key;
     }
@@ -386,7 +391,7 @@ public final class WriteCall extends PendingCall {
         return other + ", which waits for " + held;
       }
     }
-    ReserveCall reserve = runsHere && number == 0 ? router.reserving.get(key) : null;
+    ReserveCall reserve = runsHere && step() != Step.SENT ? router.reserving.get(key) : null;
     if (reserve != null) {
       return reserve.awaited();
     }

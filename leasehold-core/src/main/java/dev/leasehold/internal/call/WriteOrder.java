@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.call.PendingCall.Step;
 import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
@@ -67,11 +68,11 @@ final class WriteOrder implements Lines.Line {
   private final Map<Place, Place> lanes = new HashMap<>();
 
   private final Queue<WriteCall> unblocked = new ArrayDeque<>();
-private final Lines lines;
+  private final Lines lines;
 
-WriteOrder(Lines lines) {
-this.lines = lines;
-}
+  WriteOrder(Lines lines) {
+    this.lines = lines;
+  }
 
   /** Adds a new write, and returns where it is admitted: behind an earlier one that is held. */
   Admission add(WriteCall write, Admission usual) {
@@ -84,7 +85,7 @@ this.lines = lines;
         place.earlier.later = place;
         place.lane = place.earlier.lane != null ? place.earlier.lane : new Lane();
         WriteCall earlier = write(place.earlier);
-        if (earlier.admittedNanos == 0 && !earlier.done) {
+        if (earlier.step() == Step.HELD) {
           admission = Objects.requireNonNull(earlier.admission);
         }
       }
@@ -120,7 +121,7 @@ this.lines = lines;
   /** Returns the write that waits just behind a write to one key. */
   @Nullable WriteCall blockedBehind(WriteCall write) {
     Place later = write.places[0].later;
-    return later != null && write(later).blocked ? write(later) : null;
+    return later != null && write(later).step() == Step.BLOCKED ? write(later) : null;
   }
 
   /**
@@ -134,30 +135,29 @@ this.lines = lines;
         continue;
       }
       WriteCall earlier = write(place.earlier);
-      if (earlier.number == 0
-          || earlier.number == write.missedNumber
+      if (earlier.step() != Step.SENT
+          || earlier.number() == write.missedNumber
           || !earlier.key.equals(write.key)
-          || !owner.equals(earlier.callee)
+          || !owner.equals(earlier.callee())
           || earlier.borrowsAll()
           || write.borrowsAll()
           || !(ownerKeepsOrder || write.isChainedTo(earlier))) {
-        write.blocked = true;
+        write.block();
         return WAIT;
       }
       if (place.lane != null && !place.counted && place.lane.out >= MOST_OUT_IN_A_LANE) {
         place.lane.waitingForRoom = place;
-        write.blocked = true;
+        write.block();
         return WAIT;
       }
       // Those before it on its other keys are on this key too, and so no later than this one.
-      after = place.key.equals(write.key) ? earlier.number : after;
+      after = place.key.equals(write.key) ? earlier.number() : after;
     }
     write.afterNumber = after;
     return after;
   }
 
   void sent(WriteCall write) {
-    write.blocked = false;
     for (Place place : write.places) {
       if (place.lane != null && !place.counted) {
         place.counted = true;
@@ -199,24 +199,24 @@ this.lines = lines;
   }
 
   private void unblock(@Nullable Place place) {
-    if (place != null && write(place).blocked) {
+    if (place != null && write(place).step() == Step.BLOCKED) {
       unblocked.add(write(place));
-lines.add(this);
+      lines.add(this);
     }
   }
 
   @Override
-public boolean isEmpty() {
-return unblocked.isEmpty();
-}
+  public boolean isEmpty() {
+    return unblocked.isEmpty();
+  }
 
-@Override
-public boolean startWaiting() {
+  @Override
+  public boolean startWaiting() {
     boolean any = false;
     for (WriteCall write = unblocked.poll(); write != null; write = unblocked.poll()) {
-      if (write.blocked && !write.done) {
+      if (write.step() == Step.BLOCKED) {
         any = true;
-        write.blocked = false;
+        write.goOnFrom(Step.BLOCKED);
         write.attempt();
       }
     }

@@ -1,15 +1,15 @@
 package dev.leasehold.internal.key;
 
-import java.util.Objects;
-import dev.leasehold.internal.receipt.Ledger;
-import dev.leasehold.internal.value.Value;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Observer;
+import dev.leasehold.internal.receipt.Ledger;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -84,7 +84,8 @@ public final class Agenda {
       return;
     }
     state.inLine = true;
-    budget.await(context.lines,
+    budget.await(
+        context.lines,
         () -> {
           state.inLine = false;
           if (isUnderWay(state)) {

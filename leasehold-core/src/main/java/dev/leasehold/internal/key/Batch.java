@@ -25,8 +25,6 @@ public final class Batch {
 
   final List<Job> jobs = new ArrayList<>(1);
 
-  
-
   List<Borrowed> loans = List.of();
   @Nullable Call call;
   long sentNanos;
@@ -55,8 +53,6 @@ public final class Batch {
     }
     return ids.contains(id);
   }
-
-
 
   /** Takes over a job's loans, and counts all that it now holds against the store's budget. */
   void grow(Job job, long resultBytes, int ownValueBytes, Budgets budgets) {

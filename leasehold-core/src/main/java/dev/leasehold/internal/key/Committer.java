@@ -1,6 +1,5 @@
 package dev.leasehold.internal.key;
 
-import java.util.Objects;
 import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.key.Transition.Tenure;
 import dev.leasehold.internal.member.Budgets;
@@ -13,6 +12,7 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Sends batches to the store, and publishes and answers them once they are durable. */
@@ -125,7 +125,7 @@ public final class Committer {
     }
     for (int i = 0; i < batch.jobs.size(); i++) {
       Job job = batch.jobs.get(i);
-jobs.answer(job, Objects.requireNonNull(job.result));
+      jobs.answer(job, Objects.requireNonNull(job.result));
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.leasehold.internal.key;
 
-import dev.leasehold.internal.member.Invariant;
-import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
@@ -66,8 +66,8 @@ public final class Job extends Timer {
 
   private Stage stage = Stage.WAITING;
 
-/** What it is told once its commit is durable. */
-@Nullable Result result;
+  /** What it is told once its commit is durable. */
+  @Nullable Result result;
 
   /** The owned key that it keeps from being lent while it is away for a loan or a look-up. */
   @Nullable KeyState held;
@@ -113,7 +113,10 @@ public final class Job extends Timer {
     Ask.Run run = ask instanceof Ask.Run asked ? asked : null;
     isTransaction = run != null && run.keys().size() > 1;
     borrowsAll = run != null && run.logic() != null;
-    carriedBytes = run != null ? run.argument().size() : ask instanceof Ask.Swap swap ? swap.value().size() : 0;
+    carriedBytes =
+        run != null
+            ? run.argument().size()
+            : ask instanceof Ask.Swap swap ? swap.value().size() : 0;
   }
 
   Stage stage() {
@@ -174,9 +177,9 @@ public final class Job extends Timer {
     return forward.key();
   }
 
-public Ask ask() {
-return ask;
-}
+  public Ask ask() {
+    return ask;
+  }
 
   /** Returns the key's present entry, which may be another than when the job came. */
   public @Nullable Entry entry() {
@@ -187,14 +190,14 @@ return ask;
     return new Member(forward.fromMember(), from);
   }
 
-public boolean isTransaction() {
-return isTransaction;
-}
+  public boolean isTransaction() {
+    return isTransaction;
+  }
 
   /** Whether it is a transaction that borrows all of its keys, and so waits on no key here. */
-public boolean borrowsAll() {
-return borrowsAll;
-}
+  public boolean borrowsAll() {
+    return borrowsAll;
+  }
 
   /** Returns the keys that it has yet to borrow. */
   public List<Key> missingLoans() {

@@ -1,7 +1,7 @@
 package dev.leasehold.internal.key;
 
-import dev.leasehold.internal.actor.LongMap;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.LongMap;
 import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.key.Job.Stage;
 import dev.leasehold.internal.key.Transition.Hold;
@@ -15,9 +15,7 @@ import dev.leasehold.internal.peer.Result;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -53,8 +51,8 @@ public final class Jobs {
 
   private final Queue<Job> resumed = new ArrayDeque<>();
   private final long mostJobs;
-private final long mostBytes;
-private int size;
+  private final long mostBytes;
+  private int size;
   private long bytes;
 
   public Jobs(Context context, Agenda agenda, Peers peers) {
@@ -63,8 +61,8 @@ private int size;
     this.peers = peers;
     loans = new Loans(context);
     mostJobs = 2L * context.settings.maxInFlight();
-mostBytes = context.settings.bytesHeld();
-roomForKeys = new ByteBudget(mostBytes / 2);
+    mostBytes = context.settings.bytesHeld();
+    roomForKeys = new ByteBudget(mostBytes / 2);
   }
 
   /** Whether there is no room for another member's call. */
@@ -77,7 +75,7 @@ roomForKeys = new ByteBudget(mostBytes / 2);
   }
 
   /** Takes a call. Unless it is answered at once, {@link #expireIfWaiting} must follow. */
-public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
+  public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
     Job job = new Job(this, from, forward, table, expiresNanos);
     size++;
     bytes += job.carriedBytes;
@@ -114,7 +112,8 @@ public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, lo
     long lastStartNanos =
         Math.max(
             context.now() + Tuning.FIRST_PAUSE_NANOS, job.expiresNanos - Tuning.LONGEST_LOAN_NANOS);
-    roomForKeys.await(context.lines,
+    roomForKeys.await(
+        context.lines,
         () -> {
           if (context.now() > lastStartNanos) {
             answer(job, Result.Plain.OVERLOADED);
@@ -201,8 +200,8 @@ public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, lo
   /** Gives a job its result once a batch is durable. */
   public void answerAfter(Batch batch, Job job, Result result) {
     leaveWaiting(job, Stage.RAN);
-job.result = result;
-batch.jobs.add(job);
+    job.result = result;
+    batch.jobs.add(job);
   }
 
   public void answer(Job job, Result result) {
@@ -329,6 +328,4 @@ batch.jobs.add(job);
       context.timers.setBy(job, nowNanos + Tuning.PING_NANOS);
     }
   }
-
-
 }

@@ -330,7 +330,7 @@ public final class KeyState extends Timer {
     return phase == Phase.SERVING && open == null && sent == null && hold != Hold.LENT;
   }
 
-/** Whether the key is served, and under no hold. */
+  /** Whether the key is served, and under no hold. */
   public boolean isFree() {
     return phase == Phase.SERVING && hold == Hold.FREE;
   }

@@ -19,6 +19,4 @@ public final class Budgets {
   public ByteBudget forSize(long bytes) {
     return isLarge(bytes) ? large : small;
   }
-
-
 }

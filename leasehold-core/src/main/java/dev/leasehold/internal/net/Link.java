@@ -49,7 +49,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     this.connection = new Connection(poller, channel, this);
     this.frames = new FrameReader(reader, this);
     this.dialled = dialled;
-peer = dialled;
+    peer = dialled;
   }
 
   /** Returns the other end's hello, or null if the two have not accepted each other yet. */
@@ -57,14 +57,14 @@ peer = dialled;
     return hello;
   }
 
-Level level() {
-return level;
-}
+  Level level() {
+    return level;
+  }
 
   /** Returns the address that the actor knows the other end by, if it is known. */
-@Nullable Address peer() {
-return peer;
-}
+  @Nullable Address peer() {
+    return peer;
+  }
 
   @Override
   public void opened() {
@@ -111,8 +111,8 @@ return peer;
     }
     if (refusal.isEmpty()) {
       hello = other;
-level = other.level();
-peer = dialled != null ? dialled : other.sender();
+      level = other.level();
+      peer = dialled != null ? dialled : other.sender();
       idleSweeps = 0;
       board.opened(this);
     } else {
@@ -154,8 +154,8 @@ peer = dialled != null ? dialled : other.sender();
       connection.add(small);
     }
     if (large == null && !outbox.isEmpty()) {
-large = outbox.takeLarge();
-}
+      large = outbox.takeLarge();
+    }
     if (large != null && connection.hasRoom()) {
       addPiece(large);
     }

@@ -122,9 +122,9 @@ final class Outbox {
     return largeBytes + (frames == null ? 0 : frames.readableBytes());
   }
 
-boolean isEmpty() {
-return largeBytes == 0 && (frames == null || !frames.isReadable());
-}
+  boolean isEmpty() {
+    return largeBytes == 0 && (frames == null || !frames.isReadable());
+  }
 
   void clear() {
     frames = null;

@@ -35,8 +35,8 @@ final class Peer {
     return outbox.bytes() + (link == null ? 0 : link.unsentBytes());
   }
 
-/** Whether any of its messages has yet to be given to the socket. */
-boolean hasUnwritten() {
-return !outbox.isEmpty() || (link != null && link.midMessage());
-}
+  /** Whether any of its messages has yet to be given to the socket. */
+  boolean hasUnwritten() {
+    return !outbox.isEmpty() || (link != null && link.midMessage());
+  }
 }

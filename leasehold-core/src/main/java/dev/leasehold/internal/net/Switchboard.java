@@ -135,7 +135,9 @@ final class Switchboard {
       sockets.watchCertificate(now);
       peers.values().removeIf(peer -> unused(peer, now));
     }
-    return !toFlush.isEmpty() ? now : links.isEmpty() && peers.isEmpty() ? Long.MAX_VALUE : sweepNanos;
+    return !toFlush.isEmpty()
+        ? now
+        : links.isEmpty() && peers.isEmpty() ? Long.MAX_VALUE : sweepNanos;
   }
 
   private void flush(Peer peer, Link link, long now) {
@@ -175,8 +177,6 @@ final class Switchboard {
         && !peer.toFlush
         && now - peer.failedNanos > FORGET_FAILURE_NANOS;
   }
-
-
 
   private void dial(Peer peer) {
     peer.dialling = true;

@@ -112,7 +112,8 @@ final class Dispatcher {
     } else if (isUnhindered(job, state)) {
       start(job, state);
     } else {
-      if (job.ask() == Ask.Plain.RESERVE) { dropEarlierReserve(job, state);
+      if (job.ask() == Ask.Plain.RESERVE) {
+        dropEarlierReserve(job, state);
       }
       // A hold that it still has is on an entry that has since been dropped.
       jobs.unhold(job);
@@ -221,7 +222,7 @@ final class Dispatcher {
     if (state.hold() == Hold.SHARED && (state.queue.first() != null || state.heir() != null)) {
       copyGrants.revoke(state);
     }
-        runQueue(state);
+    runQueue(state);
     lender.askBackIfWanted(state);
     if (state.hold() == Hold.RESERVED && state.queue.size() > 1) {
       context.env.hurry();

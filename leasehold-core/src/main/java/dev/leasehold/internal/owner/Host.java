@@ -158,9 +158,9 @@ public final class Host implements Directory.Listener {
     if (job.isTransaction() && Budgets.isLarge(bytesToGather(job))) {
       jobs.startWithRoom(job, this::bytesToGather, this::start);
     } else {
-start(job);
-}
-jobs.expireIfWaiting(job);
+      start(job);
+    }
+    jobs.expireIfWaiting(job);
   }
 
   /** Returns the likely size of the values that a transaction will add to those in use here. */
@@ -338,8 +338,8 @@ jobs.expireIfWaiting(job);
 
   /** Runs what is due, and returns whether there was anything. */
   public boolean advance() {
- return dispatcher.advance();
-}
+    return dispatcher.advance();
+  }
 
   /** Sends the turn's commits, and evicts if memory is short. */
   public void endTurn(long nowNanos) {

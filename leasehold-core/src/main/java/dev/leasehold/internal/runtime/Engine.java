@@ -182,7 +182,7 @@ public final class Engine implements Actor {
         handle(message, context.now());
       }
       boolean started = context.lines.startWaiting();
-if (!host.advance() && !started) {
+      if (!host.advance() && !started) {
         return true;
       }
     }

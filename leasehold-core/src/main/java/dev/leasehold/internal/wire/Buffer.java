@@ -19,8 +19,6 @@ public final class Buffer {
   /** Past this size it grows by less than double: a value of 4 MiB must not take 8. */
   private static final int LARGE_BYTES = 64 << 10;
 
-  
-
   // Wire works on these directly, since it runs for each field of each message.
   byte[] array;
   int readerIndex;

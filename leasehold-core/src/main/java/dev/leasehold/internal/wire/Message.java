@@ -47,8 +47,8 @@ public interface Message {
     @Nullable Message read(int tag, Buffer in);
 
     /** Returns a reader of this one's families and the other's. */
-default Reader or(Reader other) {
-return new Families(this, other);
-}
+    default Reader or(Reader other) {
+      return new Families(this, other);
+    }
   }
 }
