@@ -52,5 +52,10 @@ runner takes a transaction's free keys ahead, outside the line, and they were ev
 With 800 transfers at a time on a 512 MB heap and a cap of 170 MiB, the counted bytes peaked at 171 MiB, and 243 and 214 transfers
 a second succeeded, against 178 and 162 with 16 at a time (one run, on a busy machine).
 
+That run later ran out of heap once in about ten tries, and only on a quiet machine. A transfer that waits in the line keeps the job of its thread's write before it, and that job kept the values that it had
+read and made on the side thread: 4 MB that no budget counted. It needs many pairs of transfers with one lead, and enough speed to get through the first of each before the second expires. With 200 such pairs
+it failed at once, and the heap dump had 285 MiB on that path. A job now lets go of them once it has run. The side thread also took its urgent runs newest first, so under lasting load the oldest would have
+expired in line and kept their values there. That was found by reading, and they now go in order.
+
 Two cases are still bounded only loosely. If a procedure's results jump from small to large while callbacks are stuck, the calls that have
 started all deliver theirs. And a lender keeps each lent key in memory, which is bounded for each borrower and not for all together.

@@ -165,6 +165,12 @@ public final class Job extends Timer {
     sideEffect = effect;
   }
 
+  /** Lets go of that, since a write that follows it may keep this job long after its budget. */
+  void forgetRun() {
+    sideInputs = List.of();
+    sideEffect = null;
+  }
+
   /**
    * Returns what its code did to these very values, if it has run on them already. Values compare
    * by identity, and each write, loan and load makes a new one.

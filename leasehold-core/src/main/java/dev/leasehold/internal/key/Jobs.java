@@ -229,6 +229,7 @@ public final class Jobs {
     // From here on its batch counts its keys, at their real size.
     roomForKeys.giveBack(job.keysBytes);
     job.keysBytes = 0;
+    job.forgetRun();
     job.earlier = null;
     stopWaitingOutside(job);
     context.timers.cancel(job);

@@ -6,9 +6,9 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -52,8 +52,9 @@ public final class SideThread {
   private final Timer watch = Timer.of(unused -> hung());
 
   /** The limits on calls and jobs bound these. */
-  private final Deque<Run> waiting = new ArrayDeque<>();
+  private final Queue<Run> urgent = new ArrayDeque<>();
 
+  private final Queue<Run> others = new ArrayDeque<>();
   private final List<Run> hung = new ArrayList<>();
   private @Nullable Run running;
   private volatile boolean exhausted;
@@ -95,23 +96,19 @@ public final class SideThread {
   /**
    * Queues a run.
    *
-   * @param urgent whether it goes first, since it holds keys that others have lent
+   * @param isUrgent whether it goes before those that are not, since it holds keys that others have
+   *     lent
    */
-  public void run(Run run, boolean urgent) {
-    if (urgent) {
-      waiting.addFirst(run);
-    } else {
-      waiting.addLast(run);
-    }
+  public void run(Run run, boolean isUrgent) {
+    (isUrgent ? urgent : others).add(run);
     startNext();
   }
 
   private void startNext() {
-    while (running == null && !exhausted && !waiting.isEmpty()) {
-      Run run = waiting.remove();
-      if (!run.wanted.getAsBoolean()) {
-        continue;
-      }
+    dropUnwanted(urgent);
+    dropUnwanted(others);
+    Run run = running != null || exhausted ? null : (urgent.isEmpty() ? others : urgent).poll();
+    if (run != null) {
       running = run;
       if (hangs(run.id)) {
         context.env.execute(() -> ended(run, Effect.failed(describe(run), run.inputs)));
@@ -127,6 +124,9 @@ public final class SideThread {
                 context.env.execute(() -> ended(run, effect));
               });
     }
+  }
+
+  private static void dropUnwanted(Queue<Run> waiting) {
     while (!waiting.isEmpty() && !waiting.element().wanted.getAsBoolean()) {
       waiting.remove();
     }

@@ -6,12 +6,17 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** A world with no network, whose time a test sets. */
 public final class TestEnv implements Env, Clock {
+  /** What has been given to {@link #execute}, for a test to run. */
+  public final Queue<Runnable> tasks = new ArrayDeque<>();
+
   public long nanos = 1;
   public long wallAheadMillis;
   private final RandomGenerator random = new SplittableRandom(1);
@@ -56,7 +61,9 @@ public final class TestEnv implements Env, Clock {
   public void send(Address to, Message message) {}
 
   @Override
-  public void execute(Runnable task) {}
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
 
   @Override
   public long nanos() {
