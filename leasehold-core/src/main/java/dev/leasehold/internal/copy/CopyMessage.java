@@ -1,62 +1,35 @@
 package dev.leasehold.internal.copy;
 
-import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Fixed;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
 import java.util.List;
 
 /** What owners and readers say about copies. */
 public sealed interface CopyMessage extends Message {
+  Message.Reader READER = Messages.declaredIn(CopyMessage.class);
 
   /** Tells a member that has just read a key that its owner would grant a copy. */
-  record Invite(long owner, Key key) implements CopyMessage {
-    static final int TAG = 25;
-
-    @Override
-    public int tag() {
-      return TAG;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      Wire.putNumber(out, owner);
-      Encodings.putKey(out, key);
-    }
-  }
+  @Tag(25)
+  record Invite(long owner, Key key) implements CopyMessage {}
 
   /** A key, and the version of it that a reader has; -1 if it has none. */
-  record Held(Key key, long version) {}
+  record Held(Key key, @Fixed long version) {}
 
   /**
    * Asks for leases on copies.
    *
    * @param gatherer the owner at which the reader would rather renew all of its copies
    */
-  record Renew(long number, long owner, Member gatherer, List<Held> copies) implements CopyMessage {
-    static final int TAG = 26;
-
-    @Override
-    public int tag() {
-      return TAG;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      Wire.putNumber(out.writeLong(number), owner);
-      Member.put(out, gatherer);
-      Wire.putList(
-          out,
-          copies,
-          (to, held) -> {
-            Encodings.putKey(to, held.key);
-            to.writeLong(held.version);
-          });
-    }
-  }
+  @Tag(26)
+  record Renew(@Fixed long number, long owner, Member gatherer, List<Held> copies)
+      implements CopyMessage {}
 
   /** The answer about one copy. Only a {@link Kind#CHANGED} one has a version and a value. */
   record Grant(Kind kind, long version, Value value) {
@@ -98,51 +71,15 @@ public sealed interface CopyMessage extends Message {
    *
    * @param gathers whether the owner has room for more keys that have copies
    */
-  record Renewed(long number, long leaseMillis, boolean gathers, List<Grant> grants)
-      implements CopyMessage {
-    static final int TAG = 27;
-
-    @Override
-    public int tag() {
-      return TAG;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      Wire.putNumber(out.writeLong(number), leaseMillis);
-      Wire.putList(out.writeBoolean(gathers), grants, Grant::put);
-    }
-  }
+  @Tag(27)
+  record Renewed(@Fixed long number, long leaseMillis, boolean gathers, List<Grant> grants)
+      implements CopyMessage {}
 
   /** Ends the reader's lease on a copy, and any that is on its way to it. */
-  record Revoke(Key key, long number) implements CopyMessage {
-    static final int TAG = 28;
-
-    @Override
-    public int tag() {
-      return TAG;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      Encodings.putKey(out, key);
-      out.writeLong(number);
-    }
-  }
+  @Tag(28)
+  record Revoke(Key key, @Fixed long number) implements CopyMessage {}
 
   /** Answers a {@link Revoke}. */
-  record Revoked(Key key, long number) implements CopyMessage {
-    static final int TAG = 29;
-
-    @Override
-    public int tag() {
-      return TAG;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      Encodings.putKey(out, key);
-      out.writeLong(number);
-    }
-  }
+  @Tag(29)
+  record Revoked(Key key, @Fixed long number) implements CopyMessage {}
 }

@@ -12,7 +12,7 @@ public final class Envelopes {
 
   /** Returns a reader of the envelopes, and of {@code families} inside an envelope or bare. */
   public static Message.Reader reader(Message.Reader families) {
-    Message.Reader bodies = families.or(MapMessages::read);
+    Message.Reader bodies = families.or(MapMessages.READER);
     // An envelope inside an envelope would let a small frame overflow the stack.
     Message.Reader inner = (tag, in) -> tag <= LAST_TAG ? null : bodies.read(tag, in);
     return (tag, in) ->

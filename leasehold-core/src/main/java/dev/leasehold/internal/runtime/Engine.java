@@ -7,7 +7,6 @@ import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.copy.Copies;
 import dev.leasehold.internal.copy.CopyMessage;
-import dev.leasehold.internal.copy.CopyMessages;
 import dev.leasehold.internal.inspect.InspectMessages;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.CoordinatorMessages;
@@ -44,7 +43,7 @@ public final class Engine implements Actor {
   /** Reads every message that an engine or its lease keeper can get. */
   public static final Message.Reader READER =
       PeerMessage.READER
-          .or(CopyMessages.READER)
+          .or(CopyMessage.READER)
           .or(AlarmMessages.READER)
           .or(
               Envelopes.reader(

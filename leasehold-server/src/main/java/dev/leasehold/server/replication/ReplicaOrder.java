@@ -1,9 +1,9 @@
 package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Tag;
 import java.util.List;
 
 /**
@@ -11,30 +11,14 @@ import java.util.List;
  *
  * @param replicas the group's new replicas, for {@link Kind#SET_REPLICAS}
  */
+@Tag(116)
 record ReplicaOrder(Kind kind, List<Address> replicas) implements Message {
-  private static final int TAG = 116;
-
-  static final Message.Reader READER =
-      (tag, in) ->
-          tag == TAG
-              ? new ReplicaOrder(
-                  Wire.getEnum(in, List.of(Kind.values())), Wire.getList(in, Address::get))
-              : null;
+  static final Message.Reader READER = Messages.declaredIn(ReplicaOrder.class);
 
   enum Kind {
     STATUS,
     TRUST_DISK,
     /** Only the leader answers, and only once the change is committed. */
     SET_REPLICAS
-  }
-
-  @Override
-  public int tag() {
-    return TAG;
-  }
-
-  @Override
-  public void write(Buffer out) {
-    Wire.putList(out.writeByte(kind.ordinal()), replicas, Address::put);
   }
 }

@@ -1,9 +1,10 @@
 package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Fixed;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Tag;
 import java.util.List;
 
 /**
@@ -12,6 +13,8 @@ import java.util.List;
  * @param appliedIndex the index of the last entry that its role has applied
  * @param replicas its group, as far as it knows
  */
+@Tag(117)
+@Fixed
 public record ReplicaStatus(
     String group,
     Address replica,
@@ -20,19 +23,7 @@ public record ReplicaStatus(
     long appliedIndex,
     List<Address> replicas)
     implements Message {
-  private static final int TAG = 117;
-
-  static final Message.Reader READER =
-      (tag, in) ->
-          tag == TAG
-              ? new ReplicaStatus(
-                  Wire.getString(in),
-                  Address.get(in),
-                  Wire.getEnum(in, List.of(State.values())),
-                  in.readLong(),
-                  in.readLong(),
-                  Wire.getList(in, Address::get))
-              : null;
+  static final Message.Reader READER = Messages.declaredIn(ReplicaStatus.class);
 
   /** A replica's part in its group. */
   public enum State {
@@ -54,18 +45,5 @@ public record ReplicaStatus(
   /** Replicas with different histories hold data that cannot be merged. */
   public long history() {
     return Terms.history(term);
-  }
-
-  @Override
-  public int tag() {
-    return TAG;
-  }
-
-  @Override
-  public void write(Buffer out) {
-    Wire.putString(out, group);
-    Address.put(out, replica);
-    out.writeByte(state.ordinal()).writeLong(term).writeLong(appliedIndex);
-    Wire.putList(out, replicas, Address::put);
   }
 }

@@ -1,7 +1,7 @@
 package dev.leasehold.sim;
 
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.copy.CopyMessages;
+import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.peer.AlarmMessages;
@@ -33,7 +33,7 @@ final class Cluster implements AutoCloseable {
           CoordinatorMessages.READER
               .or(ShardRole.READER)
               .or(PeerMessage.READER)
-              .or(CopyMessages.READER)
+              .or(CopyMessage.READER)
               .or(AlarmMessages.READER));
 
   final World world;
