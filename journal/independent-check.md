@@ -13,6 +13,9 @@ processes, faults, record and checker.
 | P3, P5, fencing and no early takeover | Only by their effects: two writes over one value, or a stale read |
 | P4, deadlines | No call takes over 3.5 s while its process runs. After the faults, every key and open request is answered within 90 s |
 | P6, request ids | Retries go through other processes, before, during and after the first try. All get one answer, and one effect |
+| P6 with rounded times | Half of the tries under a caller's id have its time cut or rounded to 10 ms, 100 ms or a second |
+| P9, a thread's order | A request's number names its thread. On each purse, one thread's writes that were never retried must have rising numbers |
+| Writes and reads of unowned keys | Eight sets of keys get only a crowd: every 30 ms all members turn to the same key, and they release it within 300 ms |
 | Outcomes | Refused, failed and not-applied writes never show. A refusal was computed on a current value. No other exception appears |
 | An id used with other arguments; one older than the retention | It fails; it never runs |
 | Limits | Each is tried at its value and one past it, and a rejected call changes nothing |
@@ -25,7 +28,7 @@ processes, faults, record and checker.
 | An earlier release's folders, servers and members work with this one's; backups | Not in the audit: see the upgrades [from 0.2.0](#the-upgrade-from-020) and [from 0.1.0](#the-upgrade-from-010) |
 | Availability figures (3 s, 100 ms, 600 ms, 10 s) | **Not checked.** The audit's faults overlap, on a full machine. The lab measures them |
 
-Not covered either: power loss (`kill -9` leaves the page cache), wrong clocks, TLS, groups of five, `replace`, a backup under load,
+Not covered either: power loss (`kill -9` leaves the page cache), wrong clocks, groups of five, `replace`, a backup under load,
 a directory partition that lost every disk, and which replica ends up leading. Some members get a small `maxMemoryBytes` or
 `maxInFlight`, but nothing checks that memory stays near its cap, or that a call refused as overload had to be: see
 [finding 8](#found). Nor does the audit call `owner`, or check where `prefer` leaves a key.
@@ -47,6 +50,104 @@ rolled all three disks of a shard back by a few seconds. In a 12 s run it report
 torn transactions, 9 requests applied twice, and swords both doubled and lost. The newer checks were made to fail too. A
 build that let a key change while its function ran on the second thread, and kept the stale result, gave 52 forks and 9
 torn transactions in 30 s. Servers of 0.1.0 on empty folders became ready, and gave 17,249 impossible orders.
+
+## Runs for 0.5.0
+
+No run gave a wrong answer. Two things that were promised did not hold: [short waits under overload](overload.md#on-real-processes), and a bounded heap under large transfers.
+
+All ran on one 32-core virtual machine, on 12 or 24 cores that had 40 to 110 runnable threads. A `p` marks `--partitions`. Every run of the audit but one changed the cluster's shape, 2 to 16 times.
+
+| Commit | Run | Seed | Answers | Violations |
+|---|---|---|---|---|
+| f9f6748 | Audit, 2 shards, TLS, p | 510701 | 368,369 | |
+| 1f248a4 | Audit, gateways, TLS, p | 510702 | 188,359 | 66 late calls |
+| 0.4.1 to 1f248a4 | Audit, 2 shards, TLS | 510703 | 344,404 | |
+| 0.4.1 to 1f248a4 | Audit, gateways | 510704 | 268,110 | 8 late calls |
+| 1f248a4 | `logins`, TLS, `slow-store` | 510705 | 318,755 | None. At 100, 600, 1,200 and 1,800 ms, 100%, 100%, 98% and 76% of the writes succeeded |
+| 6fed79d | Audit, 3 shards, TLS, p | 510731 | 1,216,805 | |
+| 0.4.1 to 6fed79d | Audit, gateways, TLS | 510732 | 282,056 | |
+| 6fed79d | Audit, gateways, TLS, p | 510733 | 366,414 | |
+| 6fed79d | `trades`, JSON, TLS, `mixed` | 510734 | 10,024,894, errors included | |
+| 20059c6 | Audit, PostgreSQL without gateways | 5107406 | 231,894 | 2 late calls |
+| 20059c6 | Simulation | 3,000 from 5107400000 | | |
+| e60f725 | Audit, 3 shards, TLS, p | 5107501 | 1,467,155 | |
+| 0.4.1 to e60f725 | Audit, 2 shards, TLS | 5107502 | 479,418 | |
+
+The late calls that were printed took 3.5 to 3.9 s, with three to seven runnable threads for each core. That is the known limit that a deadline needs a thread. All three of these runs were on PostgreSQL, but a short one on the
+bundled store had 7 as well. They were not repeated on a quiet machine, so P4's deadline is not shown for those set-ups.
+
+### Does the traffic reach the new code?
+
+The audit's keys were all owned after a few seconds, its ids came back exact, and it had no TLS and no check of P9. It has those now. A scratch build counted, in one run of 35 s with 217,000 answers:
+
+| Event | Count |
+|---|---|
+| Writes to a vacant key; those that lost a race at the store; those that had to take the key after all | 14,658; 442; 54 |
+| Reads of the store; those held back for an owner | 64,705; 284 |
+| Reads of a stowed key; keys woken; records moved | 26,467; 85,364; 12,601 |
+| Reads of a stowed key that raced the engine | **1** |
+| Retries with a rounded time that met their receipt | 277 |
+| Calls held in line; calls refused for it | 27,234; 896 |
+
+Then one rule at a time was taken out of that build, for one such run each.
+
+| Taken out | The audit | The hammer |
+|---|---|---|
+| Only a key with no owner is vacant | 719 impossible orders, 19 forks | |
+| A stowed key is shown only under the lease | 5 impossible orders | |
+| A rounded time is the same request | 273 wrong outcomes | |
+| A write waits for its thread's earlier one | 624 overtaken writes | |
+| A read of the store is held back for the owner | **Nothing** | 45,882 stale reads in 25 s |
+| A reader of a stowed key looks at the count of changes again | Not run: it meets the race once | 5 torn or foreign values in 60 s |
+
+The last two races last microseconds, and a few thousand recorded calls a second do not meet them. So a scratch program, the *hammer*, runs three members in one JVM on real servers, with no faults. Its threads read without pause
+while others write, release and move the same keys, and each answer is compared with the highest count that anyone has seen. On 1f248a4 it made 76.6 million reads and 366,000 writes, and none was wrong.
+
+Reading `UnownedWrites`, the directory's `look`, `Stower`, `Entries`, `IdleKeys`, `Cells` and `IssueTimes` found no race. The hand-over of a range between partitions, on which "vacant" also rests, was only run and not read.
+
+### Availability
+
+One run of each fault on 6fed79d: `tidewater` at 8,000 a second, 4 members, on 8 cores of their own while the other 24 and the disk were busy. The longest calls with no fault took 24 to 109 ms. No lease ended falsely.
+
+| Fault | Longest read | Longest write | Errors |
+|---|---|---|---|
+| A member closes | 170 ms | 271 ms | 0 |
+| An owner is killed | 591 ms | All keys writable after 3.0 s | 0 |
+| An owner is paused, or cut off | 298, 346 ms | 3.4 s | 2,956 and 2,362 |
+| A member is cut off only from the coordinator | 85 ms | The timeout | 174 |
+| A leader is killed | 1,330 ms | 1,422 ms | 0 |
+| A gateway is killed, paused or cut off | 165 ms | 186 ms | 0 |
+| Shards and partitions are doubled and halved | 448 ms | 535 ms | 0 |
+| The coordinator is down for 5 s | 356 ms | The timeout | 437 |
+| A shard is down for 5 s | The timeout | The timeout | 9,248 |
+
+Each row of the table in the promises holds in kind. Its times are a quiet machine's: a lost leader cost twice the 600 ms, and a change of shape ten times the "tens of milliseconds". The 3.3 s for a paused or cut-off owner was missed again.
+Which keys the 174 and the 437 errors fell on was not traced. The table allows them on keys that have no owner, and a write no longer gives a key one.
+
+### The programs that showed the faults
+
+Each ran once: the 26 that show outages on f9f6748 (one on 6fed79d), and 28 that show wrong answers on 6fed79d. The 29th needs 0.3.0. All passed but one.
+
+- **`BigTxns` filled the heap**, in one of 17 runs, the quickest: 248 transfers a second before the burst, against 35 to 172. A waiting transfer kept its predecessor's values alive; e60f725 mends that.
+- **That member never recovered.** The supervisor builds the next engine while the failed one still holds the heap, so it failed again in every turn until the program ended.
+- `TwoHot` made 31,000 transfers a second with 200 callers, and 47,000 with 4,000.
+
+Also untrue when checked: the guide's "a write always gives its key an owner", and that the engine has one set of times. The core has 115 constants of time in 33 files. No run of 100,000 fresh seeds is recorded for this code.
+For the other lines about outages that have no program, a test or a manifest was found and not run: a clock that was ahead, names with several addresses, renewed certificates, PgBouncer, the read-only cluster file, and `failFast`.
+
+### The tests that changed
+
+| Test | Against 1a0f6eb |
+|---|---|
+| `AdmissionTest` | **Was weaker.** Its model now drops refused calls, so "no call is held after an overload" passed if all were refused for good. It asks for the whole rate again (7d586cf) |
+| `UnknownFieldsTest` | **Was weaker** by two puts that must be in doubt, which are back (7d586cf). The cases that turned from "kept" to "in doubt" follow the rule against guessing |
+| The simulation's `History`, `KeyStateTest`, `TwoBuildsTest` | Stricter: an excuse is gone, every transition is made, and a rebuilt object must fail |
+| `StoreContract`, `LedgerTest` | One assertion each is reversed, since a name is now found whatever its time, and each has a wider test of that. A new name may now cost a look-up |
+| `OutageScenarioTest` | It gives a writer 100 ms to own the key, since the write no longer takes it. It still demands the owner |
+| `OutcomesTest`, `InspectCommandsTest` | They call `prefer` for the same reason. `request` must now say "applied" where "unknown" did |
+| `DataCommandsTest`, `ImportOnceTest` | The two tests of progress files went with the files. Those that replace them interrupt a real import, and ask for more |
+| `HostNamesTest` | Its callers declare the name an alias, as a member does for its coordinators. The assertions are the same |
+| `TestServer` | It repeats only its own set-up, and only after a deadlock |
 
 ## Runs for 0.4.0
 

@@ -90,3 +90,26 @@ deep one is delivered after a pause. So is any refusal inside a failure's callba
 **What the simulation's slow store then found.** Two slow spells with a silence between them were taken for a standing queue, so a silence now starts the count again. A quarter of `maxInFlight` was a poor sign
 that a limit was holding calls, and admission now asks the gate. And a procedure's result counts as 1 MiB until one has been seen, which held its first calls for a whole slow commit. Guessing 8 KiB mended that, and let 200
 results of 1 MiB be made at once. So the guess stays, and one call in every 10 ms goes uncounted: a trickle is not held, and a burst is.
+
+## On real processes
+
+The target is 80% of peak goodput at ten times capacity with callers that retry, answers within 250 ms, and bounded memory. The model met it. Real processes did not.
+
+The set-up is one coordinator, a shard of three replicas and two members with heaps of 1 GiB, all on 8 cores of a machine that was otherwise busy. Each member owns half of 40,000 keys, and one makes all the calls, which are puts.
+The peak is the best of three closed loops of 5 s. Two threads then aim at ten times that, and a call that was not applied is retried twice from its callback. They could start only 2 to 5 times the peak,
+so with the retries the member saw 6 to 12 times it. The first 5 s are left out, and 10 to 20 s are measured. The peak itself varied by half from run to run, so the shares are rough.
+
+| 1f248a4 and 6fed79d | Peak | Calls a second | Goodput | Answered, p50 / p99 | Over 250 ms | Most heap after a collection |
+|---|---|---|---|---|---|---|
+| Values of 200 B | 150,000 | 894,000 | 57% | 301 / 513 ms | 70% | 169 MiB |
+| The same, with a trace | 113,000 | 977,000 | 73% | 304 / 488 ms | 69% | 162 MiB |
+| | 103,000 | 933,000 | 86% | 268 / 511 ms | 59% | 170 MiB |
+| Values of 8,000 B | 18,600 | 222,000 | 98% | 902 / 1,209 ms | 100% | 501 MiB |
+| The same, with a trace | 18,600 | 187,000 | 77% | 1,144 / 1,329 ms | 100% | 497 MiB |
+| | 26,400 | 327,000 | 78% | 718 / 1,190 ms | 98% | 619 MiB |
+
+Memory was bounded, no lease ended, and calls were quick again within 3 s. Our first guess for the waits was that the queue stood in the engine's inbox, where admission does not look, so that it never refused. The trace showed two other causes.
+
+- **With small values it does refuse, but by a flag that is set once a turn.** Whenever the flag dropped, the callers filled `maxInFlight` before the next turn. Under a window of 8,000 the line stood at 15,000 to 22,000, not 4,000.
+  The model offers only a millisecond of calls in a turn, and so cannot show that.
+- **With larger values it never refused.** The limit on bytes held the calls, and only the window counted as holding them.
