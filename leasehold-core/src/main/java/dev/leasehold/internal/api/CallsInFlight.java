@@ -35,6 +35,10 @@ public final class CallsInFlight implements Callers {
   private final AtomicLong carriedBytes = new AtomicLong();
   private final AtomicLong answerBytes = new AtomicLong();
   private final AtomicBoolean open = new AtomicBoolean(true);
+
+  /** Those that came while room was limited, and that the engine has yet to see. */
+  final AtomicInteger onTheirWay = new AtomicInteger();
+
   final LongAdder localReads = new LongAdder();
   final LongAdder notApplied = new LongAdder();
   final LongAdder unknown = new LongAdder();

@@ -38,8 +38,8 @@ public final class Gate {
     /** Returns the calling half of the engine, on the engine's thread. */
     Router router();
 
-    /** Whether new writes, or new reads, are being turned away. Any thread may ask. */
-    boolean sheds(boolean writes);
+    /** See {@link Router#room}. */
+    int room(boolean writes);
 
     /** Returns the engine's side of the watches, on its thread. */
     Watches watches();
@@ -183,19 +183,27 @@ public final class Gate {
     long startNanos = clock.nanos();
     CallFuture<A, T> future =
         new CallFuture<>(calls, call, startNanos + timeoutNanos, decode, executor);
-    Runnable admit =
+    int room = entrance.room(call.stamp() != null);
+    boolean limited = room != Router.UNLIMITED;
+    String refusal =
+        limited && calls.onTheirWay.get() >= room ? Router.OVERLOADED : calls.enter(future);
+    if (refusal != null) {
+      future.refuse(refusal);
+      return future;
+    }
+    if (limited) {
+      calls.onTheirWay.incrementAndGet();
+    }
+    env.runOrExecute(
         () -> {
+          if (limited) {
+            calls.onTheirWay.decrementAndGet();
+          }
           Router router = entrance.router();
           if (!future.isAnswered()) {
             router.admit(call.pending().apply(router, future), startNanos, future.deadlineNanos);
           }
-        };
-    String refusal = entrance.sheds(call.stamp() != null) ? Router.OVERLOADED : calls.enter(future);
-    if (refusal != null) {
-      future.refuse(refusal);
-    } else {
-      env.runOrExecute(admit);
-    }
+        });
     return future;
   }
 

@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 
 /**
  * A member's one answer to overload: it limits the calls and the bytes that are under way, and the
- * other calls wait in a line. If the line stands for a second, new calls are refused for as long as
- * it is long, so that those which are answered have not waited for most of their timeout.
+ * other calls wait in a line. If the line stands for a second, it is kept to half as many calls as
+ * can be under way, and the rest are refused. So those which are answered have not waited long.
  *
  * <p>The window on calls closes while even the quickest of them is slow. A dead owner or shard
  * slows only some; a queue that stands, wherever it is, slows them all. A queue also builds up call
@@ -59,11 +59,17 @@ final class Admission implements Lines.Line {
 
   private boolean leapt;
 
-  /** Whether the window has held a call in this round, and for how many rounds before. */
+  /**
+   * Whether the window or the bytes have held a call in this round, and for how many rounds before.
+   */
   private boolean held;
 
   private int heldRounds;
-  private volatile boolean sheds;
+
+  /** How many calls were under way when one was last held, or the most since. */
+  private int capacity;
+
+  private volatile int room = Router.UNLIMITED;
 
   /** How long the quickest calls take when this member's own calls form no queue. */
   private long usualNanos;
@@ -80,15 +86,19 @@ final class Admission implements Lines.Line {
     return call.deadlineNanos - (call.deadlineNanos - call.startNanos) / 6;
   }
 
-  /** Any thread may ask. */
-  boolean sheds() {
-    return sheds;
+  /** Returns how many more calls may come before the rest are refused. Any thread may ask. */
+  int room() {
+    return room;
   }
 
   /** Starts a call and returns true, or holds it. */
   boolean offer(PendingCall call) {
     long nowNanos = context.now();
     endRound(nowNanos);
+    int left = room;
+    if (left != Router.UNLIMITED) {
+      room = left - 1;
+    }
     if (line.isEmpty() && hasRoom() && nowNanos < lastStartNanos(call)) {
       start(call, nowNanos);
       return true;
@@ -100,7 +110,7 @@ final class Admission implements Lines.Line {
 
   @Override
   public boolean isEmpty() {
-    return line.isEmpty();
+    return line.isEmpty() && room == Router.UNLIMITED;
   }
 
   @Override
@@ -112,7 +122,6 @@ final class Admission implements Lines.Line {
       // Its own timer ends one that is too late.
       boolean wanted = !call.hasEnded() && nowNanos < lastStartNanos(call);
       if (wanted && !hasRoom()) {
-        context.timers.setBy(recheck, nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS);
         break;
       }
       line.remove();
@@ -122,16 +131,25 @@ final class Admission implements Lines.Line {
         start(call, nowNanos);
       }
     }
-    boolean tooLong = heldRounds >= SHEDDING_ROUNDS && line.size() > window / 2;
-    if (sheds != tooLong) {
-      sheds = tooLong;
+    int left =
+        heldRounds < SHEDDING_ROUNDS
+            ? Router.UNLIMITED
+            : capacity + capacity / 2 - young - old - line.size();
+    room = left;
+    if (!line.isEmpty() || left <= 0) {
+      context.timers.setBy(recheck, nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS);
     }
     return any;
   }
 
   private boolean hasRoom() {
-    held |= young + old >= window;
-    return young + old < window && bytes.hasRoom() && callers.keepUp();
+    if (young + old < window && bytes.hasRoom()) {
+      capacity = Math.max(capacity, young + old + 1);
+      return callers.keepUp();
+    }
+    held = true;
+    capacity = Math.max(LEAST_WINDOW, Math.min(window, young + old));
+    return false;
   }
 
   private void start(PendingCall call, long nowNanos) {

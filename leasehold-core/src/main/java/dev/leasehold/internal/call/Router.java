@@ -41,6 +41,8 @@ public final class Router {
 
   public static final String OVERLOADED = "This process or the cluster is overloaded";
 
+  public static final int UNLIMITED = Integer.MAX_VALUE;
+
   private static final int HINTED_REDIRECTS = 2;
   private static final int PROMPT_REDIRECTS = 8;
 
@@ -75,9 +77,11 @@ public final class Router {
     large = new Admission(context, this::start, callers);
   }
 
-  /** Whether new writes, or new reads, should be turned away. Any thread may ask. */
-  public boolean sheds(boolean write) {
-    return (write ? writes : reads).sheds();
+  /**
+   * Returns how many more writes, or reads, may come; or {@link #UNLIMITED}. Any thread may ask.
+   */
+  public int room(boolean write) {
+    return (write ? writes : reads).room();
   }
 
   /** Takes a call of this process's, and starts it when there is room. */

@@ -170,8 +170,8 @@ public final class Assembly {
     }
 
     @Override
-    public boolean sheds(boolean writes) {
-      return supervisor.sheds(writes);
+    public int room(boolean writes) {
+      return supervisor.room(writes);
     }
 
     @Override

@@ -90,8 +90,8 @@ final class Supervisor implements Actor {
   }
 
   /** Any thread may ask. */
-  boolean sheds(boolean writes) {
-    return engine.router.sheds(writes);
+  int room(boolean writes) {
+    return engine.router.room(writes);
   }
 
   Store bundledStore(Layout layout) {

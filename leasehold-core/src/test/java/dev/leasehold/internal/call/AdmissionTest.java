@@ -45,6 +45,7 @@ class AdmissionTest {
   private final List<Sent> lost = new ArrayList<>();
   private final Admission admission = new Admission(context, this::send, FEW_CALLERS);
   private long delayNanos;
+  private long callBytes;
   private long answeredInTime;
   private long refused;
   private long longestAnswerNanos;
@@ -94,11 +95,13 @@ class AdmissionTest {
     longestAtServerNanos = 0;
     for (int left = millis; left > 0; left--) {
       env.nanos += MILLISECOND;
+      // Callers make a whole turn's calls before the engine sees any.
+      int room = admission.room();
       for (int i = 0; i < offered + offeredInVain; i++) {
-        if (admission.sheds()) {
+        if (i >= room) {
           refused++;
         } else {
-          admission.offer(new Sent(0, i < offered));
+          admission.offer(new Sent(callBytes, i < offered));
         }
       }
       for (int i = 0; i < capacity && isReady(server.peek()); i++) {
@@ -132,6 +135,21 @@ class AdmissionTest {
   void underLastingOverloadTheCallsThatAreAnsweredAreAnsweredSoon(int offered) {
     run(15_000, offered, 0, 10);
     assertThat(run(20_000, offered, 0, 10)).isGreaterThan(9);
+    assertThat(longestAnswerNanos).isLessThan(250 * MILLISECOND);
+  }
+
+  @Test
+  void soAreTheyIfTheirBytesAreWhatHoldsThem() {
+    callBytes = 15_000;
+    run(15_000, 400, 0, 40);
+    assertThat(run(5_000, 400, 0, 40)).isGreaterThan(36);
+    assertThat(longestAnswerNanos).isLessThan(250 * MILLISECOND);
+  }
+
+  @Test
+  void soAreTheyIfCallersThenPourInAllThatTheGateTakes() {
+    run(15_000, 100, 0, 10);
+    assertThat(run(5_000, 5_000, 0, 10)).isGreaterThan(9);
     assertThat(longestAnswerNanos).isLessThan(250 * MILLISECOND);
   }
 
