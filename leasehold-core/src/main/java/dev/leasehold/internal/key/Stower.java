@@ -27,6 +27,11 @@ public final class Stower {
   /** A member with little memory keeps one recent key for each so many bytes of its cap. */
   private static final int BYTES_PER_RECENT = 32 << 10;
 
+  /** Keys that take no more than this in all cost a collection less than stowing them would. */
+  private static final long FEW_KEYS_BYTES = 8 << 20;
+
+  private static final int MOST_RECENT_OF_FEW = 16 << 10;
+
   /** No record takes more than this share of the cap, since a chunk has room for several. */
   private static final int RECORD_SHARE = 64;
 
@@ -126,7 +131,7 @@ public final class Stower {
 
   private boolean stow(long capBytes, int mostMovedBytes) {
     int mostBytes = (int) Math.min(Cells.MAX_BYTES, capBytes / RECORD_SHARE);
-    while (recent.size() > Math.min(MOST_RECENT, capBytes / BYTES_PER_RECENT)) {
+    while (recent.size() > mostRecent(capBytes)) {
       Listed oldest = recent.remove();
       Entry entry = oldest.entries.awake(oldest.name);
       if (entry != null && entry.listing == Listing.RECENT) {
@@ -144,6 +149,12 @@ public final class Stower {
       }
     }
     return !untidy.isEmpty();
+  }
+
+  private long mostRecent(long capBytes) {
+    return capBytes >= 8 * FEW_KEYS_BYTES && counters.get(Counter.OWNED_BYTES) < FEW_KEYS_BYTES
+        ? MOST_RECENT_OF_FEW
+        : Math.min(MOST_RECENT, capBytes / BYTES_PER_RECENT);
   }
 
   private boolean wakeAsked(long nowNanos) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
+import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Buffer;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EntriesTest {
   private static final int CHUNK_BYTES = 1 << 20;
 
-  private final TestTable table = new TestTable(1L << 30, CHUNK_BYTES);
+  private final TestTable table = new TestTable(48 << 20, CHUNK_BYTES);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
@@ -229,6 +230,20 @@ class EntriesTest {
     table.entries.clear((name, entry) -> versions.put(name, entry.version));
     assertThat(versions).hasSize(301).containsEntry("k", 1L);
     assertThat(versions.keySet()).allMatch(name -> table.read(name) == Entry.HIDDEN);
+  }
+
+  @Test
+  void aRoomyMemberStowsNothingUntilItsKeysTakeSomeMegabytes() {
+    TestTable roomy = new TestTable(1L << 30, CHUNK_BYTES);
+    for (int i = 0; i < 20_000; i++) {
+      roomy.write("k" + i, new byte[1000]).heapBytes = 1200;
+      roomy.counters.add(Counter.OWNED_BYTES, 1200);
+      roomy.endTurn();
+      if (i == 5_000) {
+        assertThat(roomy.isStowed("k0")).isFalse();
+      }
+    }
+    assertThat(IntStream.range(0, 19_000)).allMatch(i -> roomy.isStowed("k" + i));
   }
 
   private Entry stow(String name) {
