@@ -108,6 +108,9 @@ public final class Member {
     }
     if (random.nextInt(5) == 0) {
       builder.maxMemoryBytes(1 << 20);
+    } else if (random.nextInt(3) > 0) {
+      // With more room, a member keeps so few keys as objects and packs none into arrays.
+      builder.maxMemoryBytes(48 << 20);
     }
     if (random.nextInt(8) == 0) {
       builder.movePolicy(random.nextBoolean() ? MovePolicy.ALWAYS_MOVE : MovePolicy.NEVER_MOVE);
