@@ -102,4 +102,28 @@ Those also found two keys that did not fit in a member's memory and evicted each
 
 Bursts of transfers among a few hundred contended keys were slow. A transfer that waited for its thread's earlier write kept its loan meanwhile, outside the order of keys, so cycles formed, and only a timer of 200 ms ended each.
 It now keeps the loan only until the lender asks for it. The timers that take keys back also ran for loans that nobody waited for, which under overload only made more work; they now run only while a call waits.
-`SharedLoansTest` has both scenes. What this gains in rate has not been measured. Before it, `hotbank` on 8 cores of a busy machine answered 39,600 of 45,000 a second. The ceiling of 16 µs for each transfer is untouched.
+`SharedLoansTest` has both scenes. Its gain is in the table below.
+
+## Chains of held keys
+
+That left a burst three times as slow from many threads as from one. There was no cycle and no timer in it. A transfer whose other key sorts later *held* its lead while it waited, so the lead could not be lent until all
+of its own transfers had their loans, and those keys not until theirs had. The burst was served as a wave, from the last key in the order to the first, while most keys stood idle. One thread hid this, because its order lets few transfers out at once.
+
+Now a transfer waits with no hold. If its lead has been lent by the time that the loan comes, it gives the loan back and queues again. After three such waits it holds the lead as before, so none starves. No message changed.
+
+The table has the milliseconds until 4,000 transfers, started at once between random keys by 8 members, have all ended. It is the simulation, with two shards, a synced round of 0.1 to 1 ms and no stalls: three bursts each.
+
+| 300 keys | 1 thread a member | 64 threads | Loans, with 64 |
+|---|---|---|---|
+| Before cycles were ended (fbd2a21) | 937 to 1,125 | 641 to 911 | 4,700 |
+| Cycles end at once (ab1f5f7) | 110 to 120 | 380 to 406 | 4,100 |
+| A transfer that has its loan passes the lead's borrowers | 98 to 112 | 317 to 332 | 4,000 |
+| One wait with no hold | 100 to 108 | 180 to 203 | 5,000 |
+| **Three** | 92 to 101 | 106 to 113 | 6,800 |
+| Three, and ask again at once instead of queueing | 102 | 117 to 133 | 7,000 |
+| Three, and every transfer queues at its lead before it asks | 90 to 104 | 91 to 96 | 6,600 |
+| Never hold | 92 to 97 | 100 to 109 | 8,300 |
+
+Never holding has no bound on a transfer's wait. Queueing first gains little more, and would put a hot lead's queue and the loan's round trip in a row.
+With 64 threads, three waits took 30 keys from 1,200 ms to 425, 100 keys from 930 to 345, and 1,000 keys from 97 to 40. Traffic like `trades` hardly changed: its write p99 went from 19.7 ms to 18.4, with rounds of up to 6 ms.
+

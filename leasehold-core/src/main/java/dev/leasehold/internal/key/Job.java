@@ -47,6 +47,9 @@ public final class Job extends Timer {
   /** Whether it is a transaction that has been at the front of its key's queue. */
   public boolean hadTurn;
 
+  /** How often it has let go of its own key to wait for a later one. */
+  public int unheldWaits;
+
   public long queuedNanos;
 
   /** The receipt that a look-up found for it. */

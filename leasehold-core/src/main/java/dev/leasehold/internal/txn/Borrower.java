@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * at once, on those terms. If one is refused, it waits for the first that it lacks, and then asks
  * for all the rest again.
  *
+ * <p>A key that is held while its transaction waits cannot be lent, and among contended keys such
+ * waits form long chains. So a transfer first waits with no hold, and gives the loan back if its
+ * own key has been lent meanwhile. Only after a few such failures does it hold that key.
+ *
  * <p>A transfer that must follow an earlier write of its thread keeps its loan meanwhile, so that a
  * thread's transfers wait for their loans side by side, but only until another call wants that key.
  * A wider transaction waits with none.
@@ -47,6 +51,8 @@ public final class Borrower {
   /** A key that the transactions on one owned key are waiting for, with one request for all. */
   private record Wanted(Key lead, Key key) {}
 
+  private static final int UNHELD_WAITS = 3;
+
   private final Jobs jobs;
   private final Requests requests;
   private final Map<Wanted, List<Job>> waiting = new HashMap<>();
@@ -61,7 +67,7 @@ public final class Borrower {
    * queue. Otherwise it has asked for some, and is resumed when they are answered.
    */
   public boolean gather(Job job) {
-    if (job.ask() instanceof Ask.Run run && run.keys().size() > 2 && !jobs.isInOrder(job)) {
+    if (job.isTransaction() && !isTransfer(job) && !jobs.isInOrder(job)) {
       jobs.giveBackKeys(job);
       return false;
     }
@@ -80,8 +86,15 @@ public final class Borrower {
     if (!job.borrowsAll() && !job.holdsItsKey() && first.compareTo(job.key()) > 0) {
       return true;
     }
+    if (job.holdsItsKey() && isTransfer(job) && job.unheldWaits++ < UNHELD_WAITS) {
+      jobs.unhold(job);
+    }
     await(job, first);
     return false;
+  }
+
+  private static boolean isTransfer(Job job) {
+    return job.ask() instanceof Ask.Run run && run.keys().size() == 2;
   }
 
   private boolean shareWhatIsHere(Job job, List<Key> missing) {

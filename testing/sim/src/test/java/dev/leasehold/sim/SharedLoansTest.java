@@ -138,6 +138,22 @@ class SharedLoansTest {
     assertThat(answers).allMatch(Answer::settled);
   }
 
+  /** With a thread each, nothing keeps them from all waiting at once. */
+  @Test
+  void contendedKeysAreLentWhileTheirOwnTransfersWaitForLoans() {
+    start(MovePolicy.NEVER_MOVE);
+    long startNanos = world.now();
+    for (int i = 0; i < 800; i++) {
+      int from = world.random().nextInt(KEYS);
+      int to = (from + world.random().nextInt(1, KEYS)) % KEYS;
+      member(i).onThread(i);
+      call(i, Kind.TRANSFER, Temper.WILLING, from, to);
+    }
+    world.runUntil(() -> answers.size() == 800, 4 * SECOND);
+    assertThat(answers).hasSize(800).allMatch(Answer::settled);
+    assertThat(world.now() - startNanos).isLessThan(350 * MILLISECOND);
+  }
+
   @Test
   void aQuietBorrowerKeepsAKeyThatNobodyWaitsFor() {
     start(MovePolicy.NEVER_MOVE);
