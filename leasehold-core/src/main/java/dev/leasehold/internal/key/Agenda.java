@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys that have something under way: which need a look in this turn, and which later. */
 public final class Agenda {
+  private static final int SHORT_LEDGER_BYTES = 512;
+
   final Observer observer;
   private final Context context;
   private final OwnedKeys keys;
@@ -51,10 +53,15 @@ public final class Agenda {
     return state;
   }
 
-  /** Drops a served key's receipt. An idle key stays idle, since that needs no commit. */
-  public void settle(Entry entry, RequestId id) {
+  /**
+   * Drops a served key's receipt. An idle key stays idle, since that needs no commit, unless it has
+   * many: their ends come together, and each would decode them all.
+   */
+  public void settle(Key key, Entry entry, RequestId id) {
     if (entry.state != null) {
       entry.state.draft().ledger.settle(id);
+    } else if (Objects.requireNonNull(entry.ledger).length > SHORT_LEDGER_BYTES) {
+      open(key, keys.table(key.table()), entry).draft().ledger.settle(id);
     } else {
       Value value = entry.committed();
       Ledger ledger = Ledger.decode(Objects.requireNonNull(entry.ledger), value);

@@ -285,7 +285,7 @@ public final class Host implements Directory.Listener {
   public void receive(PeerMessage.Settled settled) {
     Entry entry = keys.get(settled.key());
     if (entry != null && entry.loaded()) {
-      agenda.settle(entry, settled.id());
+      agenda.settle(settled.key(), entry, settled.id());
     }
   }
 
