@@ -62,7 +62,7 @@ With the fall-back deleted, a group that lost a replica before its first mark wo
 
 | Option | Verdict |
 |---|---|
-| Keep the members' doubts and the shards' rejection | 110 lines for a process that is refused |
+| Keep the members' doubts and the shards' rejection | About 100 lines for a process that is refused |
 | Take a group without a mark to be at 0.4 | A follower of 0.4 would still admit a replica of 0.3.0, and could pass it entries that it misreads |
 | The leader logs 0.4 before any other entry, without asking | Chosen. Followers of 0.4 then refuse 0.3.0 too, and no role needs to look at the level |
 
@@ -81,3 +81,17 @@ requests under its own ids. Each later check read every key and retried every re
 | One new coordinator and one new shard replica among old ones | Both sides log it. Their folders then open under 0.4.1 |
 | All servers killed at 0.3.0 and started new | No wrong key or retry on either store, also after `finish_upgrade`. A backup of 0.3.0 restores as whole |
 | An old member or server calls new servers | It fails to start, or logs the refusal and never gets ready |
+
+`audit --upgrade-from` b203122 ran at 2,000 calls a second on a machine with three times as many runnable threads as cores.
+
+| Store | Seed | Answers | Result |
+|---|---|---|---|
+| Bundled | 1 | 257,961 | No violation |
+| PostgreSQL, direct | 3 | 201,172 | No violation |
+| PostgreSQL, gateways | 2 | 208,023 | One read was `LATE`: it returned the right value after 3.565 s, where 3.5 s is allowed |
+| The same | 2, again | 215,545 | No violation |
+| The same | 4 | 223,388 | No violation |
+
+The late read came 40 s after the last process was upgraded, as the store came back from its standby's crash. The reads that were started in the same
+millisecond ended by 3.0 s, and the member completed 1,600 other calls meanwhile. That fits one of its two callback threads waiting for a core, which the
+audit does not count as a freeze. It is not proven.
