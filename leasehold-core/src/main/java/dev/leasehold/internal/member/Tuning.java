@@ -100,10 +100,13 @@ public final class Tuning {
   // Placement.
 
   /**
-   * Keys that move or are taken with no call waiting do so together, at these multiples of the wall
-   * clock. Their grants then share the directory's log entries.
+   * Keys that move with no call waiting do so together, at these multiples of the wall clock. Their
+   * grants then share the directory's log entries.
    */
   public static final long ROUND_MILLIS = 50;
+
+  /** The same for keys that are taken. A longer round's claims would hold up the store's reads. */
+  public static final long TAKING_ROUND_MILLIS = 10;
 
   /** A lease that has gone this long without a renewal shows that the coordinator is away. */
   public static final long STALE_LEASE_NANOS = 1200 * MS;

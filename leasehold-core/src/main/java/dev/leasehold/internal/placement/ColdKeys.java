@@ -5,6 +5,7 @@ import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.Ownership;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,7 @@ public final class ColdKeys {
     this.keys = keys;
     this.ownership = ownership;
     this.hints = hints;
-    rounds = new Rounds(context, this::takeWanted);
+    rounds = new Rounds(context, Tuning.TAKING_ROUND_MILLIS, this::takeWanted);
   }
 
   /** Hears that a key with no known owner was read or written at the store. */

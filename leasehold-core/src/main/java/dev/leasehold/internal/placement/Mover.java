@@ -69,7 +69,7 @@ public final class Mover {
     this.keys = keys;
     this.agenda = agenda;
     this.ownership = ownership;
-    rounds = new Rounds(context, this::handOverEarned);
+    rounds = new Rounds(context, Tuning.ROUND_MILLIS, this::handOverEarned);
   }
 
   /** Returns the load to report with a call. */

@@ -64,21 +64,19 @@ final class Heads {
     return head;
   }
 
-  /** Adds the keys of the records that a read of a key will get, without getting any. */
-  void addRecordsOf(byte[] claimKey, List<byte[]> records) {
+  /** Returns the keys of the records that a read of a key will get, without getting any. */
+  List<byte[]> recordsOf(byte[] claimKey) {
     byte[] cached = young.get(claimKey);
     cached = cached == null ? old.get(claimKey) : cached;
     if (cached == null ? !complete : cached.length == UNKNOWN.length) {
-      records.addAll(List.of(claimKey, Records.rowKey(claimKey), Records.patchKey(claimKey)));
-      return;
+      return List.of(claimKey, Records.rowKey(claimKey), Records.patchKey(claimKey));
     }
     Head head = cached == null ? null : decode(claimKey, cached);
-    if (head != null && head.landedNanos() != Head.NEVER) {
-      records.add(Records.rowKey(claimKey));
-      if (head.patched()) {
-        records.add(Records.patchKey(claimKey));
-      }
+    if (head == null || head.landedNanos() == Head.NEVER) {
+      return List.of();
     }
+    byte[] row = Records.rowKey(claimKey);
+    return head.patched() ? List.of(row, Records.patchKey(claimKey)) : List.of(row);
   }
 
   void put(Head head) {
@@ -142,9 +140,9 @@ final class Heads {
   }
 
   /**
-   * Fills the young generation from a scan in the background, which costs far less than a look-up
-   * for each key. The scan may be out of date, but until a generation ends, every key that has
-   * changed is in memory already.
+   * Fills the young generation, and the storage's rows in memory, from a scan in the background,
+   * which costs far less than a look-up for each key. The scan may be out of date, but until a
+   * generation ends, every key that has changed is in memory already.
    */
   void startWarming() {
     warming = true;
@@ -177,8 +175,8 @@ final class Heads {
         continue;
       }
       if (i + 2 < page.size()) {
-        byte[] row = valueIf(page.get(i + 1), Records.rowKey(key));
-        put(headOf(key, page.get(i).value(), row, valueIf(page.get(i + 2), Records.patchKey(key))));
+        byte[] row = keptIf(page.get(i + 1), Records.rowKey(key));
+        put(headOf(key, page.get(i).value(), row, keptIf(page.get(i + 2), Records.patchKey(key))));
       } else {
         // Its row or its patch may be on the next page.
         var unused = get(key);
@@ -191,7 +189,11 @@ final class Heads {
     }
   }
 
-  private static byte @Nullable [] valueIf(Entry entry, byte[] key) {
-    return Arrays.equals(entry.key(), key) ? entry.value() : null;
+  private byte @Nullable [] keptIf(Entry entry, byte[] key) {
+    if (!Arrays.equals(entry.key(), key)) {
+      return null;
+    }
+    storage.keep(entry);
+    return entry.value();
   }
 }

@@ -34,6 +34,7 @@ public final class RocksStorage implements Storage {
 
   private final Path folder;
   private final long bufferBytes;
+  private final ResidentRows resident;
   private final SlowDeleter deleter;
   private final Prefetcher prefetcher = new Prefetcher();
   private final ExecutorService worker =
@@ -55,12 +56,13 @@ public final class RocksStorage implements Storage {
    * which share files with it.
    */
   public RocksStorage(Path folder) throws IOException {
-    this(folder, ShardRole.TABLE_BYTES);
+    this(folder, ShardRole.TABLE_BYTES, ShardRole.ROWS_BYTES);
   }
 
-  RocksStorage(Path folder, long bufferBytes) throws IOException {
+  RocksStorage(Path folder, long bufferBytes, long rowsBytes) throws IOException {
     this.folder = folder;
     this.bufferBytes = bufferBytes;
+    this.resident = new ResidentRows(ThreadLocalRandom.current().nextLong(), rowsBytes);
     Folders.delete(folder);
     NativeLibrary.load(Files.createDirectories(folder));
     this.database = new Database(Files.createDirectories(databaseFolder()), true, bufferBytes);
@@ -73,22 +75,36 @@ public final class RocksStorage implements Storage {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    byte[] value = buffered(key);
-    value = value == null ? prefetcher.get(key) : value;
+    byte[] value = inMemory(key);
     if (value == null) {
-      return database.get(key);
+      value = prefetcher.get(key);
+      value = value == null ? database.get(key) : value;
+      if (value != null && value.length > 0) {
+        resident.put(key, value);
+      }
     }
-    return value.length == 0 ? null : value;
+    return value == null || value.length == 0 ? null : value;
+  }
+
+  @Override
+  public void keep(Entry record) {
+    resident.put(record.key(), record.value());
+  }
+
+  @Override
+  public boolean areInMemory(List<byte[]> keys) {
+    return keys.stream().allMatch(key -> inMemory(key) != null);
   }
 
   @Override
   public void prefetch(List<byte[]> keys, Executor role, Runnable task) {
     prefetcher.fetch(
-        database, keys.stream().filter(key -> buffered(key) == null).toList(), role, task);
+        database, keys.stream().filter(key -> inMemory(key) == null).toList(), role, task);
   }
 
-  private byte @Nullable [] buffered(byte[] key) {
-    byte[] value = buffer.get(key);
+  private byte @Nullable [] inMemory(byte[] key) {
+    byte[] value = resident.get(key);
+    value = value == null ? buffer.get(key) : value;
     for (Iterator<RecordTable> older = frozen.iterator(); value == null && older.hasNext(); ) {
       value = older.next().get(key);
     }
@@ -97,6 +113,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void put(byte[] key, byte[] value) {
+    resident.put(key, value);
     buffer.put(key, value);
     if (buffer.bytes() >= bufferBytes) {
       freeze(true);
@@ -209,6 +226,7 @@ public final class RocksStorage implements Storage {
     CheckpointSeal.check(directory);
     prefetcher.leaveDatabase();
     lastDrain.join();
+    resident.clear();
     buffer = buffer.successor();
     expired.clear();
     // On the worker, since a scan may still be using the old database.

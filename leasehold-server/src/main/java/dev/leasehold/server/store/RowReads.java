@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Keeps the reading of rows, which takes ten times as long as a commit, from holding commits up.
- * Handing a read to another thread costs more than the read, so the role's thread does its own
- * while they take under half of its time. The rest, in a burst or on a slow disk, are fetched for
- * it.
+ * Keeps the reading of rows from the database, which takes ten times as long as a commit, from
+ * holding commits up. Handing a read to another thread costs more than the read, so the role's
+ * thread does its own while they take under half of its time. The rest, in a burst or on a slow
+ * disk, are fetched for it.
  */
 final class RowReads {
   /** Reads may run back to back for twice this long. */
@@ -45,6 +45,8 @@ final class RowReads {
     if (creditNanos > 0 && waiting.isEmpty()) {
       answer.run();
       creditNanos -= env.clock().nanos() - startNanos;
+    } else if (state.storage.areInMemory(recordsOf(key))) {
+      answer.run();
     } else if (waiting.size() < MOST_WAITING) {
       waiting.add(new Waiting(key, answer));
     } else {
@@ -59,11 +61,15 @@ final class RowReads {
       while (answers.size() < MOST_IN_BATCH && !waiting.isEmpty()) {
         Waiting next = waiting.remove();
         answers.add(next.answer);
-        state.heads.addRecordsOf(Records.claimKey(next.key), records);
+        records.addAll(recordsOf(next.key));
       }
       batches++;
       state.storage.prefetch(records, env, () -> fetched(answers));
     }
+  }
+
+  private List<byte[]> recordsOf(Key key) {
+    return state.heads.recordsOf(Records.claimKey(key));
   }
 
   private void fetched(List<Runnable> answers) {

@@ -28,10 +28,20 @@ public interface Storage extends AutoCloseable {
 
   byte @Nullable [] get(byte[] key);
 
+  /** Whether {@link #get} is known to need no I/O for these records. */
+  default boolean areInMemory(List<byte[]> keys) {
+    return false;
+  }
+
   /** Runs {@code task} later, on the role's thread, when these records can be got without I/O. */
   default void prefetch(List<byte[]> keys, Executor role, Runnable task) {
     role.execute(task);
   }
+
+  /**
+   * Offers a record that a scan has found, and that has not changed since, for keeping in memory.
+   */
+  default void keep(Entry record) {}
 
   void put(byte[] key, byte[] value);
 

@@ -44,8 +44,18 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
+  public boolean areInMemory(List<byte[]> keys) {
+    return storage.areInMemory(keys);
+  }
+
+  @Override
   public void prefetch(List<byte[]> keys, Executor role, Runnable task) {
     storage.prefetch(keys, role, task);
+  }
+
+  @Override
+  public void keep(Entry record) {
+    storage.keep(record);
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.store.Storage.Entry;
+import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,13 +28,13 @@ class RocksStorageTest {
 
   @TempDir Path folder;
 
-  /** A small buffer makes the records pass through every stage, again and again. */
+  /** Little memory makes the records pass through every stage, again and again. */
   @Test
   void itAgreesWithASortedMapThroughFlushesViewsAndSnapshots() throws IOException {
     Random random = new Random(1);
     Storage model = new MemoryStorage();
-    try (Storage rocks = new RocksStorage(folder.resolve("live"), 256 << 10);
-        Storage copy = new RocksStorage(folder.resolve("copy"), 256 << 10)) {
+    try (Storage rocks = new RocksStorage(folder.resolve("live"), 256 << 10, 192 << 10);
+        Storage copy = new RocksStorage(folder.resolve("copy"), 256 << 10, 192 << 10)) {
       for (int round = 0; round < 3; round++) {
         change(random, model, rocks);
         List<String> expected = all(model.view());
@@ -128,6 +129,19 @@ class RocksStorageTest {
   }
 
   @Test
+  void aRestoreForgetsTheRowsThatWereInMemory() throws IOException {
+    byte[] row = Records.rowKey(Records.claimKey(new Key("t", "k")));
+    try (Storage rocks = new RocksStorage(folder.resolve("live"))) {
+      rocks.put(row, new byte[] {1});
+      Path written = Files.createDirectory(folder.resolve("snapshot"));
+      rocks.snapshot().writeTo(written);
+      rocks.put(row, new byte[] {2});
+      rocks.restore(written);
+      assertThat(rocks.get(row)).containsExactly(1);
+    }
+  }
+
+  @Test
   void anEmptyFolderIsNoSnapshot() throws IOException {
     try (Storage rocks = new RocksStorage(folder.resolve("live"))) {
       Path empty = Files.createDirectory(folder.resolve("empty"));
@@ -137,7 +151,10 @@ class RocksStorageTest {
 
   private static void change(Random random, Storage model, Storage rocks) {
     for (int i = 0; i < 6000; i++) {
-      byte[] key = {(byte) (10 + random.nextInt(20)), (byte) random.nextInt(256)};
+      // A claim, a row, a patch or an erasure, of which only rows and patches stay in memory.
+      byte[] key = {
+        1, (byte) random.nextInt(5), (byte) random.nextInt(256), (byte) random.nextInt(4)
+      };
       assertThat(rocks.get(key)).isEqualTo(model.get(key));
       if (random.nextInt(5) == 0) {
         model.delete(key);

@@ -27,7 +27,7 @@ public final class JvmOptions {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
 
   private static final long LEAST_HEAP_MIB = 256;
-  private static final long SERVER_HEAP_MIB = 2048;
+  private static final long SERVER_HEAP_MIB = 3072;
 
   /** The default cap on owned keys is a third of the heap, and must leave room for orphans. */
   private static final long HEAP_BYTES_PER_KEY = 16 * 1024;

@@ -1,0 +1,61 @@
+package dev.leasehold.server.store;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row and patch records that a storage keeps in memory, where a read takes a tenth of the time
+ * that the database does. The rows that get read are those of keys that nobody has used lately, so
+ * it keeps all that fit, and not the recent ones.
+ *
+ * <p>The records are spread over parts. A part that is full starts again, and then fills with the
+ * records that are read and written.
+ */
+final class ResidentRows {
+  /** A part is this small so that its index grows without a long pause. */
+  private static final long PART_BYTES = 64 << 20;
+
+  private static final byte[] NOT_KEPT = {};
+
+  private final long seed;
+  private final long partBytes;
+  private final RecordTable[] parts;
+
+  ResidentRows(long seed, long bytes) {
+    this.seed = seed;
+    parts = new RecordTable[(int) (bytes / PART_BYTES) + 1];
+    partBytes = bytes / parts.length;
+    clear();
+  }
+
+  /** Returns a record, or null if it is not kept. */
+  byte @Nullable [] get(byte[] key) {
+    byte[] value = isKept(key) ? parts[partOf(key)].get(key) : null;
+    return value == null || value.length == 0 ? null : value;
+  }
+
+  /** Hears a record's newest value, which is empty if it has been deleted. */
+  void put(byte[] key, byte[] value) {
+    if (!isKept(key)) {
+      return;
+    }
+    int part = partOf(key);
+    if (parts[part].bytes() > partBytes) {
+      parts[part] = parts[part].successor();
+    }
+    // A large value costs as much to copy as to read, and would push out thousands of others.
+    parts[part].put(key, value.length > partBytes / 1024 ? NOT_KEPT : value);
+  }
+
+  void clear() {
+    Arrays.setAll(parts, unused -> new RecordTable(seed, 0));
+  }
+
+  private static boolean isKept(byte[] key) {
+    return Records.isRow(key) || Records.isPatch(key);
+  }
+
+  private int partOf(byte[] key) {
+    return Integer.remainderUnsigned(Arrays.hashCode(key) * 0x9E3779B9 >>> 8, parts.length);
+  }
+}
