@@ -2,8 +2,8 @@ package dev.leasehold.internal.codec;
 
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,8 +12,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,28 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // Identity is one of the things compared.
 public final class Comparison {
-  /** What a codec means to keep of an object. */
-  public interface Rules {
-    /** Returns the fields that must read back. */
-    Field[] keptFields(Class<?> type, Structure structure);
-
-    /** Whether two objects are the same, whatever their fields hold. */
-    boolean accepts(Object written, Object read, Structure structure);
-  }
-
   /** For a codec of the application's own, for which only {@code transient} excuses a field. */
-  public static final Rules ALL_FIELDS =
-      new Rules() {
-        @Override
-        public Field[] keptFields(Class<?> type, Structure structure) {
-          return structure.state;
-        }
-
-        @Override
-        public boolean accepts(Object written, Object read, Structure structure) {
-          return false;
-        }
-      };
+  public static final Function<Class<?>, Field[]> ALL_FIELDS = type -> Structure.of(type).state;
 
   /** Only this deep does it look for cycles of objects that cannot change, which costs a map. */
   private static final int CYCLE_DEPTH = 64;
@@ -58,7 +38,7 @@ public final class Comparison {
   /** Elements of sets are paired by a digest of this many levels. */
   private static final int PAIRING_DEPTH = 2;
 
-  private final Rules rules;
+  private final Function<Class<?>, Field[]> kept;
 
   /** What the objects met so far have read back as. A value of records never needs it. */
   private @Nullable IdentityHashMap<Object, Object> copies;
@@ -66,16 +46,19 @@ public final class Comparison {
   /** The keys of {@link #copies} in order, so that a pairing that failed can be taken back. */
   private final List<Object> met = new ArrayList<>();
 
-  private Comparison(Rules rules) {
-    this.rules = rules;
+  private Comparison(Function<Class<?>, Field[]> kept) {
+    this.kept = kept;
   }
 
   /**
    * Returns where and how the two differ, such as ".bag[2].damage reads back as another value", or
    * null if they do not. It never quotes the data.
+   *
+   * @param kept gives a class's fields that must read back
    */
-  public static @Nullable String difference(Object written, @Nullable Object read, Rules rules) {
-    return new Comparison(rules).compare(written, read, 0);
+  public static @Nullable String difference(
+      Object written, @Nullable Object read, Function<Class<?>, Field[]> kept) {
+    return new Comparison(kept).compare(written, read, 0);
   }
 
   private @Nullable String compare(@Nullable Object written, @Nullable Object read, int depth) {
@@ -85,8 +68,14 @@ public final class Comparison {
     if (written == null || read == null) {
       return read == null ? " reads back as null" : " is null, and does not read back as null";
     }
-    if (written instanceof String) {
+    if (written instanceof String || written instanceof Long || written instanceof Integer) {
       return written.equals(read) ? null : changed(written, read);
+    }
+    if (written instanceof SimpleImmutableEntry<?, ?> entry
+        && read instanceof Map.Entry<?, ?> twin) {
+      String key = compare(entry.getKey(), twin.getKey(), depth);
+      String value = key == null ? compare(entry.getValue(), twin.getValue(), depth) : null;
+      return key != null ? ".key" + key : value == null ? null : ".value" + value;
     }
     Structure structure = Structure.of(written.getClass());
     Structure other =
@@ -108,21 +97,11 @@ public final class Comparison {
             + " once and refer to it by an id or an index, or copy it, or make it immutable";
       }
     }
-    int below = depth + 1;
     return switch (structure.kind) {
       case SCALAR -> written.equals(read) ? null : changed(written, read);
-      case OPAQUE -> opaque(structure, written, read, below);
-      case PRIMITIVE_ARRAY -> Objects.deepEquals(written, read) ? null : changed(written, read);
-      case ARRAY ->
-          read instanceof Object[] array
-              ? inOrder(Arrays.asList((Object[]) written), Arrays.asList(array), below)
-              : changed(written, read);
-      case OPTIONAL ->
-          read instanceof Optional<?> optional
-              ? compare(((Optional<?>) written).orElse(null), optional.orElse(null), below)
-              : changed(written, read);
-      case LIST, SET, OTHER_COLLECTION, MAP -> containers(structure, other, written, read, below);
-      case OBJECT -> objects(structure, written, read, below);
+      case OPAQUE -> HiddenState.difference(structure, written, read);
+      case OBJECT -> objects(structure, written, read, depth + 1);
+      default -> containers(structure, other, written, read, depth + 1);
     };
   }
 
@@ -131,21 +110,25 @@ public final class Comparison {
   }
 
   private @Nullable String objects(Structure structure, Object written, Object read, int depth) {
-    if (rules.accepts(written, read, structure)
-        || (structure.equalsIsComplete && written.equals(read))) {
+    if (structure.equalsIsComplete && written.equals(read)) {
       return null;
     }
-    if (written.getClass() != read.getClass()) {
-      return changed(written, read);
+    if (structure.isJson) {
+      return written.equals(read) || written.toString().equals(read.toString())
+          ? null
+          : changed(written, read);
     }
-    String difference = fields(structure, written, read, depth);
+    String difference =
+        written.getClass() == read.getClass()
+            ? fields(written, read, depth)
+            : changed(written, read);
     return difference != null || structure.open
         ? difference
-        : opaque(structure, written, read, depth);
+        : HiddenState.difference(structure, written, read);
   }
 
-  private @Nullable String fields(Structure structure, Object written, Object read, int depth) {
-    for (Field field : rules.keptFields(written.getClass(), structure)) {
+  private @Nullable String fields(Object written, Object read, int depth) {
+    for (Field field : kept.apply(written.getClass())) {
       String difference =
           compare(Structure.read(field, written), Structure.read(field, read), depth);
       if (difference != null) {
@@ -155,46 +138,35 @@ public final class Comparison {
     return null;
   }
 
-  private @Nullable String opaque(Structure structure, Object written, Object read, int depth) {
-    if (written instanceof Map.Entry<?, ?> entry && read instanceof Map.Entry<?, ?> other) {
-      String keys = compare(entry.getKey(), other.getKey(), depth);
-      return keys != null ? keys : compare(entry.getValue(), other.getValue(), depth);
-    }
-    if (written instanceof AtomicReference<?> one && read instanceof AtomicReference<?> other) {
-      return compare(one.get(), other.get(), depth);
-    }
-    return HiddenState.difference(structure, written, read);
-  }
-
   private @Nullable String containers(
       Structure structure, Structure other, Object written, Object read, int depth) {
-    boolean sameKind =
-        structure.kind == other.kind
-            || (structure.kind == Structure.Kind.OTHER_COLLECTION
-                && other.kind == Structure.Kind.LIST);
-    if (!sameKind || (structure.ownClass != null && structure.ownClass != other.ownClass)) {
+    if (structure.kind != other.kind
+        || (structure.ownClass != null && structure.ownClass != other.ownClass)) {
       return changed(written, read);
     }
     Discipline before = Discipline.of(written, structure);
     Discipline after = Discipline.of(read, other);
     String difference = before.lostIn(after, structure.frozen || other.frozen);
-    if (difference == null && !sameOrder(before.sorting(), after.sorting(), depth)) {
-      difference = " has a comparator, and reads back with another";
+    if (difference != null || !sameOrder(before.sorting(), after.sorting(), depth)) {
+      return difference != null ? difference : " has a comparator, and reads back with another";
     }
-    if (difference == null) {
-      difference =
-          structure.kind == Structure.Kind.LIST || structure.kind == Structure.Kind.OTHER_COLLECTION
-              ? inOrder((Collection<?>) written, (Collection<?>) read, depth)
-              : inAnyOrder(
-                  written,
-                  read,
-                  structure.kind == Structure.Kind.MAP,
-                  before.needsSameOrder(after),
-                  depth);
+    Collection<?> parts = Structure.parts(written);
+    Collection<?> readParts = Structure.parts(read);
+    if (parts.size() != readParts.size()) {
+      return " has " + parts.size() + " elements, and reads back with " + readParts.size();
     }
-    return difference != null || structure.ownClass == null
+    int start = met.size();
+    difference = inOrder(parts, readParts, depth);
+    if (difference != null && (written instanceof Set || written instanceof Map)) {
+      forgetSince(start);
+      difference = inAnyOrder(parts, readParts, depth);
+      if (difference == null && before.needsSameOrder(after)) {
+        return " reads back in another order, as a " + read.getClass().getName();
+      }
+    }
+    return difference != null || structure.state.length == 0 || structure.ownClass == null
         ? difference
-        : fields(structure, written, read, depth);
+        : fields(written, read, depth);
   }
 
   /** What the JDK's comparators are made of cannot be read, so their classes must do. */
@@ -206,9 +178,6 @@ public final class Comparison {
   }
 
   private @Nullable String inOrder(Collection<?> written, Collection<?> read, int depth) {
-    if (written.size() != read.size()) {
-      return resized(written, read);
-    }
     Iterator<?> others = read.iterator();
     int index = 0;
     for (Object element : written) {
@@ -221,79 +190,39 @@ public final class Comparison {
     return null;
   }
 
-  /** Compares two sets or two maps. They mostly iterate alike, and are paired once they do not. */
-  private @Nullable String inAnyOrder(
-      Object written, Object read, boolean maps, boolean ordered, int depth) {
-    Collection<?> items = maps ? ((Map<?, ?>) written).entrySet() : (Collection<?>) written;
-    Collection<?> readItems = maps ? ((Map<?, ?>) read).entrySet() : (Collection<?>) read;
-    if (items.size() != readItems.size()) {
-      return resized(items, readItems);
+  /** Pairs the parts of two sets or two maps that do not iterate alike. */
+  private @Nullable String inAnyOrder(Collection<?> written, Collection<?> read, int depth) {
+    Map<Long, List<@Nullable Object>> unpaired = new HashMap<>();
+    read.forEach(
+        part -> unpaired.computeIfAbsent(look(part), unused -> new ArrayList<>(1)).add(part));
+    for (Object part : written) {
+      List<@Nullable Object> alike = unpaired.getOrDefault(look(part), List.of());
+      int start = met.size();
+      int at = alike.size() - 1;
+      while (at >= 0 && compare(part, alike.get(at), depth) != null) {
+        forgetSince(start);
+        at--;
+      }
+      if (at < 0) {
+        List<@Nullable Object> left =
+            alike.isEmpty() ? unpaired.values().stream().flatMap(List::stream).toList() : alike;
+        return "[an element]"
+            + Objects.requireNonNullElse(compare(part, left.get(0), depth), " does not read back");
+      }
+      alike.remove(at);
     }
-    Iterator<?> others = readItems.iterator();
-    Map<Long, List<@Nullable Object>> unpaired = null;
-    for (Object item : items) {
-      Object key = keyOf(item, maps);
-      Object twin = unpaired == null ? others.next() : null;
-      if (unpaired == null && attempt(key, keyOf(twin, maps), depth) != null) {
-        unpaired = new HashMap<>();
-        file(unpaired, twin, maps);
-        while (others.hasNext()) {
-          file(unpaired, others.next(), maps);
-        }
-      }
-      if (unpaired != null) {
-        List<@Nullable Object> alike = unpaired.getOrDefault(pairingKey(key), List.of());
-        String difference =
-            alike.isEmpty() && twin != null
-                ? attempt(key, keyOf(twin, maps), depth)
-                : " does not read back";
-        int at = alike.size() - 1;
-        while (at >= 0 && (difference = attempt(key, keyOf(alike.get(at), maps), depth)) != null) {
-          at--;
-        }
-        if (at < 0) {
-          return (maps ? "[a key]" : "[an element]") + difference;
-        }
-        twin = alike.remove(at);
-      }
-      String difference = maps ? compare(valueOf(item), valueOf(twin), depth) : null;
-      if (difference != null) {
-        return "[an entry]" + difference;
-      }
-    }
-    return unpaired != null && ordered
-        ? " reads back in another order, as a " + read.getClass().getName()
-        : null;
+    return null;
   }
 
-  private static @Nullable Object keyOf(@Nullable Object item, boolean ofMap) {
-    return ofMap && item instanceof Map.Entry<?, ?> entry ? entry.getKey() : item;
+  private long look(@Nullable Object part) {
+    Object key = part instanceof SimpleImmutableEntry<?, ?> entry ? entry.getKey() : part;
+    return key instanceof String ? key.hashCode() : Digest.ofLevels(key, PAIRING_DEPTH, kept);
   }
 
-  private static @Nullable Object valueOf(@Nullable Object item) {
-    return item instanceof Map.Entry<?, ?> entry ? entry.getValue() : null;
-  }
-
-  private void file(Map<Long, List<@Nullable Object>> byKey, @Nullable Object item, boolean ofMap) {
-    byKey.computeIfAbsent(pairingKey(keyOf(item, ofMap)), unused -> new ArrayList<>(1)).add(item);
-  }
-
-  private long pairingKey(@Nullable Object key) {
-    return key instanceof String ? key.hashCode() : Digest.ofLevels(key, PAIRING_DEPTH, rules);
-  }
-
-  /** Compares two objects that may not belong together. */
-  private @Nullable String attempt(@Nullable Object written, @Nullable Object read, int depth) {
-    int before = met.size();
-    String difference = compare(written, read, depth);
-    while (difference != null && copies != null && met.size() > before) {
+  private void forgetSince(int start) {
+    while (copies != null && met.size() > start) {
       copies.remove(met.remove(met.size() - 1));
     }
-    return difference;
-  }
-
-  private static String resized(Collection<?> written, Collection<?> read) {
-    return " has " + written.size() + " elements, and reads back with " + read.size();
   }
 
   static String changed(Object written, Object read) {

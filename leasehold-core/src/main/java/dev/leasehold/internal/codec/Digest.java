@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class Digest {
   private static final int MAX_DEPTH = 200;
 
-  private final Comparison.Rules rules;
+  private final Function<Class<?>, Field[]> kept;
   private final int levels;
-  private final boolean mustBeWhole;
   private boolean whole = true;
   private boolean unordered;
 
-  private Digest(Comparison.Rules rules, int levels, boolean mustBeWhole) {
-    this.rules = rules;
+  private Digest(Function<Class<?>, Field[]> kept, int levels) {
+    this.kept = kept;
     this.levels = levels;
-    this.mustBeWhole = mustBeWhole;
   }
 
   /**
@@ -36,14 +35,14 @@ public final class Digest {
    * any other value, whose bytes will do, and for one with a part that cannot be read.
    */
   public static OptionalLong ifUnordered(Object value) {
-    Digest digest = new Digest(Comparison.ALL_FIELDS, MAX_DEPTH, true);
+    Digest digest = new Digest(Comparison.ALL_FIELDS, MAX_DEPTH);
     long sum = digest.of(value, 0);
     return digest.whole && digest.unordered ? OptionalLong.of(sum) : OptionalLong.empty();
   }
 
   /** Digests the top levels of a value, leaving out what cannot be read. */
-  static long ofLevels(@Nullable Object value, int levels, Comparison.Rules rules) {
-    return new Digest(rules, levels, false).of(value, 0);
+  static long ofLevels(@Nullable Object value, int levels, Function<Class<?>, Field[]> kept) {
+    return new Digest(kept, levels).of(value, 0);
   }
 
   /** Adds a number to a digest. The order of additions matters. */
@@ -61,75 +60,48 @@ public final class Digest {
     return mix(digest, 0);
   }
 
+  @SuppressWarnings("JavaUtilDate") // Applications' values may hold one.
   private long of(@Nullable Object value, int depth) {
-    if (value == null || (mustBeWhole && !whole)) {
-      return 0;
-    }
-    if (depth > levels) {
-      whole = false;
+    whole &= depth <= levels;
+    if (value == null || depth > levels || (levels == MAX_DEPTH && !whole)) {
       return 0;
     }
     Structure structure = Structure.of(value.getClass());
-    int below = depth + 1;
-    return switch (structure.kind) {
-      case SCALAR ->
-          mix(
-              ofText(value.getClass().getSimpleName()),
-              ofText(value instanceof Enum<?> constant ? constant.name() : value.toString()));
-      case OPAQUE -> ofOpaque(value);
-      case PRIMITIVE_ARRAY -> ofText(Arrays.deepToString(new Object[] {value}));
-      case ARRAY -> inOrder(Arrays.asList((Object[]) value), below);
-      case OPTIONAL -> mix(1, of(((Optional<?>) value).orElse(null), below));
-      case LIST, OTHER_COLLECTION -> inOrder((Collection<?>) value, below);
-      case SET -> ofSet((Set<?>) value, below);
-      case MAP -> ofMap((Map<?, ?>) value, below);
-      case OBJECT -> ofObject(structure, value, below);
-    };
-  }
-
-  @SuppressWarnings("JavaUtilDate") // Applications' values may hold one.
-  private long ofOpaque(Object value) {
-    if (value instanceof Date date) {
-      return date.getTime();
+    if (structure.kind == Structure.Kind.SCALAR) {
+      String text = value instanceof Enum<?> constant ? constant.name() : value.toString();
+      return mix(ofText(value.getClass().getSimpleName()), ofText(text));
+    }
+    if (structure.kind == Structure.Kind.OBJECT) {
+      whole &= structure.open;
+      long sum = ofText(value.getClass().getSimpleName());
+      for (Field field : kept.apply(value.getClass())) {
+        sum += mix(ofText(field.getName()), of(Structure.read(field, value), depth + 1));
+      }
+      return sum;
+    }
+    if (structure.kind != Structure.Kind.OPAQUE) {
+      return ofParts(value, Structure.parts(value), depth + 1);
+    }
+    if (value.getClass().isArray()) {
+      return ofText(Arrays.deepToString(new Object[] {value}));
     }
     if (value instanceof Number || value instanceof URI || value instanceof Locale) {
       return ofText(value.toString());
     }
-    whole = false;
-    return 0;
+    whole &= value instanceof Date;
+    return value instanceof Date date ? date.getTime() : 0;
   }
 
-  private long inOrder(Collection<?> elements, int depth) {
-    long digest = 2;
-    for (Object element : elements) {
-      digest = mix(digest, of(element, depth));
-    }
-    return digest;
-  }
-
-  private long ofSet(Set<?> set, int depth) {
-    unordered |= set.size() > 1;
-    long sum = 3;
-    for (Object element : set) {
-      sum += mix(3, of(element, depth));
-    }
-    return sum;
-  }
-
-  private long ofMap(Map<?, ?> map, int depth) {
-    unordered |= map.size() > 1;
-    long sum = 4;
-    for (Map.Entry<?, ?> entry : map.entrySet()) {
-      sum += mix(mix(4, of(entry.getKey(), depth)), of(entry.getValue(), depth));
-    }
-    return sum;
-  }
-
-  private long ofObject(Structure structure, Object value, int depth) {
-    whole &= structure.open;
-    long sum = ofText(value.getClass().getSimpleName());
-    for (Field field : rules.keptFields(value.getClass(), structure)) {
-      sum += mix(ofText(field.getName()), of(Structure.read(field, value), depth));
+  /** Each kind starts from a number of its own. Stored receipts hold these digests. */
+  private long ofParts(Object container, Collection<?> parts, int depth) {
+    boolean set = container instanceof Set;
+    boolean map = container instanceof Map;
+    unordered |= (set || map) && parts.size() > 1;
+    long sum =
+        map || container instanceof Map.Entry ? 4 : set ? 3 : container instanceof Optional ? 1 : 2;
+    for (Object part : parts) {
+      long next = of(part, depth);
+      sum = map ? sum + next : set ? sum + mix(3, next) : mix(sum, next);
     }
     return sum;
   }

@@ -3,24 +3,21 @@ package dev.leasehold.internal.codec;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Properties;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.DelayQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -32,34 +29,26 @@ import org.jspecify.annotations.Nullable;
  * @param sorting its comparator, if that is not the natural order
  * @param habit anything else that sets it apart, in words that follow its name
  */
-record Discipline(Order order, @Nullable Comparator<?> sorting, @Nullable String habit) {
-  enum Order {
-    NONE("in no order"),
-    INSERTION("in the order of insertion"),
-    SORTED("sorted");
+record Discipline(String order, @Nullable Comparator<?> sorting, @Nullable String habit) {
+  private static final String SORTED = "sorted";
+  private static final String INSERTION = "in the order of insertion";
+  private static final Discipline UNORDERED = new Discipline("in no order", null, null);
+  private static final Discipline IN_ORDER = new Discipline(INSERTION, null, null);
 
-    private final String words;
-
-    Order(String words) {
-      this.words = words;
-    }
-  }
-
-  private static final Discipline UNORDERED = new Discipline(Order.NONE, null, null);
-  private static final Discipline IN_ORDER = new Discipline(Order.INSERTION, null, null);
+  /** By the class of the collection, or the class that makes its spliterator. */
+  private static final Map<String, String> HABITS =
+      Map.of(
+          "java.util.IdentityHashMap", "finds its keys by identity",
+          "java.util.WeakHashMap", "holds its keys weakly",
+          "java.util.concurrent.DelayQueue", "holds its elements back until they are due",
+          "java.util.Collections$AsLIFOQueue", "is last-in, first-out");
 
   static Discipline of(Object container, Structure structure) {
-    if (structure.kind == Structure.Kind.LIST || container instanceof LinkedHashSet) {
+    if (container instanceof List || structure.kind == Structure.Kind.HOLDER) {
       return IN_ORDER;
-    }
-    if (structure.frozen) {
-      return ofElements(container, structure);
     }
     if (container instanceof LinkedHashMap<?, ?> map) {
       return isInAccessOrder(map) ? withHabit("is in the order of access") : IN_ORDER;
-    }
-    if (container instanceof HashMap || container instanceof HashSet) {
-      return UNORDERED;
     }
     if (container instanceof EnumMap || container instanceof EnumSet) {
       return sortedBy(null);
@@ -67,58 +56,47 @@ record Discipline(Order order, @Nullable Comparator<?> sorting, @Nullable String
     if (container instanceof SortedMap<?, ?> map) {
       return sortedBy(map.comparator());
     }
-    if (container instanceof SortedSet<?> set) {
-      return sortedBy(set.comparator());
-    }
     if (container instanceof PriorityQueue<?> queue) {
       return sortedBy(queue.comparator());
     }
     if (container instanceof PriorityBlockingQueue<?> queue) {
       return sortedBy(queue.comparator());
     }
-    if (container instanceof DelayQueue) {
-      return withHabit("holds its elements back until they are due");
-    }
-    if (container instanceof BlockingQueue<?> queue) {
-      long capacity = (long) queue.size() + queue.remainingCapacity();
-      return capacity < Integer.MAX_VALUE ? withHabit("takes at most " + capacity) : IN_ORDER;
+    if (container instanceof BlockingQueue<?> queue
+        && queue.remainingCapacity() < Integer.MAX_VALUE - queue.size()) {
+      return withHabit("takes at most " + (queue.size() + queue.remainingCapacity()));
     }
     if (container instanceof Properties properties) {
-      return ofProperties(properties);
+      Properties defaults = (Properties) properties.clone();
+      defaults.clear();
+      Map<String, String> named = new TreeMap<>();
+      defaults.stringPropertyNames().forEach(name -> named.put(name, defaults.getProperty(name)));
+      return named.isEmpty()
+          ? UNORDERED
+          : withHabit("has defaults (digest " + named.hashCode() + ")");
     }
-    String name = container.getClass().getName();
-    if (name.startsWith("java.util.Collections$")) {
-      return name.endsWith("AsLIFOQueue")
-          ? withHabit("is last-in, first-out")
-          : ofWrapper(container);
-    }
-    return ofElements(container, structure);
-  }
-
-  /** An unmodifiable view hands out the spliterator of the collection behind it. */
-  private static Discipline ofElements(Object container, Structure structure) {
+    // An unmodifiable view hands out the spliterator of the collection behind it.
     Spliterator<?> walk =
-        structure.kind == Structure.Kind.MAP
-            ? ((Map<?, ?>) container).keySet().spliterator()
-            : ((Collection<?>) container).spliterator();
+        (container instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) container)
+            .spliterator();
+    String name = container.getClass().getName();
+    String habit = HABITS.getOrDefault(name, HABITS.get(walk.getClass().getNestHost().getName()));
+    if (habit != null) {
+      return withHabit(habit);
+    }
+    if (!structure.frozen && name.startsWith("java.util.Collections$")) {
+      return ofWrapper(container);
+    }
     if (walk.hasCharacteristics(Spliterator.SORTED)) {
       return sortedBy(walk.getComparator());
     }
-    if (walk.hasCharacteristics(Spliterator.ORDERED)) {
-      return IN_ORDER;
-    }
-    String maker = walk.getClass().getName();
-    if (maker.startsWith("java.util.IdentityHashMap")) {
-      return withHabit("finds its keys by identity");
-    }
-    return maker.startsWith("java.util.WeakHashMap")
-        ? withHabit("holds its keys weakly")
-        : UNORDERED;
+    return walk.hasCharacteristics(Spliterator.ORDERED) ? IN_ORDER : UNORDERED;
   }
 
   /** A synchronized or checked wrapper shows what it wraps only to a stream that serializes it. */
+  @SuppressWarnings("ReferenceEquality")
   private static Discipline ofWrapper(Object wrapper) {
-    Object[] wrapped = new Object[1];
+    List<Object> wrapped = new ArrayList<>();
     try (ObjectOutputStream out =
         new ObjectOutputStream(OutputStream.nullOutputStream()) {
           {
@@ -126,24 +104,22 @@ record Discipline(Order order, @Nullable Comparator<?> sorting, @Nullable String
           }
 
           @Override
-          @SuppressWarnings("ReferenceEquality")
           protected @Nullable Object replaceObject(Object part) {
-            if (part != wrapper
-                && wrapped[0] == null
-                && (part instanceof Collection || part instanceof Map)) {
-              wrapped[0] = part;
+            boolean first = wrapped.isEmpty();
+            if (part instanceof Collection || part instanceof Map) {
+              wrapped.add(part);
             }
-            return part == wrapper ? part : null;
+            return first ? part : null;
           }
         }) {
       out.writeObject(wrapper);
     } catch (IOException notSerializable) {
       // It then counts as a class of its own.
     }
-    Object inner = wrapped[0];
-    Structure structure = inner == null ? null : Structure.of(inner.getClass());
-    return inner == null || structure == null || structure.ownClass != null
-        ? withHabit("is backed by a " + (inner == null ? wrapper : inner).getClass().getName())
+    Object inner = wrapped.stream().filter(part -> part != wrapper).findFirst().orElse(wrapper);
+    Structure structure = Structure.of(inner.getClass());
+    return inner == wrapper || structure.ownClass != null
+        ? withHabit("is backed by a " + inner.getClass().getName())
         : of(inner, structure);
   }
 
@@ -157,8 +133,8 @@ record Discipline(Order order, @Nullable Comparator<?> sorting, @Nullable String
         return false;
       }
       probe = (Map<Object, Object>) map.clone();
-      probe.put(Order.NONE, Order.NONE);
-      probe.put(Order.SORTED, Order.SORTED);
+      probe.put(UNORDERED, IN_ORDER);
+      probe.put(IN_ORDER, IN_ORDER);
     }
     Object first = probe.keySet().iterator().next();
     probe.get(first);
@@ -171,23 +147,12 @@ record Discipline(Order order, @Nullable Comparator<?> sorting, @Nullable String
     return true;
   }
 
-  private static Discipline ofProperties(Properties properties) {
-    Properties onlyDefaults = (Properties) properties.clone();
-    onlyDefaults.clear();
-    Map<String, String> defaults = new TreeMap<>();
-    onlyDefaults.stringPropertyNames().forEach(n -> defaults.put(n, onlyDefaults.getProperty(n)));
-    return defaults.isEmpty()
-        ? UNORDERED
-        : withHabit("has defaults (digest " + Digest.ofText(defaults.toString()) + ")");
-  }
-
   private static Discipline sortedBy(@Nullable Comparator<?> sorting) {
-    return new Discipline(
-        Order.SORTED, Comparator.naturalOrder().equals(sorting) ? null : sorting, null);
+    return new Discipline(SORTED, Comparator.naturalOrder().equals(sorting) ? null : sorting, null);
   }
 
   private static Discipline withHabit(String habit) {
-    return new Discipline(Order.INSERTION, null, habit);
+    return new Discipline(INSERTION, null, habit);
   }
 
   /**
@@ -206,17 +171,15 @@ record Discipline(Order order, @Nullable Comparator<?> sorting, @Nullable String
           ? " has a comparator, and reads back without it"
           : " has no comparator, and reads back with one";
     }
-    return fixed || order == read.order || order == Order.NONE
-        ? null
-        : " keeps its elements "
-            + order.words
-            + ", and reads back keeping them "
-            + read.order.words
-            + ". Declare its class";
+    if (fixed || order.equals(read.order) || equals(UNORDERED)) {
+      return null;
+    }
+    return " keeps its elements %s, and reads back keeping them %s. Declare its class"
+        .formatted(order, read.order);
   }
 
   /** A codec may sort what it writes, so insertion order need not survive where it could have. */
   boolean needsSameOrder(Discipline read) {
-    return order == Order.SORTED || (order == Order.INSERTION && read.order != Order.INSERTION);
+    return order.equals(SORTED) || (order.equals(INSERTION) && !read.order.equals(INSERTION));
   }
 }

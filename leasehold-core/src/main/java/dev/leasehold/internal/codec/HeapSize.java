@@ -4,19 +4,13 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.net.URI;
-import java.nio.ByteBuffer;
 import java.time.LocalDateTime;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
-import java.util.LinkedList;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -92,61 +86,39 @@ public final class HeapSize {
 
   private long count(Object value, @Nullable Object twin) {
     Structure structure = Structure.of(value.getClass());
-    return switch (structure.kind) {
-      case SCALAR, OPAQUE -> structure.shallowBytes + hiddenBytes(value);
-      case PRIMITIVE_ARRAY ->
-          aligned(
-              ARRAY_HEADER_BYTES
-                  + (long) Array.getLength(value) * slotBytes(value.getClass().getComponentType()));
-      case ARRAY -> {
-        Object[] array = (Object[]) value;
-        addAll(Arrays.asList(array), twin == null ? null : Arrays.asList((Object[]) twin));
-        yield references(array.length);
-      }
-      case OPTIONAL -> {
-        add(
-            ((Optional<?>) value).orElse(null),
-            twin == null ? null : ((Optional<?>) twin).orElse(null));
-        yield structure.shallowBytes;
-      }
-      case LIST, SET, OTHER_COLLECTION -> {
-        Collection<?> elements = (Collection<?>) value;
-        addAll(elements, (Collection<?>) twin);
-        yield structure.shallowBytes + containerBytes(structure, value, elements.size());
-      }
-      case MAP -> {
-        Map<?, ?> map = (Map<?, ?>) value;
-        // A parser's table of names lends the same keys to both twins, but only for a while.
-        addAll(map.keySet(), null);
-        addAll(map.values(), twin == null ? null : ((Map<?, ?>) twin).values());
-        yield structure.shallowBytes + containerBytes(structure, value, map.size());
-      }
-      case OBJECT -> {
-        for (Field field : structure.fields) {
-          if (!field.getType().isPrimitive()) {
-            add(Structure.read(field, value), twin == null ? null : Structure.read(field, twin));
-          }
+    if (structure.kind == Structure.Kind.SCALAR || structure.kind == Structure.Kind.OPAQUE) {
+      return structure.shallowBytes + hiddenBytes(value);
+    }
+    if (structure.kind == Structure.Kind.OBJECT) {
+      for (Field field : structure.fields) {
+        if (!field.getType().isPrimitive()) {
+          add(Structure.read(field, value), twin == null ? null : Structure.read(field, twin));
         }
-        yield structure.shallowBytes;
       }
-    };
+      return structure.shallowBytes;
+    }
+    if (value instanceof Map<?, ?> map) {
+      // A parser's table of names lends the same keys to both twins, but only for a while.
+      map.keySet().forEach(key -> add(key, null));
+    }
+    Collection<?> parts = contents(value);
+    Iterator<?> others = twin == null ? Collections.emptyIterator() : contents(twin).iterator();
+    parts.forEach(part -> add(part, others.hasNext() ? others.next() : null));
+    return structure.shallowBytes + containerBytes(structure, value, parts.size());
   }
 
-  private void addAll(Collection<?> elements, @Nullable Collection<?> twins) {
-    Iterator<?> others = twins == null ? Collections.emptyIterator() : twins.iterator();
-    for (Object element : elements) {
-      add(element, others.hasNext() ? others.next() : null);
-    }
+  private static Collection<?> contents(Object container) {
+    return container instanceof Map<?, ?> map ? map.values() : Structure.parts(container);
   }
 
   private static long containerBytes(Structure structure, Object container, int size) {
+    if (structure.kind == Structure.Kind.HOLDER) {
+      return container instanceof Object[] ? (long) size * REFERENCE_BYTES : 0;
+    }
     boolean hashed = structure.kind == Structure.Kind.MAP || structure.kind == Structure.Kind.SET;
     if (container instanceof FrozenList
         || container.getClass().getName().startsWith("java.util.ImmutableCollections$")) {
       return references((structure.kind == Structure.Kind.MAP ? 4L : hashed ? 2L : 1L) * size);
-    }
-    if (container instanceof LinkedList) {
-      return size * ofObject(3, 0);
     }
     if (!hashed) {
       // A wrapped ArrayList, which starts with room for ten and grows by half.
@@ -165,21 +137,14 @@ public final class HeapSize {
       boolean wide = text.chars().anyMatch(c -> c > 0xFF);
       return ofBytes(wide ? 2 * text.length() : text.length());
     }
-    if (value instanceof BigInteger number) {
-      return ofBytes(number.bitLength() / 8 + 4);
+    if (value.getClass().isArray()) {
+      return aligned(
+          (long) Array.getLength(value) * slotBytes(value.getClass().getComponentType()));
     }
-    if (value instanceof BigDecimal number) {
-      BigInteger digits = number.unscaledValue();
-      return digits.bitLength() < Long.SIZE ? 0 : ofObject(1, 20) + hiddenBytes(digits);
-    }
-    if (value instanceof BitSet bits) {
-      return ofBytes(bits.size() / 8);
-    }
-    if (value instanceof ByteBuffer buffer) {
-      return ofBytes(buffer.capacity());
-    }
-    if (value instanceof URI || value instanceof CharSequence) {
-      return 2 * (ofObject(1, 6) + ofBytes(value.toString().length()));
+    if (value instanceof BigInteger || value instanceof BigDecimal) {
+      BigInteger digits =
+          value instanceof BigDecimal number ? number.unscaledValue() : (BigInteger) value;
+      return ofBytes(digits.bitLength() / 8);
     }
     if (value.getClass().getName().endsWith("DateTime")) {
       // A date and a time, and for one with a zone or an offset, a third object that holds both.

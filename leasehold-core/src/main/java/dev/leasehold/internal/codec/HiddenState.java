@@ -6,9 +6,7 @@ import java.io.ObjectOutputStream;
 import java.net.URL;
 import java.nio.Buffer;
 import java.util.Arrays;
-import java.util.DoubleSummaryStatistics;
-import java.util.IntSummaryStatistics;
-import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +18,12 @@ final class HiddenState {
   private HiddenState() {}
 
   static @Nullable String difference(Structure structure, Object written, Object read) {
-    if (written.getClass() != read.getClass() && !(written instanceof Buffer)) {
-      return Comparison.changed(written, read);
-    }
     boolean same;
-    if (structure.definesEquals && !(written instanceof URL)) {
-      same = written.equals(read);
+    if (written.getClass() != read.getClass() && !(written instanceof Buffer)) {
+      same = false;
+    } else if (written.getClass().isArray()
+        || (structure.definesEquals && !(written instanceof URL))) {
+      same = Objects.deepEquals(written, read);
     } else if (printsItsState(written)) {
       same = written.toString().equals(read.toString());
     } else if (written instanceof Pattern one && read instanceof Pattern other) {
@@ -47,10 +45,8 @@ final class HiddenState {
   private static boolean printsItsState(Object value) {
     return value instanceof Number
         || value instanceof CharSequence
-        || value instanceof IntSummaryStatistics
-        || value instanceof LongSummaryStatistics
-        || value instanceof DoubleSummaryStatistics
-        || value instanceof URL;
+        || value instanceof URL
+        || value.getClass().getName().matches("java.util.\\w+SummaryStatistics");
   }
 
   private static byte[] serialForm(Object value) throws IOException {

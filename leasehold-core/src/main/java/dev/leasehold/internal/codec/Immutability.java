@@ -1,9 +1,6 @@
 package dev.leasehold.internal.codec;
 
 import java.lang.reflect.Field;
-import java.util.Collection;
-import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,53 +17,30 @@ public final class Immutability {
   }
 
   private static boolean holds(@Nullable Object value, int depth) {
-    if (value == null || value instanceof String) {
+    if (value == null
+        || value instanceof String
+        || (value instanceof FrozenList<?> list && list.deeplyImmutable)) {
       return true;
     }
-    if (depth == MAX_DEPTH) {
-      return false;
+    Structure structure = Structure.of(value.getClass());
+    if (!structure.frozen || depth == MAX_DEPTH) {
+      return structure.kind == Structure.Kind.SCALAR;
+    }
+    if (structure.kind == Structure.Kind.OBJECT) {
+      for (Field field : structure.fields) {
+        if (!field.getType().isPrimitive() && !holds(Structure.read(field, value), depth + 1)) {
+          return false;
+        }
+      }
+      return true;
+    }
+    for (Object part : Structure.parts(value)) {
+      if (!holds(part, depth + 1)) {
+        return false;
+      }
     }
     if (value instanceof FrozenList<?> list) {
-      if (!list.deeplyImmutable && allHold(list, depth + 1)) {
-        list.deeplyImmutable = true;
-      }
-      return list.deeplyImmutable;
-    }
-    Structure structure = Structure.of(value.getClass());
-    return switch (structure.kind) {
-      case SCALAR -> true;
-      case OPAQUE, PRIMITIVE_ARRAY, ARRAY -> false;
-      case OPTIONAL -> holds(((Optional<?>) value).orElse(null), depth + 1);
-      case LIST, SET, OTHER_COLLECTION ->
-          structure.frozen && allHold((Collection<?>) value, depth + 1);
-      case MAP -> structure.frozen && entriesHold((Map<?, ?>) value, depth + 1);
-      case OBJECT -> structure.frozen && fieldsHold(structure.fields, value, depth + 1);
-    };
-  }
-
-  private static boolean fieldsHold(Field[] fields, Object holder, int depth) {
-    for (Field field : fields) {
-      if (!field.getType().isPrimitive() && !holds(Structure.read(field, holder), depth)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean entriesHold(Map<?, ?> map, int depth) {
-    for (Map.Entry<?, ?> entry : map.entrySet()) {
-      if (!holds(entry.getKey(), depth) || !holds(entry.getValue(), depth)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean allHold(Collection<?> elements, int depth) {
-    for (Object element : elements) {
-      if (!holds(element, depth)) {
-        return false;
-      }
+      list.deeplyImmutable = true;
     }
     return true;
   }

@@ -3,22 +3,20 @@ package dev.leasehold.internal.codec;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.Buffer;
+import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How the objects of one class hold their state. */
@@ -27,37 +25,27 @@ public final class Structure {
   public enum Kind {
     /** An immutable value with a true {@code equals}, such as a string or an enum. */
     SCALAR,
-    /** Any other class of the JDK that is not named below. Its fields cannot be read. */
+    /** An array of primitives, or any other class of the JDK. Its fields cannot be read. */
     OPAQUE,
-    PRIMITIVE_ARRAY,
-    ARRAY,
-    OPTIONAL,
-    LIST,
+    /** An array of objects, an {@code Optional}, an {@code AtomicReference} or a map's entry. */
+    HOLDER,
+    /** Any collection but a set. */
+    SEQUENCE,
     SET,
-    OTHER_COLLECTION,
     MAP,
     /** An application's class, whose state is its fields. */
     OBJECT
   }
 
   private static final PerClass<Structure> BY_CLASS = new PerClass<>(Structure::new);
-  private static final Set<Class<?>> SCALARS =
-      Set.of(
-          String.class,
-          Boolean.class,
-          Character.class,
-          Byte.class,
-          Short.class,
-          Integer.class,
-          Long.class,
-          Float.class,
-          Double.class,
-          BigInteger.class,
-          BigDecimal.class,
-          UUID.class,
-          OptionalInt.class,
-          OptionalLong.class,
-          OptionalDouble.class);
+  private static final Pattern SCALARS =
+      Pattern.compile(
+          "java.(lang.(String|Boolean|Character|Byte|Short|Integer|Long|Float|Double)|math.Big\\w+"
+              + "|util.(UUID|Optional\\w+)|time.\\w+)");
+  private static final Pattern UNMODIFIABLE =
+      Pattern.compile(
+          "java.util.(Optional$|ImmutableCollections.|AbstractMap.SimpleImmutableEntry"
+              + "|Collections.(Unmodifiable|Empty|Singleton))|kotlin.collections.Empty");
 
   public final Kind kind;
 
@@ -81,6 +69,9 @@ public final class Structure {
   /** Whether a library vouches for its {@code equals}, and keeps caches in its fields. */
   final boolean equalsIsComplete;
 
+  /** A tree of Jackson's is its text, whichever classes hold its numbers. */
+  final boolean isJson;
+
   /**
    * The class that gives a collection its behaviour, or null if it is a library's plain collection
    * or the JDK's. A subclass that adds nothing, as in double-brace initialisation, does not count.
@@ -92,7 +83,6 @@ public final class Structure {
   private Structure(Class<?> type) {
     kind = kindOf(type);
     List<Field> readable = new ArrayList<>();
-    List<Field> ofValue = new ArrayList<>();
     boolean allReadable = true;
     boolean allFinal = true;
     int bytes = HeapSize.HEADER_BYTES;
@@ -105,22 +95,27 @@ public final class Structure {
         allFinal &= Modifier.isFinal(field.getModifiers());
         if (kind == Kind.SCALAR || isOfJdk(level) || !field.trySetAccessible()) {
           allReadable = false;
-          continue;
-        }
-        readable.add(field);
-        if (isState(field)) {
-          ofValue.add(field);
+        } else {
+          readable.add(field);
         }
       }
     }
     fields = readable.toArray(new Field[0]);
-    state = ofValue.toArray(new Field[0]);
+    state = readable.stream().filter(Structure::isState).toArray(Field[]::new);
     open = allReadable;
-    definesEquals = definesEquals(type);
-    frozen = kind == Kind.OBJECT ? allFinal && allReadable : isUnmodifiable(type);
+    definesEquals =
+        Arrays.stream(type.getMethods())
+            .anyMatch(
+                m ->
+                    m.getName().equals("equals")
+                        && m.getDeclaringClass() != Object.class
+                        && Arrays.equals(m.getParameterTypes(), new Class<?>[] {Object.class}));
+    frozen =
+        kind == Kind.OBJECT ? allFinal && allReadable : kind != Kind.OPAQUE && isUnmodifiable(type);
     equalsIsComplete = definesEquals && descendsFrom(type, "com.google.protobuf.");
+    isJson = descendsFrom(type, "com.fasterxml.jackson.databind.JsonNode");
     constant = frozen || equalsIsComplete || isConstant(type);
-    ownClass = kind == Kind.OBJECT ? type : ownClass(type);
+    ownClass = kind == Kind.HOLDER ? holderOf(type) : kind == Kind.OBJECT ? type : ownClass(type);
     shallowBytes = (int) HeapSize.aligned(bytes);
   }
 
@@ -147,6 +142,27 @@ public final class Structure {
     }
   }
 
+  /** Returns what a collection or a holder has inside. A map has its entries. */
+  static Collection<?> parts(Object container) {
+    if (container instanceof Collection<?> elements) {
+      return elements;
+    }
+    if (container instanceof Map<?, ?> map) {
+      List<Object> entries = new ArrayList<>(map.size());
+      map.forEach((key, value) -> entries.add(new SimpleImmutableEntry<>(key, value)));
+      return entries;
+    }
+    if (container instanceof Map.Entry<?, ?> entry) {
+      return Arrays.asList(entry.getKey(), entry.getValue());
+    }
+    if (container instanceof Optional<?> optional) {
+      return Collections.singletonList(optional.orElse(null));
+    }
+    return container instanceof AtomicReference<?> reference
+        ? Collections.singletonList(reference.get())
+        : Arrays.asList((Object[]) container);
+  }
+
   /** Counts the fields in which two objects of one class hold the very same text or object. */
   public static int partsInCommon(@Nullable Object one, @Nullable Object other) {
     if (one == null || other == null || one.getClass() != other.getClass()) {
@@ -167,35 +183,35 @@ public final class Structure {
   }
 
   private static Kind kindOf(Class<?> type) {
-    if (type.isArray()) {
-      return type.getComponentType().isPrimitive() ? Kind.PRIMITIVE_ARRAY : Kind.ARRAY;
-    }
     if (type.isPrimitive()
-        || SCALARS.contains(type)
         || Enum.class.isAssignableFrom(type)
-        || type.getPackageName().equals("java.time")) {
+        || SCALARS.matcher(type.getName()).matches()) {
       return Kind.SCALAR;
-    }
-    if (type == Optional.class) {
-      return Kind.OPTIONAL;
     }
     if (Map.class.isAssignableFrom(type)) {
       return Kind.MAP;
     }
-    if (Set.class.isAssignableFrom(type)) {
-      return Kind.SET;
-    }
     if (Collection.class.isAssignableFrom(type)) {
-      return List.class.isAssignableFrom(type) ? Kind.LIST : Kind.OTHER_COLLECTION;
+      return Set.class.isAssignableFrom(type) ? Kind.SET : Kind.SEQUENCE;
     }
-    return isOfJdk(type) ? Kind.OPAQUE : Kind.OBJECT;
+    if (!type.isArray() && !isOfJdk(type)) {
+      return Kind.OBJECT;
+    }
+    return holderOf(type) == null ? Kind.OPAQUE : Kind.HOLDER;
+  }
+
+  private static @Nullable Class<?> holderOf(Class<?> type) {
+    return Stream.of(Object[].class, Optional.class, AtomicReference.class, Map.Entry.class)
+        .filter(holder -> holder.isAssignableFrom(type))
+        .findAny()
+        .orElse(null);
   }
 
   private boolean isConstant(Class<?> type) {
     return switch (kind) {
-      case SCALAR, OPTIONAL -> true;
+      case SCALAR -> true;
       // A Date has setters, but programs use it as a value.
-      case OPAQUE ->
+      case OPAQUE, HOLDER ->
           type == Pattern.class
               || (definesEquals && type != BitSet.class && !Buffer.class.isAssignableFrom(type));
       case OBJECT -> open && Arrays.stream(state).allMatch(Structure::isConstant);
@@ -217,12 +233,9 @@ public final class Structure {
   }
 
   private static boolean isQuery(Method method) {
-    return method
-        .getName()
-        .matches(
-            method.getParameterCount() == 0
-                ? "(get|is)[A-Z].*|hashCode|toString"
-                : "equals|compareTo");
+    String names =
+        method.getParameterCount() == 0 ? "(get|is)[A-Z].*|hashCode|toString" : "equals|compareTo";
+    return method.getName().matches(names);
   }
 
   private @Nullable Class<?> ownClass(Class<?> type) {
@@ -247,21 +260,8 @@ public final class Structure {
         && !field.getType().getName().equals("kotlin.Lazy");
   }
 
-  private static boolean definesEquals(Class<?> type) {
-    try {
-      return type.getMethod("equals", Object.class).getDeclaringClass() != Object.class;
-    } catch (NoSuchMethodException isPrimitiveOrInterface) {
-      return false;
-    }
-  }
-
   private static boolean isUnmodifiable(Class<?> type) {
-    String name = type.getName();
-    return name.startsWith("java.util.ImmutableCollections$")
-        || name.startsWith("java.util.Collections$Unmodifiable")
-        || name.startsWith("java.util.Collections$Empty")
-        || name.startsWith("java.util.Collections$Singleton")
-        || name.startsWith("kotlin.collections.Empty")
+    return UNMODIFIABLE.matcher(type.getName()).lookingAt()
         || descendsFrom(type, "com.google.common.collect.Immutable")
         || type == FrozenList.class;
   }

@@ -8,10 +8,12 @@ import dev.leasehold.Procedure;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.Inheritance;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.codec.json.Output;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The scratch copy of some keys that user code works on, so that a throw changes nothing. */
@@ -78,14 +80,14 @@ public final class ScratchCells implements Cells {
     if (argument.bytes() != null && procedure.argument() instanceof JsonCodec<A> json) {
       write.argument(json, argument.bytes(), !argument.encodedHere);
     }
-    Output shown =
+    Supplier<byte[]> shown =
         result != null && procedure.result() instanceof JsonCodec<R> json
             ? write.result(json, result)
             : null;
     encodeKeeping(write);
     return shown == null
         ? Value.encode(procedure.result(), result)
-        : Value.checked(procedure.result(), result, shown.bytes());
+        : Value.checked(procedure.result(), result, shown.get());
   }
 
   /** Shows the whole write to each codec that looks after its own unknown fields. */
@@ -114,7 +116,7 @@ public final class ScratchCells implements Cells {
 
   /** Encodes all the new values together, since an object may have moved from one to another. */
   private void encodeKeeping(Inheritance write) {
-    Output[] outputs = new Output[cells.length];
+    Map<Integer, Supplier<byte[]>> outputs = new HashMap<>();
     for (int i = 0; i < cells.length; i++) {
       Scratch<?> cell = cells[i];
       if (cell.codec instanceof JsonCodec<?> json) {
@@ -123,14 +125,15 @@ public final class ScratchCells implements Cells {
           write.stored(i, json, bytes, cell.replaced);
         }
         if (cell.replacement != null) {
-          outputs[i] = write.replacement(i, json, cell.replacement, originOf(cell));
+          outputs.put(i, write.replacement(i, json, cell.replacement, originOf(cell)));
         }
       }
     }
     write.resolve();
     for (int i = 0; i < cells.length; i++) {
-      if (outputs[i] != null) {
-        cells[i].take(outputs[i].bytes());
+      Supplier<byte[]> output = outputs.get(i);
+      if (output != null) {
+        cells[i].take(output.get());
       } else if (cells[i].replaced) {
         cells[i].encode(isMoved(cells[i]));
       }

@@ -107,7 +107,7 @@ public final class Value {
 
   static @Nullable String difference(Codec<?> codec, Object value, @Nullable Object read) {
     return Comparison.difference(
-        value, read, codec instanceof JsonCodec<?> json ? json.rules() : Comparison.ALL_FIELDS);
+        value, read, codec instanceof JsonCodec<?> json ? json.keptFields : Comparison.ALL_FIELDS);
   }
 
   private static Value sized(byte[] bytes) {

@@ -15,6 +15,7 @@ import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -378,6 +379,18 @@ class ReadsBackTest {
       Value ordered = Value.encode(codec, new Basket(Map.of(), List.of("b", "a")));
       assertThat(ordered.canonical(codec)).isSameAs(ordered);
     }
+  }
+
+  static class Tally {
+    public Collection<String> names;
+    public Object notes;
+  }
+
+  @Test
+  void soDoThoseWhoseDeclaredTypesDoNotShowTheirMaps() {
+    Codec<Tally> codec = Codecs.json(Tally.class);
+    assertThat(json("{'names':[],'notes':{'a':1,'b':2}}").canonical(codec).bytes())
+        .isEqualTo(json("{'names':[],'notes':{'b':2,'a':1}}").canonical(codec).bytes());
   }
 
   @Test

@@ -24,12 +24,9 @@ final class Attachments {
   private Attachments() {}
 
   static boolean areEmpty() {
-    return OBJECTS.isEmpty() && HELD.isEmpty();
-  }
-
-  private boolean isEmpty() {
-    forgetCollected();
-    return byObject.isEmpty();
+    OBJECTS.forgetCollected();
+    HELD.forgetCollected();
+    return OBJECTS.byObject.isEmpty() && HELD.byObject.isEmpty();
   }
 
   void put(Object holder, UnknownFields fields) {

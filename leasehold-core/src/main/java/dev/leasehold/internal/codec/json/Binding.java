@@ -1,11 +1,17 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** How the objects of one type become JSON, and back. */
-interface Binding {
+/** How the objects of one type become JSON, and back. Its fields are set as it is constructed. */
+abstract class Binding {
   /**
    * A decoded value.
    *
@@ -13,27 +19,36 @@ interface Binding {
    */
   record Parsed(@Nullable Object value, boolean exact) {}
 
-  byte[] write(Object value) throws IOException;
+  /** A digest of every name and type, or 0 if code that cannot be seen into takes part. */
+  long model;
 
-  Trace trace(Object value) throws IOException;
+  /** Whether equal values may be written with their parts in different orders. */
+  boolean reorders;
 
-  Parsed read(byte[] bytes) throws IOException;
+  /** For each enum constant and subtype, the texts that may stand for it. */
+  final Map<Object, Set<String>> synonyms = new HashMap<>();
+
+  /** The fields in which {@code JsonIdentityInfo} may store an object's id. */
+  final Set<String> idNames = new HashSet<>(Set.of("@id"));
+
+  abstract JsonGenerator open(OutputStream bytes) throws IOException;
+
+  abstract void write(JsonGenerator out, @Nullable Object value) throws IOException;
+
+  abstract Parsed read(byte[] bytes) throws IOException;
+
+  abstract Members members(Class<?> type);
 
   /** Returns what a value's JSON would decode to, or null if only decoding it can tell. */
-  @Nullable Object copy(Object value) throws IOException;
-
-  Members members(Class<?> type);
-
-  /** Whether annotations make the two texts names of one enum constant, or of one subtype. */
-  default boolean areSynonyms(String one, String other) {
-    return false;
+  @Nullable Object copy(Object value) throws IOException {
+    return null;
   }
 
-  /** Returns the fields in which {@code JsonIdentityInfo} may store an object's id. */
-  default Set<String> idNames() {
-    return Set.of("@id");
+  final byte[] write(Object value) throws IOException {
+    ByteArrayBuilder bytes = new ByteArrayBuilder();
+    try (JsonGenerator out = open(bytes)) {
+      write(out, value);
+    }
+    return bytes.toByteArray();
   }
-
-  /** Returns a digest of every name and type, or 0 if code that cannot be seen into takes part. */
-  long model();
 }

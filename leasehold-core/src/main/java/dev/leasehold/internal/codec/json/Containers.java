@@ -24,7 +24,12 @@ final class Containers {
     if (raw == List.class || raw == Set.class) {
       return new Elements(raw == Set.class, content);
     }
-    return key instanceof Forms.Key name ? new Entries(name, content) : null;
+    return key instanceof Leaf name && name.isKey() ? new Entries(name, content) : null;
+  }
+
+  static Collection<?> frozen(boolean set, @Nullable Object[] elements) {
+    FrozenList<?> list = new FrozenList<>(elements);
+    return set ? Collections.unmodifiableSet(new LinkedHashSet<>(list)) : list;
   }
 
   private static final class Elements extends Form {
@@ -52,7 +57,7 @@ final class Containers {
       for (JsonToken next; (next = in.parser.nextToken()) != JsonToken.END_ARRAY; ) {
         elements.add(element.readOrNull(in, next));
       }
-      Collection<?> read = frozen(elements.toArray());
+      Collection<?> read = frozen(set, elements.toArray());
       in.exact &= read.size() == elements.size();
       return read;
     }
@@ -68,20 +73,15 @@ final class Containers {
       for (int i = 0; i < elements.length; i++) {
         elements[i] = element.copyOrNull(elements[i]);
       }
-      return frozen(elements);
-    }
-
-    private Collection<?> frozen(@Nullable Object[] elements) {
-      FrozenList<?> list = new FrozenList<>(elements);
-      return set ? Collections.unmodifiableSet(new LinkedHashSet<>(list)) : list;
+      return frozen(set, elements);
     }
   }
 
   private static final class Entries extends Form {
-    private final Forms.Key key;
+    private final Leaf key;
     private final Form content;
 
-    Entries(Forms.Key key, Form content) {
+    Entries(Leaf key, Form content) {
       this.key = key;
       this.content = content;
     }
@@ -104,8 +104,7 @@ final class Containers {
       expect(token == JsonToken.START_OBJECT);
       Map<Object, @Nullable Object> map = new LinkedHashMap<>();
       while (in.parser.nextToken() != JsonToken.END_OBJECT) {
-        map.put(
-            key.parse(in, in.parser.currentName()), content.readOrNull(in, in.parser.nextToken()));
+        map.put(key.parse(in.parser.currentName()), content.readOrNull(in, in.parser.nextToken()));
       }
       return Collections.unmodifiableMap(map);
     }

@@ -4,11 +4,9 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
-import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyName;
@@ -18,8 +16,6 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
-import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
-import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -27,11 +23,9 @@ import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import dev.leasehold.internal.codec.PerClass;
 import dev.leasehold.internal.codec.Structure;
-import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -211,41 +205,10 @@ final class DerivedGetters extends BeanDeserializerModifier {
   public BeanDeserializerBuilder updateBuilder(
       DeserializationConfig config, BeanDescription bean, BeanDeserializerBuilder builder) {
     for (BeanPropertyDefinition property : bean.findProperties()) {
-      SettableBeanProperty reader = builder.findProperty(property.getFullName());
-      if (reader instanceof SetterlessProperty) {
-        builder.addOrReplaceProperty(new FilledIfEmpty(reader), true);
-      } else if (reader == null && !isFilled(property)) {
+      if (builder.findProperty(property.getFullName()) == null && !isFilled(property)) {
         builder.addIgnorable(property.getName());
       }
     }
     return builder;
-  }
-
-  /**
-   * A collection that a getter has computed, and perhaps cached, must not get its elements twice.
-   */
-  private static final class FilledIfEmpty extends SettableBeanProperty.Delegating {
-    private static final long serialVersionUID = 1;
-
-    FilledIfEmpty(SettableBeanProperty plain) {
-      super(plain);
-    }
-
-    @Override
-    protected SettableBeanProperty withDelegate(SettableBeanProperty plain) {
-      return new FilledIfEmpty(plain);
-    }
-
-    @Override
-    public void deserializeAndSet(JsonParser in, DeserializationContext context, Object bean)
-        throws IOException {
-      Object held = getMember().getValue(bean);
-      if ((held instanceof Collection<?> all && !all.isEmpty())
-          || (held instanceof Map<?, ?> map && !map.isEmpty())) {
-        in.skipChildren();
-      } else {
-        delegate.deserializeAndSet(in, context, bean);
-      }
-    }
   }
 }

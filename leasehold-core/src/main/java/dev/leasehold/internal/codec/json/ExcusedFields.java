@@ -4,11 +4,9 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.databind.DeserializationConfig;
-import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClassResolver;
-import com.fasterxml.jackson.databind.introspect.AnnotatedField;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -51,29 +49,24 @@ final class ExcusedFields {
    * knows of mix-ins.
    */
   private static boolean isIgnored(Field field, AnnotatedClass type) {
-    for (AnnotatedField own : type.fields()) {
-      if (own.getAnnotated().equals(field) && isMarked(own)) {
-        return true;
-      }
+    List<AnnotatedMember> own = new ArrayList<>();
+    type.fields().forEach(own::add);
+    if (KotlinClasses.isKotlin(field.getDeclaringClass())) {
+      type.memberMethods().forEach(own::add);
     }
-    for (AnnotatedMethod method : type.memberMethods()) {
-      if (isMarked(method)
-          && KotlinClasses.isKotlin(field.getDeclaringClass())
-          && isGetter(method.getAnnotated(), field)) {
-        return true;
-      }
-    }
-    return false;
+    return own.stream()
+        .filter(
+            m ->
+                m.getMember() instanceof Method getter
+                    ? isGetter(getter, field)
+                    : field.equals(m.getMember()))
+        .map(member -> member.getAnnotation(JsonIgnore.class))
+        .anyMatch(mark -> mark != null && mark.value());
   }
 
   static boolean isGetter(Method method, Field field) {
     return method.getParameterCount() == 0
         && method.getReturnType() == field.getType()
         && method.getName().matches("(?i)(get|is)?" + Pattern.quote(field.getName()));
-  }
-
-  private static boolean isMarked(Annotated member) {
-    JsonIgnore mark = member.getAnnotation(JsonIgnore.class);
-    return mark != null && mark.value();
   }
 }

@@ -31,9 +31,7 @@ abstract class Form {
   abstract Object read(Input in, JsonToken token) throws IOException;
 
   /** Returns what reading the value's JSON would return, or the value if that is as good. */
-  Object copy(Object value) throws IOException {
-    return value;
-  }
+  abstract Object copy(Object value) throws IOException;
 
   final void writeOrNull(JsonGenerator out, @Nullable Object value) throws IOException {
     if (value == null) {

@@ -5,14 +5,16 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.deser.std.StdValueInstantiator;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,38 +39,25 @@ final class FrozenRecords extends SimpleModule {
         });
   }
 
-  /** Whether a record's component of this declared class is decoded as unmodifiable. */
-  private static boolean freezes(Class<?> type) {
-    return type == List.class || type == Set.class || type == Map.class;
-  }
-
   private static @Nullable Object freeze(JavaType type, @Nullable Object value) {
-    if (value instanceof Optional<?> optional && type.isReferenceType()) {
-      return optional.map(content -> freeze(type.getContentType(), content));
-    }
-    if (value == null || !freezes(type.getRawClass())) {
-      return value;
-    }
     JavaType content = type.getContentType();
-    boolean nested = freezes(content.getRawClass()) || content.isReferenceType();
-    if (value instanceof Map<?, ?> map) {
-      if (!nested) {
-        return Collections.unmodifiableMap(map);
-      }
+    if (value instanceof Optional<?> optional && type.isReferenceType()) {
+      return optional.map(held -> freeze(content, held));
+    }
+    if (value instanceof Map<?, ?> map && type.hasRawClass(Map.class)) {
       Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
       map.forEach((key, entry) -> copy.put(key, freeze(content, entry)));
-      return Collections.unmodifiableMap(copy);
+      return Collections.unmodifiableMap(map instanceof HashMap ? copy : map);
     }
-    if (value instanceof Set<?> set) {
-      return Collections.unmodifiableSet(
-          nested ? new LinkedHashSet<>(freezeEach(content, set)) : set);
+    if (value instanceof Collection<?> all
+        && (type.hasRawClass(List.class) || type.hasRawClass(Set.class))) {
+      @Nullable Object[] elements = all.toArray();
+      Arrays.setAll(elements, i -> freeze(content, elements[i]));
+      return value instanceof SortedSet<?> sorted
+          ? Collections.unmodifiableSet(sorted)
+          : Containers.frozen(value instanceof Set, elements);
     }
-    List<?> list = (List<?>) value;
-    return nested ? freezeEach(content, list) : Collections.unmodifiableList(list);
-  }
-
-  private static List<?> freezeEach(JavaType type, Collection<?> elements) {
-    return elements.stream().map(element -> freeze(type, element)).toList();
+    return value;
   }
 
   private static final class Freezing extends StdValueInstantiator {

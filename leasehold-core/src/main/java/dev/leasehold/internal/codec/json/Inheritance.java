@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,16 +66,30 @@ public final class Inheritance {
     argumentMustSurvive = mustSurvive;
   }
 
-  /** Adds a key's new value. */
-  public Output replacement(int cell, JsonCodec<?> codec, Object value, Origin origin) {
-    Output output = new Output(codec, value, cell);
+  /** Adds a key's new value. Ask for its JSON once, after {@link #resolve}. */
+  public Supplier<byte[]> replacement(int cell, JsonCodec<?> codec, Object value, Origin origin) {
+    Node tree = codec.writing(() -> codec.trace(value).tree());
+    IdentityHashMap<Node, Spot> spots = new IdentityHashMap<>();
+    for (Spot output : Spot.allOf(codec, tree, cell)) {
+      outputs.add(output);
+      spots.put(output.node, output);
+    }
     origins.put(cell, origin);
-    outputs.addAll(output.spots);
-    return output;
+    return () -> {
+      tree.withUnknownFields(node -> spots.containsKey(node) ? spots.get(node).unknown : null);
+      Map<String, Long> ids = tree.objectIds(codec.binding.idNames);
+      for (Spot output : spots.values()) {
+        UnknownFields kept = output.unknown;
+        if (kept != null && kept.referents() != UnknownFields.referents(kept.fields(), ids)) {
+          throw kept.doubt();
+        }
+      }
+      return tree.toBytes();
+    };
   }
 
   /** Adds the result. It may show an object that a key keeps too. */
-  public Output result(JsonCodec<?> codec, Object value) {
+  public Supplier<byte[]> result(JsonCodec<?> codec, Object value) {
     return replacement(RESULT, codec, value, Origin.MOVED);
   }
 

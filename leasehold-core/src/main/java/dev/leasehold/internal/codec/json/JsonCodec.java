@@ -2,26 +2,23 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.core.Version;
 import com.fasterxml.jackson.core.json.PackageVersion;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
-import dev.leasehold.internal.codec.Comparison;
-import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Immutability;
 import dev.leasehold.internal.codec.PerClass;
-import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One type as JSON. */
@@ -42,10 +39,12 @@ public final class JsonCodec<V> implements Codec<V> {
 
   private final @Nullable ObjectMapper given;
   private final Type type;
-  private final Binding binding;
+  final Binding binding;
 
   private final Map<Class<?>, Members> members = new ConcurrentHashMap<>();
-  private final Comparison.Rules rules = new JsonRules(this);
+
+  /** Gives a class's fields that must read back: all but those that annotations leave out. */
+  public final Function<Class<?>, Field[]> keptFields = of -> members(of).kept;
 
   private JsonCodec(@Nullable ObjectMapper given, Type type) {
     Version jackson = PackageVersion.VERSION;
@@ -72,19 +71,26 @@ public final class JsonCodec<V> implements Codec<V> {
 
   @Override
   public byte[] encode(V value) {
+    if (Attachments.areEmpty()) {
+      return writing(() -> binding.write(value));
+    }
+    Trace trace = writing(() -> trace(value));
+    if (!isAttached(value) && trace.sourcesByEnd.values().stream().noneMatch(this::isAttached)) {
+      return trace.json.toByteArray();
+    }
+    Inheritance write = new Inheritance();
+    Supplier<byte[]> output = write.result(this, value);
+    write.resolve();
+    return output.get();
+  }
+
+  interface Step<T> {
+    T run() throws IOException;
+  }
+
+  <T> T writing(Step<T> step) {
     try {
-      if (Attachments.areEmpty()) {
-        return binding.write(value);
-      }
-      Trace trace = trace(value);
-      if (!isAttached(value)
-          && trace.sourcesByEnd().values().stream().noneMatch(this::isAttached)) {
-        return trace.json();
-      }
-      Inheritance write = new Inheritance();
-      Output output = write.result(this, value);
-      write.resolve();
-      return output.bytes();
+      return step.run();
     } catch (IOException | IllegalArgumentException | ClassCastException e) {
       throw failure("cannot be written as JSON", e);
     }
@@ -147,7 +153,7 @@ public final class JsonCodec<V> implements Codec<V> {
   }
 
   private Reproduction reproduce(byte[] bytes, V value) throws IOException {
-    Node stored = Node.parse(bytes);
+    Node stored = Node.parse(bytes, Map.of());
     Node seen = trace(value).tree();
     Reproduction found = new Reproduction(this, stored, seen, List.of());
     if (!found.changed.isEmpty()) {
@@ -177,8 +183,8 @@ public final class JsonCodec<V> implements Codec<V> {
    */
   private void attach(IdentityHashMap<Node, UnknownFields> unknown, Trace twin) {
     Set<Object> shared = Collections.newSetFromMap(new IdentityHashMap<>());
-    shared.add(twin.value());
-    for (Object source : twin.sourcesByEnd().values()) {
+    shared.add(twin.value);
+    for (Object source : twin.sourcesByEnd.values()) {
       shared.add(source);
       shared.addAll(members(source.getClass()).held(source));
     }
@@ -202,36 +208,13 @@ public final class JsonCodec<V> implements Codec<V> {
     }
   }
 
-  boolean areSynonyms(String one, String other) {
-    return binding.areSynonyms(one, other);
-  }
-
-  /** Returns a digest of each object that has an id. A whole value is known by its place alone. */
-  @SuppressWarnings("ReferenceEquality")
-  Map<String, Long> objectIds(Node tree) {
-    Map<String, Long> ids = new HashMap<>();
-    addIds(tree, tree, ids);
-    return ids;
-  }
-
-  private void addIds(Node node, Node root, Map<String, Long> ids) {
-    for (Node child : node.children) {
-      if (!child.isScalar()) {
-        addIds(child, root, ids);
-      } else if (binding.idNames().contains(child.name)) {
-        long object = node == root ? 0 : node.look(name -> true);
-        ids.merge(child.text, Digest.mix(Digest.ofText(child.text), object), Long::sum);
-      }
-    }
-  }
-
   /** Whether a value may have been encoded without a getter that this process now writes. */
   public boolean mayWriteMore() {
     return DerivedGetters.anyFoundStored && binding instanceof MapperBinding;
   }
 
   Trace trace(Object value) throws IOException {
-    return binding.trace(value);
+    return new Trace(value, binding::open, binding::write);
   }
 
   Members members(Class<?> of) {
@@ -239,23 +222,18 @@ public final class JsonCodec<V> implements Codec<V> {
     return known != null ? known : members.computeIfAbsent(of, binding::members);
   }
 
-  /** Returns the rules by which a value must read back. */
-  public Comparison.Rules rules() {
-    return rules;
-  }
-
   /** Returns a number that two builds share only if they know the same fields, or 0 if unsure. */
   public long model() {
-    return binding.model();
+    return binding.model;
   }
 
   @Override
   public byte[] encodeOver(V value, byte[] previous) {
     Inheritance write = new Inheritance();
     write.stored(0, this, previous, true);
-    Output output = write.replacement(0, this, value, Inheritance.Origin.OWN);
+    Supplier<byte[]> output = write.replacement(0, this, value, Inheritance.Origin.OWN);
     write.resolve();
-    return output.bytes();
+    return output.get();
   }
 
   @Override
@@ -268,7 +246,7 @@ public final class JsonCodec<V> implements Codec<V> {
     return Immutability.holdsFor(decoded);
   }
 
-  CodecException failure(String what, Exception cause) {
+  private CodecException failure(String what, Exception cause) {
     return new CodecException(name() + " " + what + ": " + cause.getMessage(), cause);
   }
 
@@ -290,20 +268,5 @@ public final class JsonCodec<V> implements Codec<V> {
   @Override
   public String toString() {
     return "JSON of " + name();
-  }
-
-  /** Every field must read back, except those that annotations leave out. */
-  private record JsonRules(JsonCodec<?> codec) implements Comparison.Rules {
-    @Override
-    public Field[] keptFields(Class<?> type, Structure structure) {
-      return codec.members(type).kept;
-    }
-
-    /** A tree is JSON itself, whichever classes hold its numbers. */
-    @Override
-    public boolean accepts(Object written, Object read, Structure structure) {
-      return written instanceof JsonNode tree
-          && (tree.equals(read) || tree.toString().equals(read.toString()));
-    }
   }
 }

@@ -1,7 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.internal.codec.Digest;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +14,9 @@ public final class JsonForms {
 
   /** Returns the same bytes for equal values. They are the given ones, if order cannot vary. */
   public static byte[] canonical(JsonCodec<?> codec, byte[] bytes) {
+    if (!codec.binding.reorders && !codec.mayWriteMore()) {
+      return bytes;
+    }
     Reproduction stored = codec.inspect(bytes);
     Node tree = stored.seen;
     boolean trimmed = false;
@@ -23,7 +25,7 @@ public final class JsonForms {
       trimmed |= node.children.removeIf(field -> members.isOptional(field.name));
     }
     return sort(codec, tree.withUnknownFields(stored.unknownFields(bytes)::get)) || trimmed
-        ? toBytes(codec, tree)
+        ? tree.toBytes()
         : bytes;
   }
 
@@ -75,13 +77,5 @@ public final class JsonForms {
     loose.sort(Comparator.comparing(field -> field.name));
     node.children.addAll(loose);
     return true;
-  }
-
-  private static byte[] toBytes(JsonCodec<?> codec, Node tree) {
-    try {
-      return tree.toBytes();
-    } catch (IOException e) {
-      throw codec.failure("cannot be written as JSON", e);
-    }
   }
 }

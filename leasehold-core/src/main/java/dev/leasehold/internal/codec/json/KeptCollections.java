@@ -13,11 +13,12 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.impl.FieldProperty;
 import com.fasterxml.jackson.databind.deser.impl.MethodProperty;
+import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
-import java.lang.reflect.Field;
+import java.lang.reflect.AccessibleObject;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -62,12 +63,14 @@ final class KeptCollections extends BeanDeserializerModifier {
       DeserializationConfig config, BeanDescription bean, BeanDeserializerBuilder builder) {
     for (BeanPropertyDefinition definition : bean.findProperties()) {
       SettableBeanProperty property = builder.findProperty(definition.getFullName());
-      if ((property instanceof FieldProperty || property instanceof MethodProperty)
-          && property.getType().isContainerType()
-          && definition.hasField()
-          && definition.getField().getAnnotated().trySetAccessible()) {
-        builder.addOrReplaceProperty(
-            new Keeping(property, definition.getField().getAnnotated()), true);
+      AnnotatedMember holder =
+          property instanceof SetterlessProperty ? property.getMember() : definition.getField();
+      if (property instanceof SetterlessProperty
+          || ((property instanceof FieldProperty || property instanceof MethodProperty)
+              && property.getType().isContainerType())) {
+        if (holder != null && ((AccessibleObject) holder.getMember()).trySetAccessible()) {
+          builder.addOrReplaceProperty(new Keeping(property, holder), true);
+        }
       }
     }
     return builder;
@@ -76,22 +79,30 @@ final class KeptCollections extends BeanDeserializerModifier {
   private static final class Keeping extends SettableBeanProperty.Delegating {
     private static final long serialVersionUID = 1;
 
-    private final transient Field field;
+    private final AnnotatedMember holder;
 
-    Keeping(SettableBeanProperty plain, Field field) {
+    Keeping(SettableBeanProperty plain, AnnotatedMember holder) {
       super(plain);
-      this.field = field;
+      this.holder = holder;
     }
 
     @Override
     protected SettableBeanProperty withDelegate(SettableBeanProperty plain) {
-      return new Keeping(plain, field);
+      return new Keeping(plain, holder);
     }
 
     @Override
     public void deserializeAndSet(JsonParser in, DeserializationContext context, Object bean)
         throws IOException {
-      if (in.hasToken(JsonToken.VALUE_NULL) || emptyLike(Structure.read(field, bean)) == null) {
+      Object held = holder.getValue(bean);
+      boolean byGetter = delegate instanceof SetterlessProperty;
+      if (byGetter
+          && (held instanceof Map<?, ?> map
+              ? !map.isEmpty()
+              : held instanceof Collection<?> all && !all.isEmpty())) {
+        // What a getter has computed, and perhaps cached, must not get its elements twice.
+        in.skipChildren();
+      } else if (byGetter || in.hasToken(JsonToken.VALUE_NULL) || emptyLike(held) == null) {
         delegate.deserializeAndSet(in, context, bean);
       } else {
         set(bean, delegate.deserialize(in, context));
@@ -100,7 +111,7 @@ final class KeptCollections extends BeanDeserializerModifier {
 
     @Override
     public void set(Object bean, @Nullable Object read) throws IOException {
-      Object sorted = emptyLike(Structure.read(field, bean));
+      Object sorted = emptyLike(holder.getValue(bean));
       boolean fits = getType().getRawClass().isInstance(sorted) && fill(sorted, read);
       delegate.set(bean, fits ? sorted : read);
     }
@@ -123,12 +134,11 @@ final class KeptCollections extends BeanDeserializerModifier {
       copy.clear();
       return copy;
     }
-    if (initial instanceof EnumSet<?> set) {
-      Set<?> copy = set.clone();
+    Set<?> copy = initial instanceof EnumSet<?> set ? set.clone() : null;
+    if (copy != null) {
       copy.clear();
-      return copy;
     }
-    return null;
+    return copy;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -12,71 +13,45 @@ import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds any type that Jackson's mapper can. */
-final class MapperBinding implements Binding {
+final class MapperBinding extends Binding {
   private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final ObjectWriter writer;
-  private final long model;
-  private final Collection<Set<String>> synonyms;
-  private final Set<String> idNames;
 
   /** Uses the library's own mapper unless one is given. */
   MapperBinding(@Nullable ObjectMapper given, Type declared) {
     mapper = given == null ? Mappers.create() : Mappers.copyOf(given);
     JavaType type = mapper.constructType(declared);
-    TypeSurvey survey = new TypeSurvey(mapper, given == null, type);
-    model = survey.custom ? 0 : survey.digest | 1;
+    new TypeSurvey(mapper, given == null, this).survey(type);
     writer = mapper.writerFor(type);
     reader = mapper.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
-    synonyms = survey.synonyms.values();
-    idNames = survey.idNames;
   }
 
   @Override
-  public byte[] write(Object value) throws IOException {
-    return writer.writeValueAsBytes(value);
+  JsonGenerator open(OutputStream bytes) throws IOException {
+    return writer.createGenerator(bytes);
   }
 
   @Override
-  public Trace trace(Object value) throws IOException {
-    return Trace.of(value, writer::createGenerator, out -> writer.writeValue(out, value));
+  void write(JsonGenerator out, @Nullable Object value) throws IOException {
+    writer.writeValue(out, value);
   }
 
   @Override
-  public Parsed read(byte[] bytes) throws IOException {
+  Parsed read(byte[] bytes) throws IOException {
     return new Parsed(reader.readValue(bytes), false);
   }
 
   @Override
-  public @Nullable Object copy(Object value) {
-    return null;
-  }
-
-  @Override
-  public long model() {
-    return model;
-  }
-
-  @Override
-  public boolean areSynonyms(String one, String other) {
-    return synonyms.stream().anyMatch(names -> names.contains(one) && names.contains(other));
-  }
-
-  @Override
-  public Set<String> idNames() {
-    return idNames;
-  }
-
-  @Override
-  public Members members(Class<?> type) {
+  Members members(Class<?> type) {
     Structure structure = Structure.of(type);
     DeserializationConfig config = mapper.getDeserializationConfig();
     if (structure.kind != Structure.Kind.OBJECT) {
@@ -95,9 +70,10 @@ final class MapperBinding implements Binding {
     BeanDescription written = mapper.getSerializationConfig().introspect(bean.getType());
     Members members = new Members(type, readable, ExcusedFields.allBut(config, type));
     for (BeanPropertyDefinition getter : DerivedGetters.computed(mapper, written)) {
-      members.computed.put(getter.getName(), holder -> resultOf(getter, holder));
       if (getter.isExplicitlyIncluded()) {
         members.shown.add(getter.getName());
+      } else {
+        members.computed.put(getter.getName(), holder -> resultOf(getter, holder));
       }
     }
     DerivedGetters.secondNames(written).forEach((name, second) -> members.copies.put(second, name));
@@ -109,7 +85,7 @@ final class MapperBinding implements Binding {
       getter.getAccessor().fixAccess(true);
       Object result = getter.getAccessor().getValue(holder);
       ObjectWriter typed = mapper.writerFor(getter.getPrimaryType());
-      return Trace.of(result, typed::createGenerator, out -> typed.writeValue(out, result)).tree();
+      return new Trace(result, typed::createGenerator, typed::writeValue).tree();
     } catch (IOException | IllegalArgumentException getterFailed) {
       return null;
     }

@@ -62,9 +62,7 @@ final class Members {
                 .noneMatch(kind -> kind == Structure.Kind.SET || kind == Structure.Kind.MAP);
     for (Property property : properties) {
       readable.put(property.name, property);
-      for (String alias : property.aliases) {
-        namesByAlias.put(alias, property.name);
-      }
+      property.aliases.forEach(alias -> namesByAlias.put(alias, property.name));
     }
   }
 
@@ -100,7 +98,7 @@ final class Members {
 
   /** Whether one process may write the field, and another of the same build not. */
   boolean isOptional(String name) {
-    return copies.containsKey(name) || (computed.containsKey(name) && !shown.contains(name));
+    return copies.containsKey(name) || computed.containsKey(name);
   }
 
   boolean isTime(String name) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.leasehold.CodecException;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.codec.Digest;
 import java.io.ByteArrayOutputStream;
@@ -72,10 +73,6 @@ final class Node {
         // fails.
         .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
         .build();
-  }
-
-  static Node parse(byte[] json) throws IOException {
-    return parse(json, Map.of());
   }
 
   /** Parses JSON, given the sources of its objects and arrays by the offsets at which they end. */
@@ -147,10 +144,8 @@ final class Node {
       return null;
     }
     if (byName == null) {
-      byName = new HashMap<>();
-      for (Node child : children) {
-        byName.put(child.name, child);
-      }
+      byName =
+          children.stream().collect(Collectors.toMap(c -> c.name, c -> c, (one, last) -> last));
     }
     return byName.get(wanted);
   }
@@ -178,6 +173,23 @@ final class Node {
       sum += names.test(child.name) ? Digest.mix(child.name.hashCode(), child.look(names)) : 0;
     }
     return sum;
+  }
+
+  /** Returns a digest of each object that has an id. The whole tree is known by its place alone. */
+  Map<String, Long> objectIds(Set<String> idNames) {
+    Map<String, Long> ids = new HashMap<>();
+    addIds(idNames, true, ids);
+    return ids;
+  }
+
+  private void addIds(Set<String> idNames, boolean root, Map<String, Long> ids) {
+    for (Node child : children) {
+      if (!child.isScalar()) {
+        child.addIds(idNames, false, ids);
+      } else if (idNames.contains(child.name)) {
+        ids.merge(child.text, Digest.mix(child.digest(), root ? 0 : look(any -> true)), Long::sum);
+      }
+    }
   }
 
   /** Returns the names of all fields inside it, at any depth. */
@@ -221,10 +233,12 @@ final class Node {
     return this;
   }
 
-  byte[] toBytes() throws IOException {
+  byte[] toBytes() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
       write(out);
+    } catch (IOException e) {
+      throw new CodecException("The value cannot be written as JSON: " + e.getMessage(), e);
     }
     return bytes.toByteArray();
   }

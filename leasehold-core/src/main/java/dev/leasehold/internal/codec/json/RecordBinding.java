@@ -2,26 +2,19 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
-import dev.leasehold.Identity;
-import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.lang.annotation.Annotation;
-import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,21 +27,20 @@ import org.jspecify.annotations.Nullable;
  * show what it does to a value.
  *
  * <p>A record is plain if it has no type parameter, no getter beside its components, and no
- * annotation but this library's, and holds only the types that {@link Forms} has, and other plain
+ * annotation but this library's, and holds only the types that {@link Leaf} has, and other plain
  * records. JSON that needs a conversion, such as a number in quotes, is left to the mapper.
  */
-final class RecordBinding implements Binding {
+final class RecordBinding extends Binding {
   private final Class<?> type;
   private final Map<Class<?>, RecordForm> records = new HashMap<>();
   private final StringBuilder description = new StringBuilder();
   private final @Nullable Form root;
-  private final long model;
   private volatile @Nullable Binding converter;
 
   static {
     // Loads the parser and the generator while a table is opened, and not in an engine's turn.
     try {
-      Node.parse("{\"a\":[1,\"b\"]}".getBytes(StandardCharsets.UTF_8)).toBytes();
+      Node.parse("{\"a\":[1,\"b\"]}".getBytes(StandardCharsets.UTF_8), Map.of()).toBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -72,19 +64,20 @@ final class RecordBinding implements Binding {
   private @Nullable Form formOf(Type declared) {
     if (declared instanceof ParameterizedType generic) {
       description.append(generic.getRawType().getTypeName()).append('<');
+      reorders |= generic.getRawType() != List.class;
       Type[] arguments = generic.getActualTypeArguments();
       Form key = generic.getRawType() == Map.class ? formOf(arguments[0]) : null;
       Form content = formOf(arguments[arguments.length - 1]);
       return content == null ? null : Containers.of(generic.getRawType(), key, content);
     }
-    if (!(declared instanceof Class<?> plain) || !hasOnlyOwnAnnotations(plain)) {
+    if (!(declared instanceof Class<?> plain) || !Annotations.arePlain(plain)) {
       return null;
     }
     if (plain.isRecord()) {
       return recordForm(plain);
     }
-    description.append(plain.isEnum() ? Forms.names(plain) : plain.getName()).append(';');
-    return Forms.of(plain);
+    description.append(plain.isEnum() ? Leaf.names(plain) : plain.getName()).append(';');
+    return Leaf.of(plain);
   }
 
   private @Nullable Form recordForm(Class<?> record) {
@@ -93,14 +86,8 @@ final class RecordBinding implements Binding {
       description.append(form.number).append(';');
       return form;
     }
-    Structure structure = Structure.of(record);
     RecordComponent[] components = record.getRecordComponents();
-    if (record.getTypeParameters().length > 0
-        || structure.state().size() != components.length
-        || hasBeanMethods(record, components)) {
-      return null;
-    }
-    form = RecordForm.of(record, components, structure.state(), records.size());
+    form = hasBeanMethods(record) ? null : RecordForm.of(record, records.size());
     if (form == null) {
       return null;
     }
@@ -117,74 +104,30 @@ final class RecordBinding implements Binding {
     return form;
   }
 
-  private static boolean hasBeanMethods(Class<?> record, RecordComponent[] components) {
-    List<Method> methods = new ArrayList<>(List.of(record.getMethods()));
-    for (RecordComponent component : components) {
-      if (!component.getName().startsWith("get")) {
-        methods.remove(component.getAccessor());
-      }
-    }
-    for (Method method : methods) {
-      String name = method.getName();
-      boolean beanLike =
-          method.getParameterCount() == 0
-              ? name.startsWith("get") || name.startsWith("is")
-              : name.startsWith("set");
-      if (beanLike
-          && method.getDeclaringClass() != Object.class
-          && !Modifier.isStatic(method.getModifiers())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean hasOnlyOwnAnnotations(Class<?> type) {
-    if (type.isArray() || Structure.isOfJdk(type)) {
-      return true;
-    }
-    List<Annotation> all = new ArrayList<>(List.of(type.getDeclaredAnnotations()));
-    for (Field field : type.getDeclaredFields()) {
-      Collections.addAll(all, field.getDeclaredAnnotations());
-    }
-    List<Executable> code = new ArrayList<>(List.of(type.getDeclaredMethods()));
-    Collections.addAll(code, type.getDeclaredConstructors());
-    for (Executable executable : code) {
-      Collections.addAll(all, executable.getDeclaredAnnotations());
-      for (Annotation[] ofParameter : executable.getParameterAnnotations()) {
-        Collections.addAll(all, ofParameter);
-      }
-    }
-    for (Annotation annotation : all) {
-      Class<?> kind = annotation.annotationType();
-      if (kind != Identity.class && kind != Retired.class && !Structure.isOfJdk(kind)) {
-        return false;
-      }
-    }
-    for (Class<?> implemented : type.getInterfaces()) {
-      if (!hasOnlyOwnAnnotations(implemented)) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean hasBeanMethods(Class<?> record) {
+    List<String> components = Structure.of(record).state().stream().map(Field::getName).toList();
+    return Arrays.stream(record.getMethods())
+        .filter(m -> m.getDeclaringClass() != Object.class && !Modifier.isStatic(m.getModifiers()))
+        .anyMatch(
+            m ->
+                m.getParameterCount() > 0
+                    ? m.getName().startsWith("set")
+                    : m.getName().startsWith("get")
+                        || (m.getName().startsWith("is") && !components.contains(m.getName())));
   }
 
   @Override
-  public byte[] write(Object value) throws IOException {
-    Bytes bytes = new Bytes();
-    try (JsonGenerator out = Node.FACTORY.createGenerator(bytes)) {
-      root().writeOrNull(out, value);
-    }
-    return bytes.take();
+  JsonGenerator open(OutputStream bytes) throws IOException {
+    return Node.FACTORY.createGenerator(bytes);
   }
 
   @Override
-  public Trace trace(Object value) throws IOException {
-    return Trace.of(value, Node.FACTORY::createGenerator, out -> root().writeOrNull(out, value));
+  void write(JsonGenerator out, @Nullable Object value) throws IOException {
+    root().writeOrNull(out, value);
   }
 
   @Override
-  public Parsed read(byte[] bytes) throws IOException {
+  Parsed read(byte[] bytes) throws IOException {
     try (JsonParser parser = Node.FACTORY.createParser(bytes)) {
       Form.Input in = new Form.Input(parser);
       Object value = root().readOrNull(in, parser.nextToken());
@@ -202,7 +145,7 @@ final class RecordBinding implements Binding {
   }
 
   @Override
-  public @Nullable Object copy(Object value) throws IOException {
+  @Nullable Object copy(Object value) throws IOException {
     return root().copyOrNull(value);
   }
 
@@ -211,43 +154,12 @@ final class RecordBinding implements Binding {
   }
 
   @Override
-  public long model() {
-    return model;
-  }
-
-  @Override
-  public Members members(Class<?> of) {
+  Members members(Class<?> of) {
     List<Field> fields = Structure.of(of).state();
     List<Members.Property> properties = new ArrayList<>();
     for (Field field : fields) {
       properties.add(new Members.Property(field.getName(), field.getType(), List.of(), true, true));
     }
     return new Members(of, properties, fields);
-  }
-
-  /** The generator hands a small value over in one piece, which then needs no second array. */
-  private static final class Bytes extends OutputStream {
-    private final List<byte[]> pieces = new ArrayList<>(1);
-    private int length;
-
-    @Override
-    public void write(int one) {
-      write(new byte[] {(byte) one}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] piece, int from, int count) {
-      pieces.add(Arrays.copyOfRange(piece, from, from + count));
-      length += count;
-    }
-
-    byte[] take() {
-      if (pieces.size() == 1) {
-        return pieces.get(0);
-      }
-      ByteBuffer whole = ByteBuffer.allocate(length);
-      pieces.forEach(whole::put);
-      return whole.array();
-    }
   }
 }

@@ -44,19 +44,17 @@ final class RecordForm extends Form {
     }
   }
 
-  /** Returns null if the record cannot be reached, or has no components. */
-  static @Nullable RecordForm of(
-      Class<?> record, RecordComponent[] components, List<Field> fields, int number) {
-    if (components.length == 0) {
+  /** Returns null if the record cannot be reached, is generic, or has no components. */
+  static @Nullable RecordForm of(Class<?> record, int number) {
+    List<Field> fields = Structure.of(record).state();
+    List<String> names =
+        Arrays.stream(record.getRecordComponents()).map(RecordComponent::getName).toList();
+    if (names.isEmpty()
+        || record.getTypeParameters().length > 0
+        || !names.equals(fields.stream().map(Field::getName).toList())) {
       return null;
     }
-    Class<?>[] types = new Class<?>[components.length];
-    for (int i = 0; i < types.length; i++) {
-      types[i] = components[i].getType();
-      if (!components[i].getName().equals(fields.get(i).getName())) {
-        return null;
-      }
-    }
+    Class<?>[] types = fields.stream().map(Field::getType).toArray(Class<?>[]::new);
     try {
       Constructor<?> canonical = record.getDeclaredConstructor(types);
       return canonical.trySetAccessible() ? new RecordForm(canonical, fields, number) : null;

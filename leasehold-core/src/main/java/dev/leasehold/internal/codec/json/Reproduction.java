@@ -37,15 +37,22 @@ final class Reproduction {
     this.stored = stored;
     this.seen = seen;
     this.excused = excused;
-    if (!givesBack(stored, seen, true) && !excused.contains("the value")) {
-      changed.add("the value");
+    if (!givesBack(stored, seen, true)) {
+      noteChange("the value", stored, seen);
+    }
+  }
+
+  /** An excuse does not cover unknown fields that would be lost inside. */
+  private void noteChange(String place, Node stored, @Nullable Node seen) {
+    if (!excused.contains(place) || seen == null || !seen.names().containsAll(stored.names())) {
+      changed.add(place);
     }
   }
 
   /** Returns the seen objects that have unknown fields, given the stored tree's bytes. */
   IdentityHashMap<Node, UnknownFields> unknownFields(byte[] bytes) {
     IdentityHashMap<Node, UnknownFields> found = new IdentityHashMap<>();
-    Map<String, Long> ids = codec.objectIds(stored);
+    Map<String, Long> ids = stored.objectIds(codec.binding.idNames);
     for (Holder holder : holders) {
       Members members = codec.members(holder.seen.type());
       found.put(
@@ -65,7 +72,9 @@ final class Reproduction {
   /** A difference inside an object is listed in {@link #changed}, and is not returned. */
   private boolean givesBack(Node stored, Node seen, boolean ordered) {
     if (stored.isScalar() || stored.kind != seen.kind) {
-      return Scalars.same(stored, seen) || codec.areSynonyms(stored.text, seen.text);
+      return Scalars.same(stored, seen)
+          || codec.binding.synonyms.values().stream()
+              .anyMatch(all -> all.contains(stored.text) && all.contains(seen.text));
     }
     if (stored.kind == Node.Kind.ARRAY) {
       return givesBackElements(stored, seen, ordered);
@@ -116,13 +125,7 @@ final class Reproduction {
         back &= field.text.equals(counterpart.text);
       }
       if (!back && !members.retired.contains(field.name)) {
-        String place = seen.type().getName() + "." + field.name;
-        // An excuse does not cover unknown fields that would be lost inside.
-        if (!excused.contains(place)
-            || counterpart == null
-            || !counterpart.names().containsAll(field.names())) {
-          changed.add(place);
-        }
+        noteChange(seen.type().getName() + "." + field.name, field, counterpart);
       }
     }
     if (!unknown.isEmpty()) {

@@ -15,26 +15,28 @@ import org.jspecify.annotations.Nullable;
  * A value's JSON as this build writes it, with the Java object behind each JSON object and array.
  * Jackson's serializers tell their generator what they write, so this works with any mapper.
  */
-record Trace(Object value, byte[] json, Map<Long, Object> sourcesByEnd) {
+final class Trace {
   interface Opener {
     JsonGenerator open(OutputStream bytes) throws IOException;
   }
 
   interface Writing {
-    void to(JsonGenerator out) throws IOException;
+    void to(JsonGenerator out, @Nullable Object value) throws IOException;
   }
 
-  static Trace of(Object value, Opener opener, Writing writing) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    Recorder recorder = new Recorder(opener.open(bytes), bytes);
-    try (recorder) {
-      writing.to(recorder);
+  final @Nullable Object value;
+  final Map<Long, Object> sourcesByEnd = new HashMap<>();
+  final ByteArrayOutputStream json = new ByteArrayOutputStream();
+
+  Trace(@Nullable Object value, Opener opener, Writing writing) throws IOException {
+    this.value = value;
+    try (Recorder recorder = new Recorder(opener.open(json))) {
+      writing.to(recorder, value);
     }
-    return new Trace(value, bytes.toByteArray(), recorder.sourcesByEnd);
   }
 
   Node tree() throws IOException {
-    Node root = Node.parse(json, sourcesByEnd);
+    Node root = Node.parse(json.toByteArray(), sourcesByEnd);
     boolean wrapper = root.children.size() == 1 && root.children.get(0).source == value;
     if (root.kind == Node.Kind.OBJECT && !wrapper) {
       root.source = value;
@@ -42,32 +44,27 @@ record Trace(Object value, byte[] json, Map<Long, Object> sourcesByEnd) {
     return root;
   }
 
-  private static final class Recorder extends JsonGeneratorDelegate {
-    private final ByteArrayOutputStream flushed;
-    private final Map<Long, Object> sourcesByEnd = new HashMap<>();
+  private final class Recorder extends JsonGeneratorDelegate {
     private final List<@Nullable Object> open = new ArrayList<>();
 
-    Recorder(JsonGenerator out, ByteArrayOutputStream flushed) {
+    Recorder(JsonGenerator out) {
       super(out, false);
-      this.flushed = flushed;
     }
 
     @Override
     public void writeStartObject() throws IOException {
-      super.writeStartObject();
-      open.add(null);
+      writeStartObject(null);
     }
 
     @Override
-    public void writeStartObject(Object source) throws IOException {
+    public void writeStartObject(@Nullable Object source) throws IOException {
       super.writeStartObject(source);
       open.add(source);
     }
 
     @Override
     public void writeStartObject(Object source, int size) throws IOException {
-      super.writeStartObject(source, size);
-      open.add(source);
+      writeStartObject(source);
     }
 
     @Override
@@ -88,7 +85,7 @@ record Trace(Object value, byte[] json, Map<Long, Object> sourcesByEnd) {
 
     private void record(@Nullable Object source) {
       if (source != null) {
-        sourcesByEnd.put((long) flushed.size() + getOutputBuffered(), source);
+        sourcesByEnd.put((long) json.size() + getOutputBuffered(), source);
       }
     }
   }

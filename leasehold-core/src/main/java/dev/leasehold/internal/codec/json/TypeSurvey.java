@@ -44,31 +44,25 @@ final class TypeSurvey {
           JsonTypeInfo.class,
           JsonFormat.class);
 
-  /** Whether code that the survey cannot see into takes part in reading or writing. */
-  boolean custom;
-
-  /** For each enum constant and subtype, the texts that may stand for it. */
-  final Map<Object, Set<String>> synonyms = new HashMap<>();
-
-  final Set<String> idNames = new HashSet<>(Set.of("@id"));
-
-  /** A digest of every name and type. Builds that differ in any of them differ in this. */
-  long digest;
-
   private final ObjectMapper mapper;
   private final boolean ownMapper;
+  private final Binding found;
   private final Map<JavaType, Integer> visited = new HashMap<>();
 
-  /**
-   * Surveys a type.
-   *
-   * @throws IllegalArgumentException if no value of the type can be stored safely
-   */
-  TypeSurvey(ObjectMapper mapper, boolean ownMapper, JavaType type) {
+  /** Whether code that the survey cannot see into takes part in reading or writing. */
+  private boolean custom;
+
+  TypeSurvey(ObjectMapper mapper, boolean ownMapper, Binding found) {
     this.mapper = mapper;
     this.ownMapper = ownMapper;
-    custom = !ownMapper;
+    this.found = found;
+  }
+
+  /** Throws {@link IllegalArgumentException} if no value of the type can be stored safely. */
+  void survey(JavaType type) {
     visit(type, false);
+    found.reorders |= custom || !ownMapper;
+    found.model = custom || !ownMapper ? 0 : found.model | 1;
   }
 
   private void visit(JavaType type, boolean explained) {
@@ -76,17 +70,19 @@ final class TypeSurvey {
     if (raw == Class.class) {
       throw new IllegalArgumentException("a stored value must not name a class to load");
     }
+    found.reorders |= !type.isFinal() && !List.class.isAssignableFrom(raw) && !isOfApplication(raw);
     if (type.isContainerType() || type.isReferenceType()) {
+      found.reorders |= type.isMapLikeType() || type.isTypeOrSubTypeOf(Set.class);
       note(raw.getName());
       if (type.isMapLikeType()) {
         visit(type.getKeyType(), true);
       }
       visit(type.getContentType(), explained);
     } else if (raw.isEnum()) {
-      ForeignAnnotations.refuse(raw, ownMapper);
-      note(Forms.names(raw).toString());
+      Annotations.refuseForeign(raw, ownMapper);
+      note(Leaf.names(raw).toString());
       Arrays.stream(raw.getFields()).forEach(this::addAliases);
-    } else if (Structure.isOfJdk(raw) || raw.getName().startsWith("com.fasterxml.")) {
+    } else if (!isOfApplication(raw)) {
       note(raw.getName());
       if (raw == Optional.class || raw == Map.Entry.class) {
         type.getBindings().getTypeParameters().forEach(part -> visit(part, explained));
@@ -100,9 +96,13 @@ final class TypeSurvey {
     }
   }
 
+  private static boolean isOfApplication(Class<?> type) {
+    return !Structure.isOfJdk(type) && !type.getName().startsWith("com.fasterxml.");
+  }
+
   private void visitClass(JavaType type, boolean explained) {
     Class<?> raw = type.getRawClass();
-    ForeignAnnotations.refuse(raw, ownMapper);
+    Annotations.refuseForeign(raw, ownMapper);
     SerializationConfig config = mapper.getSerializationConfig();
     BeanDescription bean = config.introspect(type);
     AnnotatedClass annotated = bean.getClassInfo();
@@ -115,6 +115,7 @@ final class TypeSurvey {
               + " name its classes with @JsonTypeInfo(use = NAME) and @JsonSubTypes");
     }
     custom |= isCustom(annotated) || bean.findJsonValueAccessor() != null || delegates(bean);
+    found.reorders |= bean.findAnyGetter() != null;
     addIdName(introspector.findObjectIdInfo(annotated));
     Map<String, BeanPropertyDefinition> properties = new TreeMap<>();
     bean.findProperties().forEach(property -> properties.put(property.getName(), property));
@@ -132,6 +133,7 @@ final class TypeSurvey {
     AnnotationIntrospector introspector = config.getAnnotationIntrospector();
     String mark = DerivedGetters.isFilled(property) ? "" : "()";
     note(property.getName() + mark + introspector.findPropertyAliases(member));
+    found.reorders |= !property.hasField() && !property.hasConstructorParameter();
     addIdName(introspector.findObjectIdInfo(member));
     // This also refuses a class name as a type's id now, and not at the first write.
     boolean typed = introspector.findPolymorphicTypeInfo(config, member) != null;
@@ -144,7 +146,7 @@ final class TypeSurvey {
     for (NamedType subtype : subtypes == null ? List.<NamedType>of() : subtypes) {
       String name = subtype.hasName() ? subtype.getName() : subtype.getType().getSimpleName();
       note(name);
-      synonyms.computeIfAbsent(subtype.getType(), unused -> new HashSet<>()).add(name);
+      found.synonyms.computeIfAbsent(subtype.getType(), unused -> new HashSet<>()).add(name);
       visit(
           base.getRawClass().isAssignableFrom(subtype.getType())
               ? mapper.getTypeFactory().constructSpecializedType(base, subtype.getType())
@@ -165,7 +167,7 @@ final class TypeSurvey {
 
   private void addIdName(@Nullable ObjectIdInfo id) {
     if (id != null) {
-      idNames.add(id.getPropertyName().getSimpleName());
+      found.idNames.add(id.getPropertyName().getSimpleName());
     }
   }
 
@@ -175,11 +177,11 @@ final class TypeSurvey {
     if (aliases != null) {
       Set<String> names = new HashSet<>(List.of(aliases.value()));
       names.add(renamed == null ? constant.getName() : renamed.value());
-      synonyms.put(constant, names);
+      found.synonyms.put(constant, names);
     }
   }
 
   private void note(String fact) {
-    digest = Digest.mix(digest, Digest.ofText(fact));
+    found.model = Digest.mix(found.model, Digest.ofText(fact));
   }
 }
