@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -156,10 +155,10 @@ public final class Structure {
       return Arrays.asList(entry.getKey(), entry.getValue());
     }
     if (container instanceof Optional<?> optional) {
-      return Collections.singletonList(optional.orElse(null));
+      return Arrays.asList(new Object[] {optional.orElse(null)});
     }
     return container instanceof AtomicReference<?> reference
-        ? Collections.singletonList(reference.get())
+        ? Arrays.asList(new Object[] {reference.get()})
         : Arrays.asList((Object[]) container);
   }
 

@@ -119,12 +119,14 @@ public final class Entry {
     }
     used();
     if (!(shown instanceof byte[] encoded)) {
-      return shown;
+      return shown instanceof Value checked ? checked.decode(codec) : shown;
     }
     Value value = Value.of(encoded);
     Object decoded = value.decode(codec);
     if (isReady(value.shared())) {
       READY.compareAndSet(this, encoded, decoded);
+    } else if (value.isChecked()) {
+      READY.compareAndSet(this, encoded, value);
     }
     return decoded;
   }
@@ -212,7 +214,8 @@ public final class Entry {
 
   public Value committed() {
     Object shown = ready;
-    return Value.restore(bytes, shown == bytes ? null : shown, flags & (LISTED_ABSENT - 1));
+    Object shared = shown == bytes || shown instanceof Value ? null : shown;
+    return Value.restore(bytes, shared, flags & (LISTED_ABSENT - 1));
   }
 
   /** Returns the bytes of the committed value. */

@@ -170,6 +170,11 @@ public final class Value {
     return value;
   }
 
+  /** Whether a decoding has checked its bytes, so that later ones need not. */
+  public boolean isChecked() {
+    return knowledge == ALL_KNOWN;
+  }
+
   /** Whether {@link #decode} returns the same object to all. */
   public boolean isShared() {
     return decoded != null;

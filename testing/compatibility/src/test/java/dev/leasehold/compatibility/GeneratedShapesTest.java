@@ -29,7 +29,10 @@ import org.junit.jupiter.api.io.TempDir;
 class GeneratedShapesTest {
   private static final int FIRST_SEED = Integer.getInteger("shapes.seed", 0);
   private static final List<Shape> SHAPES =
-      IntStream.range(FIRST_SEED, FIRST_SEED + Integer.getInteger("shapes.count", 2000))
+      IntStream.concat(
+              IntStream.range(FIRST_SEED, FIRST_SEED + Integer.getInteger("shapes.count", 2000)),
+              IntStream.of(7271, 20939, 32645)) // These have found faults.
+          .distinct()
           .mapToObj(Shape::new)
           .toList();
 

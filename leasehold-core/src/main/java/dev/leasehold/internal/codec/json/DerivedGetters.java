@@ -180,6 +180,7 @@ final class DerivedGetters extends BeanDeserializerModifier {
     Set<String> filled = new HashSet<>();
     for (BeanPropertyDefinition property : properties) {
       if (isFilled(property)
+          && property.couldSerialize()
           && config.getAnnotationIntrospector().findPropertyAccess(property.getPrimaryMember())
               != JsonProperty.Access.WRITE_ONLY) {
         filled.add(property.getInternalName());

@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -160,8 +161,13 @@ final class ModelIntrospector extends JacksonAnnotationIntrospector {
   private static boolean isIgnoredInPart(Field field) {
     return field.isAnnotationPresent(JsonIgnore.class)
         || Arrays.stream(field.getDeclaringClass().getMethods())
-            .anyMatch(
-                m -> m.isAnnotationPresent(JsonIgnore.class) && ExcusedFields.isGetter(m, field));
+            .anyMatch(method -> isUnwritten(method) && ExcusedFields.isGetter(method, field));
+  }
+
+  private static boolean isUnwritten(Method getter) {
+    JsonProperty declared = getter.getAnnotation(JsonProperty.class);
+    return getter.isAnnotationPresent(JsonIgnore.class)
+        || (declared != null && declared.access() == JsonProperty.Access.WRITE_ONLY);
   }
 
   private static boolean hasGetter(Class<?> type, String name) {
