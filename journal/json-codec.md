@@ -118,6 +118,7 @@ Protocol Buffers get the same rule on the wire: every value of a known field mus
 processes an unknown field in every such object. They are no longer stored. Whether a getter is computed is asked of the deserializer that
 Jackson has built: asking `couldDeserialize()` was the guess that made a private field with only a getter read as 0. A result that an earlier
 release stored is dropped if the getter still gives it. Anything else under that name may be a newer build's field, and is carried.
+Dropping it [lost data too](codec-second-look.md).
 
 ## Names that another process cannot parse
 

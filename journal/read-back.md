@@ -84,7 +84,7 @@ Most of the 32 were collections that Jackson fills through a getter. The last 4 
 property `xpos`, which spread a `@JsonIgnore` to data that 0.3.0 had stored. The 3 refusals have a field named like `URL`, which a creator
 spells otherwise than its getter does.
 
-Seeds 6,000 to 11,999 found one more, which is not mended: seed 7,271. A private field named like `xPos` or `URL`, with a getter and an annotation such as
+Seeds 6,000 to 11,999 found one more, which was [mended later](codec-second-look.md): seed 7,271. A private field named like `xPos` or `URL`, with a getter and an annotation such as
 `@JsonFormat` but no `@JsonProperty`, is stored twice by Jackson, as `xPos` and `xpos`. Since 0.4.0 only `xpos` is written, and `xPos` is carried as unknown.
 Both 0.4 releases read that rightly, but a 0.3.0 process reads the stale or missing `xPos`. Going back to Jackson's names would break what 0.4.0 has stored.
 
