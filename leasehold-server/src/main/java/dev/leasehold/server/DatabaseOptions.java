@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
  */
 public final class DatabaseOptions {
   private static final int CLUSTER_CONNECTIONS = 32;
-  private static final int GATEWAY_CONNECTIONS = 8;
+  private static final int GATEWAY_CONNECTIONS = 16;
+  private static final int COMMAND_CONNECTIONS = 8;
 
   @Option(
       names = "--postgres",
@@ -39,8 +40,17 @@ public final class DatabaseOptions {
     return url != null || !durableWithout.isEmpty();
   }
 
-  /** Returns the store of one among so many gateways. A command counts as one. */
-  public Store.Provider store(int gateways) {
+  /** Returns the store of one among so many gateways. */
+  Store.Provider gatewayStore(int gateways) {
+    return store(Math.min(GATEWAY_CONNECTIONS, CLUSTER_CONNECTIONS / gateways));
+  }
+
+  /** Returns the store of a command that connects to the database itself. */
+  public Store.Provider commandStore() {
+    return store(COMMAND_CONNECTIONS);
+  }
+
+  private Store.Provider store(int connections) {
     String chosen = url != null ? url : System.getenv("LEASEHOLD_POSTGRES_URL");
     if (chosen == null || chosen.isBlank()) {
       throw new IllegalArgumentException(
@@ -49,6 +59,6 @@ public final class DatabaseOptions {
     return PostgresStore.at(chosen, null, System.getenv("LEASEHOLD_POSTGRES_PASSWORD"))
         .durableWithout(durableWithout.toArray(String[]::new))
         .preparingStatements()
-        .connections(Math.min(GATEWAY_CONNECTIONS, CLUSTER_CONNECTIONS / gateways));
+        .connections(connections);
   }
 }

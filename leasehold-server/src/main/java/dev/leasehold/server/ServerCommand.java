@@ -66,7 +66,7 @@ final class ServerCommand implements Callable<Integer> {
                 data);
     if (cluster.gateways().contains(listen)) {
       Gateway gateway =
-          new Gateway(cluster, listen, bindHost, database.store(cluster.gateways().size()));
+          new Gateway(cluster, listen, bindHost, database.gatewayStore(cluster.gateways().size()));
       if (monitor != null) {
         monitor.watch(gateway);
       }

@@ -81,7 +81,7 @@ abstract class MemberCommand extends InspectCommand {
       builder.listen(listen != null ? listen : ownAddress(cluster).toString());
     }
     if (cluster.shards().isEmpty() && cluster.gateways().isEmpty() && database.hasUrl()) {
-      builder.store(database.store(1));
+      builder.store(database.commandStore());
     }
     try {
       return builder.start();
