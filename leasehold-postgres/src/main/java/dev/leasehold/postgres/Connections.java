@@ -33,7 +33,7 @@ final class Connections {
   private final List<Turn> turns = new ArrayList<>();
   private final List<Session> sessions = new ArrayList<>();
 
-  private int connected;
+  private volatile int connected;
   private int unhurriedOut;
   private @Nullable String trouble;
   private volatile boolean closed;
@@ -118,7 +118,7 @@ final class Connections {
       for (Turn turn = take(); turn != null; turn = take()) {
         long startedNanos = System.nanoTime();
         try {
-          turn.lane.send(session);
+          turn.lane.send(session, limit(turn.lane.kind));
         } finally {
           finished(turn, session.answeredSince(startedNanos));
         }
@@ -160,7 +160,7 @@ final class Connections {
     for (Turn turn : turns) {
       int waiting = turn.lane.waiting();
       if (waiting > 0
-          && (turn.lane.kind.isUrgent ? turn.out : unhurriedOut) < Math.max(1, connected - 1)
+          && hasRoom(turn)
           && (turn.out == 0
               || waiting >= Lane.WORTH_A_CALL
               || mayOverlap(turn)
@@ -169,6 +169,15 @@ final class Connections {
       }
     }
     return null;
+  }
+
+  private boolean hasRoom(Turn turn) {
+    return (turn.lane.kind.isUrgent ? turn.out : unhurriedOut) < limit(turn.lane.kind);
+  }
+
+  /** Returns how many connections an urgent lane may use, or all the others together. */
+  private int limit(Lane.Kind kind) {
+    return Math.max(1, connected - 1);
   }
 
   /** A commit then waits for the gap, and not for the disk's answer to the batch before. */

@@ -24,8 +24,11 @@ final class Lane<R extends Request> {
   /** What a row counts for beyond its content, which keeps a batch to about 2,000 rows. */
   static final int ROW_BYTES = 1024;
 
-  /** So many requests are worth a call at once, on another connection if need be. */
-  static final int WORTH_A_CALL = 100;
+  /**
+   * So many requests are worth a call at once, on another connection if need be. One server process
+   * works through a batch row by row, so a larger one makes each of its requests wait longer.
+   */
+  static final int WORTH_A_CALL = 48;
 
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
@@ -119,8 +122,11 @@ final class Lane<R extends Request> {
     queue.removeIf(Request::isCancelled);
   }
 
-  /** Returns the requests that are next, once it is time for them. */
-  private List<R> take() {
+  /**
+   * Returns the requests that are next, once it is time for them. A long queue is divided evenly,
+   * into no more batches than the lane has connections.
+   */
+  private List<R> take(int connections) {
     long earlyNanos = dueNanos - System.nanoTime();
     if (earlyNanos > 0 && waiting() < WORTH_A_CALL) {
       LockSupport.parkNanos(earlyNanos);
@@ -128,7 +134,9 @@ final class Lane<R extends Request> {
     List<R> requests = new ArrayList<>();
     long bytes = 0;
     synchronized (this) {
-      while (bytes < BATCH_BYTES && !queue.isEmpty()) {
+      int batches = Math.max(1, Math.min(connections, queue.size() / WORTH_A_CALL));
+      int share = queue.size() / batches;
+      while (requests.size() < share && bytes < BATCH_BYTES && !queue.isEmpty()) {
         R next = queue.remove();
         if (!next.isCancelled()) {
           requests.add(next);
@@ -142,9 +150,13 @@ final class Lane<R extends Request> {
     return requests;
   }
 
-  /** Sends a batch, gives out its answers, and puts back whatever has none. */
-  void send(Session session) throws SQLException {
-    List<R> batch = take();
+  /**
+   * Sends a batch, gives out its answers, and puts back whatever has none.
+   *
+   * @param connections how many this lane may use at once
+   */
+  void send(Session session, int connections) throws SQLException {
+    List<R> batch = take(connections);
     if (batch.isEmpty()) {
       return;
     }
