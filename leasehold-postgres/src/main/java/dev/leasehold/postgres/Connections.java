@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +35,6 @@ final class Connections {
   private final List<Session> sessions = new ArrayList<>();
 
   private volatile int connected;
-  private int unhurriedOut;
   private @Nullable String trouble;
   private volatile boolean closed;
   private volatile long answeredNanos = System.nanoTime();
@@ -143,7 +143,6 @@ final class Connections {
           turns.add(turn);
           turn.out++;
           turn.lane.reserve();
-          unhurriedOut += turn.lane.kind.isUrgent ? 0 : 1;
           turn.startedNanos = System.nanoTime();
           wakeIfWanted();
           return turn;
@@ -171,13 +170,24 @@ final class Connections {
     return null;
   }
 
+  /** While the disk or the standby stalls, an eighth of the connections stay free for reads. */
   private boolean hasRoom(Turn turn) {
-    return (turn.lane.kind.isUrgent ? turn.out : unhurriedOut) < limit(turn.lane.kind);
+    Lane.Kind kind = turn.lane.kind;
+    return (kind.isUrgent ? turn.out : out(each -> !each.isUrgent)) < limit(kind)
+        && (!kind.waitsForDisk() || out(Lane.Kind::waitsForDisk) < connected - connected / 8);
+  }
+
+  private int out(Predicate<Lane.Kind> kinds) {
+    int out = 0;
+    for (Turn turn : turns) {
+      out += kinds.test(turn.lane.kind) ? turn.out : 0;
+    }
+    return out;
   }
 
   /** Returns how many connections an urgent lane may use, or all the others together. */
   private int limit(Lane.Kind kind) {
-    return Math.max(1, connected - 1);
+    return Math.max(1, kind.isUrgent ? connected - 1 : connected / 2);
   }
 
   /** A commit then waits for the gap, and not for the disk's answer to the batch before. */
@@ -198,7 +208,6 @@ final class Connections {
     locked(
         () -> {
           turn.out--;
-          unhurriedOut -= turn.lane.kind.isUrgent ? 0 : 1;
           if (answered) {
             answeredNanos = System.nanoTime();
             if (trouble != null && connected == sessions.size()) {

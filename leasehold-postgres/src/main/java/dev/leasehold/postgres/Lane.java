@@ -70,6 +70,10 @@ final class Lane<R extends Request> {
       this.isUrgent = isUrgent;
       this.gapNanos = TimeUnit.MICROSECONDS.toNanos(gapMicros);
     }
+
+    boolean waitsForDisk() {
+      return this != QUICK_READS;
+    }
   }
 
   Lane(Work<R> work, Executor replies, Kind kind) {
