@@ -1,6 +1,7 @@
 package dev.leasehold.postgres;
 
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -30,9 +31,14 @@ final class Connections {
   private static final int OVERLAPPING_COMMITS = 3;
 
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition changed = lock.newCondition();
   private final List<Turn> turns = new ArrayList<>();
   private final List<Session> sessions = new ArrayList<>();
+
+  /**
+   * The connections that wait for work. The last to have worked gets the next batch, since its
+   * server process is the likeliest to be in the processor's caches.
+   */
+  private final ArrayDeque<Condition> idle = new ArrayDeque<>();
 
   private volatile int connected;
   private @Nullable String trouble;
@@ -83,7 +89,7 @@ final class Connections {
     locked(
         () -> {
           turns.forEach(turn -> turn.lane.close());
-          changed.signalAll();
+          idle.forEach(Condition::signal);
         });
     sessions.forEach(Session::abort);
   }
@@ -147,7 +153,10 @@ final class Connections {
           wakeIfWanted();
           return turn;
         }
-        changed.awaitUninterruptibly();
+        Condition wanted = lock.newCondition();
+        idle.push(wanted);
+        wanted.awaitUninterruptibly();
+        idle.remove(wanted);
       }
       return null;
     } finally {
@@ -199,8 +208,8 @@ final class Connections {
   }
 
   private void wakeIfWanted() {
-    if (next() != null) {
-      changed.signal();
+    if (!idle.isEmpty() && next() != null) {
+      idle.pop().signal();
     }
   }
 
