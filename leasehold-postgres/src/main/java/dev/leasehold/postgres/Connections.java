@@ -28,7 +28,7 @@ final class Connections {
   /** A batch that has been out for this long holds up its lane no longer. */
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final int OVERLAPPING_COMMITS = 3;
+  private static final int OVERLAPPING_COMMITS = 6;
 
   private final ReentrantLock lock = new ReentrantLock();
   private final List<Turn> turns = new ArrayList<>();

@@ -52,7 +52,7 @@ final class Lane<R extends Request> {
 
   /** What a lane carries. */
   enum Kind {
-    COMMITS(true, 1500),
+    COMMITS(true, 750),
     QUICK_READS(true, 400),
     LOADS(false, 3000),
     CHORES(false, 0);
