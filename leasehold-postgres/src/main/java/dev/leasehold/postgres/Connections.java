@@ -40,7 +40,7 @@ final class Connections {
    */
   private final ArrayDeque<Condition> idle = new ArrayDeque<>();
 
-  private volatile int connected;
+  private int connected;
   private @Nullable String trouble;
   private volatile boolean closed;
   private volatile long answeredNanos = System.nanoTime();
@@ -50,6 +50,9 @@ final class Connections {
     final Lane<?> lane;
     int out;
     long startedNanos;
+
+    /** How many it could use when it was last given one. */
+    volatile int connections;
 
     Turn(Lane<?> lane) {
       this.lane = lane;
@@ -124,7 +127,7 @@ final class Connections {
       for (Turn turn = take(); turn != null; turn = take()) {
         long startedNanos = System.nanoTime();
         try {
-          turn.lane.send(session, limit(turn.lane.kind));
+          turn.lane.send(session, turn.connections);
         } finally {
           finished(turn, session.answeredSince(startedNanos));
         }
@@ -148,6 +151,7 @@ final class Connections {
           turns.remove(turn);
           turns.add(turn);
           turn.out++;
+          turn.connections = limit(turn.lane.kind);
           turn.lane.reserve();
           turn.startedNanos = System.nanoTime();
           wakeIfWanted();
@@ -208,8 +212,11 @@ final class Connections {
   }
 
   private void wakeIfWanted() {
-    if (!idle.isEmpty() && next() != null) {
-      idle.pop().signal();
+    Turn turn = idle.isEmpty() ? null : next();
+    if (turn != null) {
+      // Chores go to the longest idle, so that a spare connection is neither dropped for its
+      // silence nor found dead only when it is needed.
+      (turn.lane.kind == Lane.Kind.CHORES ? idle.removeLast() : idle.pop()).signal();
     }
   }
 
