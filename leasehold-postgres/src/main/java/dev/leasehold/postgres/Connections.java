@@ -87,6 +87,15 @@ final class Connections {
     return System.nanoTime() - answeredNanos;
   }
 
+  int connected() {
+    lock.lock();
+    try {
+      return connected;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   void close() {
     closed = true;
     locked(
