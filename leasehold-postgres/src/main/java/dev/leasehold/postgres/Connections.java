@@ -51,13 +51,12 @@ final class Connections {
     int out;
     long startedNanos;
 
-    /** How many it could use when it was last given one. */
-    volatile int connections;
-
     Turn(Lane<?> lane) {
       this.lane = lane;
     }
   }
+
+  private record Start(Turn turn, Lane.Room room) {}
 
   /** Adds a lane, before the start. */
   <R extends Request> Lane<R> lane(Lane.Work<R> work, Executor replies, Lane.Kind kind) {
@@ -133,12 +132,12 @@ final class Connections {
   private void serve(Session session) throws SQLException {
     locked(() -> connected++);
     try {
-      for (Turn turn = take(); turn != null; turn = take()) {
+      for (Start start = take(); start != null; start = take()) {
         long startedNanos = System.nanoTime();
         try {
-          turn.lane.send(session, turn.connections);
+          start.turn.lane.send(session, start.room);
         } finally {
-          finished(turn, session.answeredSince(startedNanos));
+          finished(start.turn, session.answeredSince(startedNanos));
         }
       }
     } finally {
@@ -150,7 +149,7 @@ final class Connections {
     }
   }
 
-  private @Nullable Turn take() {
+  private @Nullable Start take() {
     lock.lock();
     try {
       while (!closed) {
@@ -159,12 +158,12 @@ final class Connections {
           // It goes to the back, so that lanes which share a connection take turns.
           turns.remove(turn);
           turns.add(turn);
+          Lane.Room room = new Lane.Room(free(turn), limit(turn.lane.kind));
           turn.out++;
-          turn.connections = limit(turn.lane.kind);
           turn.lane.reserve();
           turn.startedNanos = System.nanoTime();
           wakeIfWanted();
-          return turn;
+          return new Start(turn, room);
         }
         Condition wanted = lock.newCondition();
         idle.push(wanted);
@@ -181,7 +180,7 @@ final class Connections {
     for (Turn turn : turns) {
       int waiting = turn.lane.waiting();
       if (waiting > 0
-          && hasRoom(turn)
+          && free(turn) > 0
           && (turn.out == 0
               || waiting >= Lane.WORTH_A_CALL
               || mayOverlap(turn)
@@ -192,11 +191,19 @@ final class Connections {
     return null;
   }
 
-  /** While the disk or the standby stalls, an eighth of the connections stay free for reads. */
-  private boolean hasRoom(Turn turn) {
+  /**
+   * Returns how many more connections a lane can have now. An eighth stay free for quick reads,
+   * which go on while the disk or the standby stalls.
+   */
+  private int free(Turn turn) {
     Lane.Kind kind = turn.lane.kind;
-    return (kind.isUrgent ? turn.out : out(each -> !each.isUrgent)) < limit(kind)
-        && (!kind.waitsForDisk() || out(Lane.Kind::waitsForDisk) < connected - connected / 8);
+    int free =
+        Math.min(
+            connected - out(each -> true),
+            limit(kind) - (kind.isUrgent ? turn.out : out(each -> !each.isUrgent)));
+    return kind.waitsForDisk()
+        ? Math.min(free, connected - connected / 8 - out(Lane.Kind::waitsForDisk))
+        : free;
   }
 
   private int out(Predicate<Lane.Kind> kinds) {

@@ -126,11 +126,8 @@ final class Lane<R extends Request> {
     queue.removeIf(Request::isCancelled);
   }
 
-  /**
-   * Returns the requests that are next, once it is time for them. A long queue is divided evenly,
-   * into no more batches than the lane has connections.
-   */
-  private List<R> take(int connections) {
+  /** Returns the requests that are next, once it is time for them. */
+  private List<R> take(Room room) {
     long earlyNanos = dueNanos - System.nanoTime();
     if (earlyNanos > 0 && waiting() < WORTH_A_CALL) {
       LockSupport.parkNanos(earlyNanos);
@@ -138,8 +135,7 @@ final class Lane<R extends Request> {
     List<R> requests = new ArrayList<>();
     long bytes = 0;
     synchronized (this) {
-      int batches = Math.max(1, Math.min(connections, queue.size() / WORTH_A_CALL));
-      int share = queue.size() / batches;
+      int share = room.share(queue.size());
       while (requests.size() < share && bytes < BATCH_BYTES && !queue.isEmpty()) {
         R next = queue.remove();
         if (!next.isCancelled()) {
@@ -154,13 +150,9 @@ final class Lane<R extends Request> {
     return requests;
   }
 
-  /**
-   * Sends a batch, gives out its answers, and puts back whatever has none.
-   *
-   * @param connections how many this lane may use at once
-   */
-  void send(Session session, int connections) throws SQLException {
-    List<R> batch = take(connections);
+  /** Sends a batch, gives out its answers, and puts back whatever has none. */
+  void send(Session session, Room room) throws SQLException {
+    List<R> batch = take(room);
     if (batch.isEmpty()) {
       return;
     }
@@ -212,6 +204,25 @@ final class Lane<R extends Request> {
         LOG.warn("PostgreSQL refused {}: {}", batch.get(0), Session.reason(e));
         batch.get(0).refused();
       }
+    }
+  }
+
+  /**
+   * A lane's connections as it starts a batch.
+   *
+   * @param free how many it can have now, with the one for this batch
+   * @param most how many it can ever have at once
+   */
+  record Room(int free, int most) {
+    private static final int LARGE = 3 * WORTH_A_CALL;
+
+    /**
+     * Divides a queue among the free connections. But the first to come free after a stall leaves
+     * work for the others, which follow within moments.
+     */
+    int share(int waiting) {
+      int batches = Math.max(1, Math.min(free, waiting / WORTH_A_CALL));
+      return Math.min(waiting / batches, Math.max(LARGE, waiting / most));
     }
   }
 
