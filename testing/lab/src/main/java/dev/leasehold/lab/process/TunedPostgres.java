@@ -15,7 +15,7 @@ public final class TunedPostgres {
           "checkpoint_timeout = 15min");
 
   private static final int SPARE_CONNECTIONS = 50;
-  private static final long LOG_BYTES_PER_OPERATION = 60;
+  private static final long LOG_BYTES_PER_OPERATION = 200;
 
   /** By then a checkpoint is near, after which the server reuses its own files. */
   private static final long MAX_LOG_BYTES = 6L << 30;
