@@ -34,7 +34,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Passes members' requests to the store, and tells the coordinator while that store answers. */
-final class GatewayRole implements Actor {
+public final class GatewayRole implements Actor {
   private static final long ANNOUNCE_NANOS = 500 * Timing.MILLISECOND_NANOS;
 
   /** A store that has nothing to do still asks its database each second. */
@@ -81,7 +81,7 @@ final class GatewayRole implements Actor {
   }
 
   /** It drives {@code rpc} for whoever else calls through it on this thread. */
-  GatewayRole(Env env, Rpc rpc, List<Address> coordinators, long maxBytes) {
+  public GatewayRole(Env env, Rpc rpc, List<Address> coordinators, long maxBytes) {
     this.env = env;
     this.rpc = rpc;
     this.coordinators = coordinators;
@@ -89,7 +89,7 @@ final class GatewayRole implements Actor {
     announceNanos = env.clock().nanos();
   }
 
-  void serve(Store opened) {
+  public void serve(Store opened) {
     store = opened;
     announceNanos = env.clock().nanos();
   }

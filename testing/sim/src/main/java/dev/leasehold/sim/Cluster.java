@@ -59,6 +59,11 @@ final class Cluster implements AutoCloseable {
   private int requests;
 
   Cluster(World world, Mix mix) {
+    this(world, mix, 0);
+  }
+
+  /** With gateways, members reach the store only through them. */
+  Cluster(World world, Mix mix, int gateways) {
     this.world = world;
     this.mix = mix;
     oldReleases = mix.oldReleases();
@@ -68,7 +73,7 @@ final class Cluster implements AutoCloseable {
             ? world.random().nextInt(1, 4)
             : MemberSettings.READS_BEFORE_COPIES;
     network = new Network(world, READER);
-    servers = new Servers(world, network, mix);
+    servers = new Servers(world, network, mix, gateways);
     stalls = new Stalls(world);
     history = new History(world, servers.durable);
     for (int i = 0; i < mix.members(); i++) {
@@ -77,6 +82,10 @@ final class Cluster implements AutoCloseable {
     }
     boolean ready = world.runUntil(() -> services.stream().allMatch(Service::up), 5 * World.SECOND);
     world.require(ready, "recovery", () -> "the members did not join");
+    // A member's start also waits for a gateway.
+    if (gateways > 0) {
+      world.runFor(World.SECOND);
+    }
     // A stalled round can take 2 s, which is a fault, and the limit above is for a start with none.
     // No call waits for the leases' log, so its stalls excuse none.
     servers.groups.get(0).letRoundsStall(new Stalls(world));

@@ -54,6 +54,10 @@ final class Faults {
         world.chance(0.4)
             ? world.between(3 * SECOND, LONGEST_NANOS)
             : world.between(10 * MILLISECOND, 3 * SECOND);
+    if (!cluster.servers.gateways.isEmpty() && world.chance(0.5) && strikeGateway(kind, nanos)) {
+      cluster.count("faults of gateways", 1);
+      return nanos;
+    }
     Service owner = cluster.ownerOf(key);
     Service member = owner != null && world.chance(0.7) ? owner : world.pick(cluster.services);
     List<Machine> victim = List.of(member.machine());
@@ -75,22 +79,9 @@ final class Faults {
       case HANG_ENGINE -> member.hangEngine(nanos);
       case STALL_THREAD -> member.machine().stallInClock(world.random().nextInt(8), nanos);
       case THROW -> member.throwSoon();
-      case CUT_MEMBER -> {
-        for (List<Machine> others :
-            List.of(
-                cluster.servers.coordinatorMachines,
-                cluster.servers.storeMachines,
-                cluster.memberMachines())) {
-          cutSomehow(victim, others, nanos);
-        }
-      }
+      case CUT_MEMBER -> sides().forEach(others -> cutSomehow(victim, others, nanos));
       case DELAY_MEMBER -> {
-        List<Machine> others =
-            world.pick(
-                List.of(
-                    cluster.servers.coordinatorMachines,
-                    cluster.servers.storeMachines,
-                    cluster.memberMachines()));
+        List<Machine> others = world.pick(sides());
         boolean outward = world.chance(0.5);
         network.delay(
             p ->
@@ -130,6 +121,33 @@ final class Faults {
           jump(world.pick(cluster.machines()), world.between(10 * SECOND, 200_000 * SECOND), nanos);
     }
     return nanos;
+  }
+
+  /** Returns false if that is no fault of a server. */
+  private boolean strikeGateway(Kind kind, long nanos) {
+    Gateway gateway = world.pick(cluster.servers.gateways);
+    switch (kind) {
+      case CRASH_SERVER -> {
+        gateway.crash();
+        // With little room it hands requests back.
+        long maxBytes = world.chance(0.3) ? 3000 : Gateway.AMPLE_BYTES;
+        world.after(nanos, () -> gateway.start(maxBytes));
+      }
+      case PAUSE_SERVER -> gateway.machine.pause(nanos);
+      case ISOLATE_SERVER ->
+          sides().forEach(others -> cutSomehow(List.of(gateway.machine), others, nanos));
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<List<Machine>> sides() {
+    return List.of(
+        cluster.servers.coordinatorMachines,
+        cluster.servers.storeMachines,
+        cluster.memberMachines());
   }
 
   private void cutSomehow(List<Machine> side, List<Machine> otherSide, long nanos) {

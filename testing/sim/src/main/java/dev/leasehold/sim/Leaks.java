@@ -1,6 +1,7 @@
 package dev.leasehold.sim;
 
 import dev.leasehold.Stats;
+import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.LeaseMessages;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.sim.world.Printer;
@@ -22,6 +23,7 @@ final class Leaks {
     cluster.network.watch(
         packet -> {
           if (!(packet.message() instanceof MapIs)
+              && !(packet.message() instanceof Announce)
               && !LeaseMessages.class.equals(packet.body().getClass().getEnclosingClass())) {
             leaks.add(packet.from() + " sends " + Printer.print(packet.message()));
           }

@@ -40,7 +40,11 @@ final class Servers implements AutoCloseable {
   private static final int PORT = 7400;
 
   final List<Machine> coordinatorMachines;
+
+  /** The shards' machines, and the gateways'. */
   final List<Machine> storeMachines = new ArrayList<>();
+
+  final List<Gateway> gateways = new ArrayList<>();
 
   /** The lease group, then the directory's partitions, then the shards. */
   final List<Group<?>> groups = new ArrayList<>();
@@ -61,7 +65,7 @@ final class Servers implements AutoCloseable {
   private int startedGroups;
   private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
 
-  Servers(World world, Network network, Mix mix) {
+  Servers(World world, Network network, Mix mix, int gatewayCount) {
     this.world = world;
     this.network = network;
     this.mix = mix;
@@ -77,6 +81,7 @@ final class Servers implements AutoCloseable {
     this.coordinatorMachines = machines("c");
     List<List<Machine>> shards =
         IntStream.range(0, mix.shards()).mapToObj(i -> machines("s" + i + ".")).toList();
+    shards.forEach(machines -> listedShards.add(addresses(machines, PORT)));
     this.layout =
         new Layout(
             "simulated",
@@ -84,9 +89,8 @@ final class Servers implements AutoCloseable {
             IntStream.range(0, mix.partitions())
                 .mapToObj(i -> addresses(coordinatorMachines, PORT + 1 + i))
                 .toList(),
-            shards.stream().map(machines -> addresses(machines, PORT)).toList(),
+            gatewayCount > 0 ? List.of() : List.copyOf(listedShards),
             mix.retention());
-    listedShards.addAll(layout.shards());
     this.<Runnable>add(
         coordinatorMachines,
         layout.coordinators(),
@@ -103,8 +107,15 @@ final class Servers implements AutoCloseable {
                         () -> host(changed))));
     host(layout.partitionMap());
     for (int i = 0; i < shards.size(); i++) {
-
       startShard(i, shards.get(i));
+    }
+    for (int i = 0; i < gatewayCount; i++) {
+      Gateway gateway =
+          new Gateway(
+              world, network, mix.newMachine(world, "g" + i), layout.coordinators(), listedShards);
+      gateways.add(gateway);
+      storeMachines.add(gateway.machine);
+      gateway.start(Gateway.AMPLE_BYTES);
     }
   }
 
@@ -159,7 +170,9 @@ final class Servers implements AutoCloseable {
   private RangeMap fileOf(int shard) {
     boolean first =
         shard < mix.shards() && (listedShards.size() == mix.shards() || world.chance(0.5));
-    return first ? layout.shardMap() : RangeMap.founding(listedShards, mix.shards());
+    return first && !layout.shards().isEmpty()
+        ? layout.shardMap()
+        : RangeMap.founding(listedShards, mix.shards());
   }
 
   /** Starts the servers of the next shard, and returns its number. */

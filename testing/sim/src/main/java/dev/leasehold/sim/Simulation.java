@@ -84,7 +84,8 @@ public final class Simulation {
     World world = new World(seed, trace);
     Mix mix = Mix.draw(world, favourite);
     world.trace(() -> "MIX " + mix);
-    try (Cluster cluster = new Cluster(world, mix)) {
+    int gateways = seed % 6 == 3 ? world.random().nextInt(1, 4) : 0;
+    try (Cluster cluster = new Cluster(world, mix, gateways)) {
       Simulation simulation = new Simulation(cluster);
       simulation.storm(seed % 3 == 2);
       simulation.recover();
@@ -237,6 +238,10 @@ public final class Simulation {
     for (Group<?> group : cluster.servers.groups) {
       group.replicas().forEach(Replica::crash);
       group.replicas().forEach(Replica::start);
+    }
+    for (Gateway gateway : cluster.servers.gateways) {
+      gateway.crash();
+      gateway.start(Gateway.AMPLE_BYTES);
     }
     Service fresh = cluster.replace(old.get(0), false);
     world.require(
