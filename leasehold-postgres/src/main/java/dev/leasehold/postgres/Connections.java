@@ -1,7 +1,6 @@
 package dev.leasehold.postgres;
 
 import java.sql.SQLException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -31,14 +30,9 @@ final class Connections {
   private static final int OVERLAPPING_COMMITS = 6;
 
   private final ReentrantLock lock = new ReentrantLock();
+  private final Condition changed = lock.newCondition();
   private final List<Turn> turns = new ArrayList<>();
   private final List<Session> sessions = new ArrayList<>();
-
-  /**
-   * The connections that wait for work. The last to have worked gets the next batch, since its
-   * server process is the likeliest to be in the processor's caches.
-   */
-  private final ArrayDeque<Condition> idle = new ArrayDeque<>();
 
   private int connected;
   private @Nullable String trouble;
@@ -56,7 +50,7 @@ final class Connections {
     }
   }
 
-  private record Start(Turn turn, Lane.Room room) {}
+  private record Start(Turn turn, int mostConnections) {}
 
   /** Adds a lane, before the start. */
   <R extends Request> Lane<R> lane(Lane.Work<R> work, Executor replies, Lane.Kind kind) {
@@ -100,7 +94,7 @@ final class Connections {
     locked(
         () -> {
           turns.forEach(turn -> turn.lane.close());
-          idle.forEach(Condition::signal);
+          changed.signalAll();
         });
     sessions.forEach(Session::abort);
   }
@@ -135,7 +129,7 @@ final class Connections {
       for (Start start = take(); start != null; start = take()) {
         long startedNanos = System.nanoTime();
         try {
-          start.turn.lane.send(session, start.room);
+          start.turn.lane.send(session, start.mostConnections);
         } finally {
           finished(start.turn, session.answeredSince(startedNanos));
         }
@@ -158,17 +152,13 @@ final class Connections {
           // It goes to the back, so that lanes which share a connection take turns.
           turns.remove(turn);
           turns.add(turn);
-          Lane.Room room = new Lane.Room(free(turn), limit(turn.lane.kind));
           turn.out++;
           turn.lane.reserve();
           turn.startedNanos = System.nanoTime();
           wakeIfWanted();
-          return new Start(turn, room);
+          return new Start(turn, limit(turn.lane.kind));
         }
-        Condition wanted = lock.newCondition();
-        idle.push(wanted);
-        wanted.awaitUninterruptibly();
-        idle.remove(wanted);
+        changed.awaitUninterruptibly();
       }
       return null;
     } finally {
@@ -180,7 +170,7 @@ final class Connections {
     for (Turn turn : turns) {
       int waiting = turn.lane.waiting();
       if (waiting > 0
-          && free(turn) > 0
+          && hasRoom(turn)
           && (turn.out == 0
               || waiting >= Lane.WORTH_A_CALL
               || mayOverlap(turn)
@@ -192,18 +182,13 @@ final class Connections {
   }
 
   /**
-   * Returns how many more connections a lane can have now. An eighth stay free for quick reads,
-   * which go on while the disk or the standby stalls.
+   * Whether a lane can have one more connection now. An eighth stay free for quick reads, which go
+   * on while the disk or the standby stalls.
    */
-  private int free(Turn turn) {
+  private boolean hasRoom(Turn turn) {
     Lane.Kind kind = turn.lane.kind;
-    int free =
-        Math.min(
-            connected - out(each -> true),
-            limit(kind) - (kind.isUrgent ? turn.out : out(each -> !each.isUrgent)));
-    return kind.waitsForDisk()
-        ? Math.min(free, connected - connected / 8 - out(Lane.Kind::waitsForDisk))
-        : free;
+    return (kind.isUrgent ? turn.out : out(each -> !each.isUrgent)) < limit(kind)
+        && (!kind.waitsForDisk() || out(Lane.Kind::waitsForDisk) < connected - connected / 8);
   }
 
   private int out(Predicate<Lane.Kind> kinds) {
@@ -228,11 +213,8 @@ final class Connections {
   }
 
   private void wakeIfWanted() {
-    Turn turn = idle.isEmpty() ? null : next();
-    if (turn != null) {
-      // Chores go to the longest idle, so that a spare connection is neither dropped for its
-      // silence nor found dead only when it is needed.
-      (turn.lane.kind == Lane.Kind.CHORES ? idle.removeLast() : idle.pop()).signal();
+    if (next() != null) {
+      changed.signal();
     }
   }
 

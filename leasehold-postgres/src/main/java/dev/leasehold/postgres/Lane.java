@@ -28,7 +28,7 @@ final class Lane<R extends Request> {
    * So many requests are worth a call at once, on another connection if need be. One server process
    * works through a batch row by row, so a larger one makes each of its requests wait longer.
    */
-  static final int WORTH_A_CALL = 48;
+  static final int WORTH_A_CALL = 100;
 
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
@@ -52,7 +52,7 @@ final class Lane<R extends Request> {
 
   /** What a lane carries. */
   enum Kind {
-    COMMITS(true, 750),
+    COMMITS(true, 1000),
     QUICK_READS(true, 400),
     LOADS(false, 3000),
     CHORES(false, 0);
@@ -127,7 +127,7 @@ final class Lane<R extends Request> {
   }
 
   /** Returns the requests that are next, once it is time for them. */
-  private List<R> take(Room room) {
+  private List<R> take(int mostConnections) {
     long earlyNanos = dueNanos - System.nanoTime();
     if (earlyNanos > 0 && waiting() < WORTH_A_CALL) {
       LockSupport.parkNanos(earlyNanos);
@@ -135,7 +135,8 @@ final class Lane<R extends Request> {
     List<R> requests = new ArrayList<>();
     long bytes = 0;
     synchronized (this) {
-      int share = room.share(queue.size());
+      int batches = Math.max(1, Math.min(mostConnections, queue.size() / WORTH_A_CALL));
+      int share = queue.size() / batches;
       while (requests.size() < share && bytes < BATCH_BYTES && !queue.isEmpty()) {
         R next = queue.remove();
         if (!next.isCancelled()) {
@@ -150,9 +151,12 @@ final class Lane<R extends Request> {
     return requests;
   }
 
-  /** Sends a batch, gives out its answers, and puts back whatever has none. */
-  void send(Session session, Room room) throws SQLException {
-    List<R> batch = take(room);
+  /**
+   * Sends a batch, gives out its answers, and puts back whatever has none. Of a long queue it takes
+   * only one connection's share.
+   */
+  void send(Session session, int mostConnections) throws SQLException {
+    List<R> batch = take(mostConnections);
     if (batch.isEmpty()) {
       return;
     }
@@ -204,25 +208,6 @@ final class Lane<R extends Request> {
         LOG.warn("PostgreSQL refused {}: {}", batch.get(0), Session.reason(e));
         batch.get(0).refused();
       }
-    }
-  }
-
-  /**
-   * A lane's connections as it starts a batch.
-   *
-   * @param free how many it can have now, with the one for this batch
-   * @param most how many it can ever have at once
-   */
-  record Room(int free, int most) {
-    private static final int LARGE = 3 * WORTH_A_CALL;
-
-    /**
-     * Divides a queue among the free connections. But the first to come free after a stall leaves
-     * work for the others, which follow within moments.
-     */
-    int share(int waiting) {
-      int batches = Math.max(1, Math.min(free, waiting / WORTH_A_CALL));
-      return Math.min(waiting / batches, Math.max(LARGE, waiting / most));
     }
   }
 
