@@ -12,12 +12,13 @@ public final class TunedPostgres {
           "shared_buffers = 8GB",
           "wal_buffers = 256MB",
           "max_wal_size = 16GB",
+          "min_wal_size = 16GB",
           "checkpoint_timeout = 15min");
 
   private static final int SPARE_CONNECTIONS = 50;
   private static final long LOG_BYTES_PER_OPERATION = 200;
 
-  /** By then a checkpoint is near, after which the server reuses its own files. */
+  /** A server reuses its own files only once a checkpoint has ended, which may take longer. */
   private static final long MAX_LOG_BYTES = 6L << 30;
 
   private TunedPostgres() {}
