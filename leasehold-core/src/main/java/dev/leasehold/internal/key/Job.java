@@ -231,7 +231,8 @@ public final class Job extends Timer {
   }
 
   public @Nullable Borrowed loan(Key key) {
-    for (Borrowed borrowed : loans) {
+    for (int i = 0; i < loans.size(); i++) {
+      Borrowed borrowed = loans.get(i);
       if (!borrowed.closed && borrowed.loan.key().equals(key)) {
         return borrowed;
       }

@@ -116,7 +116,11 @@ public final class Wire {
 
   /** Returns what {@code writer} writes. */
   public static byte[] toBytes(Consumer<Buffer> writer) {
-    Buffer out = new Buffer(64);
+    return toBytes(64, writer);
+  }
+
+  public static byte[] toBytes(int n, Consumer<Buffer> writer) {
+    Buffer out = new Buffer(n);
     writer.accept(out);
     return out.toArray();
   }
