@@ -2,11 +2,8 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.peer.Loan;
-import dev.leasehold.internal.peer.PeerMessage.LoanEnd;
 import dev.leasehold.internal.value.Value;
-import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
-import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +51,8 @@ public final class Borrowed {
 
   Value sent;
 
-  /** Its part of the last commit that has landed; null if none has. */
-  Commit.@Nullable Write landed;
+  /** The row of its last commit that has landed; null if none has. */
+  @Nullable Row landed;
 
   Borrowed(Address lender, Loan loan, @Nullable Key lead, long nowNanos) {
     this.lender = lender;
@@ -69,29 +66,13 @@ public final class Borrowed {
 
   /** Returns the version that the store has. */
   long version() {
-    return (landed == null ? loan.row() : landed.row()).version();
+    return (landed == null ? loan.row() : landed).version();
   }
 
-  /** Notes that the commit which is out has landed. */
-  void landed(Commit.Write write) {
+  /** Notes that the commit which is out has landed. Its row may have held only a patch. */
+  void landed(Row row) {
     stored = sent;
-    landed = write;
+    landed = new Row(row.version(), row.newestRequestMillis(), row.ledger(), stored.bytes());
     draft.ledger.committed();
-  }
-
-  /**
-   * Returns the message that ends it. A patch fits the lent value only if no other came between.
-   */
-  LoanEnd ending(boolean inDoubt, boolean takesPatch) {
-    Row row = inDoubt || landed == null ? null : landed.row();
-    Margins margins = Margins.NONE;
-    if (row != null && landed != null) {
-      if (takesPatch && row.version() == loan.row().version() + 1) {
-        margins = landed.margins();
-      } else {
-        row = new Row(row.version(), row.newestRequestMillis(), row.ledger(), stored.bytes());
-      }
-    }
-    return new LoanEnd(loan.key(), loan.epoch(), loan.id(), inDoubt, row, margins);
   }
 }

@@ -121,7 +121,7 @@ public final class Committer {
     }
     int firstLoan = sent.size() - batch.loans.size();
     for (int i = 0; i < batch.loans.size(); i++) {
-      jobs.loans.landed(batch.loans.get(i), batch, sent.get(firstLoan + i));
+      jobs.loans.landed(batch.loans.get(i), batch, sent.get(firstLoan + i).row());
     }
     for (int i = 0; i < batch.jobs.size(); i++) {
       Job job = batch.jobs.get(i);

@@ -231,8 +231,7 @@ public final class Job extends Timer {
   }
 
   public @Nullable Borrowed loan(Key key) {
-    for (int i = 0; i < loans.size(); i++) {
-      Borrowed borrowed = loans.get(i);
+    for (Borrowed borrowed : loans) {
       if (!borrowed.closed && borrowed.loan.key().equals(key)) {
         return borrowed;
       }

@@ -6,8 +6,8 @@ import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
-import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -154,9 +154,9 @@ public final class Loans {
     return borrowed.uses > 0 && context.now() - borrowed.sinceNanos > Tuning.OLD_LOAN_NANOS;
   }
 
-  /** Hears that a batch with a loan has landed, with this write for it. */
-  void landed(Borrowed borrowed, Batch batch, Commit.Write write) {
-    borrowed.landed(write);
+  /** Hears that a batch with a loan has landed, with this row for it. */
+  void landed(Borrowed borrowed, Batch batch, Row row) {
+    borrowed.landed(row);
     if (borrowed.batch == batch) {
       borrowed.batch = null;
       if (borrowed.closed) {
@@ -206,8 +206,9 @@ public final class Loans {
           borrowed.lender,
           new PeerMessage.UsedTogether(loan.key(), context.self().id(), borrowed.foreignUses));
     }
-    // Only a lender that reads patches makes promises.
-    boolean takesPatch = loan.promisedMillis() != 0 && !context.isSelf(borrowed.lender);
-    context.send(borrowed.lender, borrowed.ending(inDoubt, takesPatch));
+    context.send(
+        borrowed.lender,
+        new PeerMessage.LoanEnd(
+            loan.key(), loan.epoch(), loan.id(), inDoubt, inDoubt ? null : borrowed.landed));
   }
 }

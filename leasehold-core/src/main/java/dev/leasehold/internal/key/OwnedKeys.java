@@ -6,7 +6,6 @@ import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
-import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import java.util.Collections;
 import java.util.Iterator;
@@ -119,13 +118,9 @@ public final class OwnedKeys {
   }
 
   /** Takes up the row that a borrower has committed. */
-  public void publish(KeyState state, Row row, Margins margins) {
-    byte[] value = row.value();
-    if (value != null && margins.bytes() > 0) {
-      value = margins.fill(value, Objects.requireNonNull(state.entry.committed().bytes()));
-    }
+  public void publish(KeyState state, Row row) {
     state.entry.ledger = row.ledger();
-    publish(state, row.version(), Value.of(value));
+    publish(state, row.version(), Value.of(row.value()));
   }
 
   public void publish(KeyState state, long version, Value value) {

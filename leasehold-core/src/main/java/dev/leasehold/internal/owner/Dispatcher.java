@@ -130,10 +130,9 @@ final class Dispatcher {
   /** Whether it is a write to one key which would be the first to leave the queue, and at once. */
   private boolean isUnhindered(Job job, KeyState state) {
     return job.ask() instanceof Ask.Write
-        && (job.isTransaction()
-            ? state.queue.size() == 0 && job.missingLoans().isEmpty()
-            : state.queue.isIdle())
+        && !job.isTransaction()
         && state.isFree()
+        && state.queue.isIdle()
         && state.heir() == null
         && isReady(job, state)
         && mayRunInThisTurn(job);
@@ -337,12 +336,10 @@ final class Dispatcher {
   private void start(Job job, KeyState state) {
     if (job.ask() instanceof Ask.Write) {
       if (job.isTransaction()) {
-        job.hadTurn = true;
-        jobs.loans.closeOld(job);
-      }
-      if (job.isTransaction() && !job.missingLoans().isEmpty()) {
         // It keeps its place while it is away for a loan.
         jobs.hold(job, state);
+        job.hadTurn = true;
+        jobs.loans.closeOld(job);
       }
       if (borrower.gather(job) && !writer.looksUpEarly(job, state) && jobs.isInOrder(job)) {
         writer.run(job, state);

@@ -4,14 +4,12 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
-import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +21,13 @@ public sealed interface PeerMessage extends Message {
     return switch (tag) {
       case Forward.TAG, Forward.SHORT_TAG -> inForm(tag, Forward.get(in, tag == Forward.TAG));
       case Response.TAG -> new Response(in.readLong(), Result.get(in), Wire.getNumber(in));
-      case LoanEnd.TAG, LoanEnd.PATCH_TAG ->
+      case LoanEnd.TAG ->
           new LoanEnd(
               Encodings.getKey(in),
               Wire.getNumber(in),
               in.readLong(),
               in.readBoolean(),
-              in.readBoolean() ? Encodings.getRow(in) : null,
-              tag == LoanEnd.TAG ? Margins.NONE : Encodings.getMargins(in));
+              in.readBoolean() ? Encodings.getRow(in) : null);
       case Settled.TAG -> new Settled(Encodings.getKey(in), Encodings.getRequestId(in));
       default -> null;
     };
@@ -154,23 +151,14 @@ public sealed interface PeerMessage extends Message {
    *
    * @param inDoubt a commit was sent and may have landed, so the lender must fence the key
    * @param committed the key's new row, or null if it was not written
-   * @param margins what is cut off that row's value, and is the same in the value that was lent
    */
-  record LoanEnd(
-      Key key, long epoch, long loan, boolean inDoubt, @Nullable Row committed, Margins margins)
+  record LoanEnd(Key key, long epoch, long loan, boolean inDoubt, @Nullable Row committed)
       implements PeerMessage {
     static final int TAG = 19;
-    static final int PATCH_TAG = 30;
 
     @Override
     public int tag() {
-      return margins.bytes() == 0 ? TAG : PATCH_TAG;
-    }
-
-    /** An older process at the lender's address has made no such loan. */
-    @Override
-    public @Nullable Message at(Level level) {
-      return tag() == TAG || level.has(Level.V0_5) ? this : null;
+      return TAG;
     }
 
     @Override
@@ -180,9 +168,6 @@ public sealed interface PeerMessage extends Message {
       out.writeLong(loan).writeBoolean(inDoubt).writeBoolean(committed != null);
       if (committed != null) {
         Encodings.putRow(out, committed);
-      }
-      if (tag() == PATCH_TAG) {
-        Encodings.putMargins(out, margins);
       }
     }
   }

@@ -277,7 +277,6 @@ public final class Ledger {
   /** An update's result is the row's value until the next write, and is not stored twice. */
   public byte[] encode(Value value) {
     return Wire.toBytes(
-        32 + SMALL_RECEIPT_BYTES * inRow.size(),
         out -> {
           out.writeByte(FORMAT);
           Wire.putNumber(out, newestMillis);

@@ -70,15 +70,7 @@ public final class RunnerChoice {
         chosenIsHere = here;
       }
     }
-    for (Key key : keys) {
-      warm(key, 1);
-      // Nothing would bound these loads, and large values would be evicted again before their turn.
-      if (!key.equals(chosen)
-          && hints.uses(key) < 0
-          && !owned.table(key.table()).hasLargeValues()) {
-        take.accept(key);
-      }
-    }
+    keys.forEach(key -> warm(key, 1));
     return chosen;
   }
 
@@ -105,6 +97,10 @@ public final class RunnerChoice {
 
   private int rankElsewhere(Key key) {
     int uses = hints.uses(key);
+    // Nothing would bound these loads, and large values would be evicted again before their turn.
+    if (uses < 0 && !owned.table(key.table()).hasLargeValues()) {
+      take.accept(key);
+    }
     return heat[slot(key)] * LIKELY_USERS * RANKS + (uses < 0 ? UNKNOWN : ELSEWHERE + uses);
   }
 

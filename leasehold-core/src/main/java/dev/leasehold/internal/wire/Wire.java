@@ -116,11 +116,7 @@ public final class Wire {
 
   /** Returns what {@code writer} writes. */
   public static byte[] toBytes(Consumer<Buffer> writer) {
-    return toBytes(64, writer);
-  }
-
-  public static byte[] toBytes(int n, Consumer<Buffer> writer) {
-    Buffer out = new Buffer(n);
+    Buffer out = new Buffer(64);
     writer.accept(out);
     return out.toArray();
   }
