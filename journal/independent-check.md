@@ -53,7 +53,7 @@ torn transactions in 30 s. Servers of 0.1.0 on empty folders became ready, and g
 
 ## Runs for 0.5.0
 
-No run gave a wrong answer. Two things that were promised did not hold: [short waits under overload](overload.md#on-real-processes), and a bounded heap under large transfers.
+No run gave a wrong answer. Two things that were promised did not hold, and were mended: [short waits under overload](overload.md#on-real-processes), and a bounded heap under large transfers.
 
 All ran on one 32-core virtual machine, on 12 or 24 cores that had 40 to 110 runnable threads. A `p` marks `--partitions`. Every run of the audit but one changed the cluster's shape, 2 to 16 times.
 
@@ -72,9 +72,13 @@ All ran on one 32-core virtual machine, on 12 or 24 cores that had 40 to 110 run
 | 20059c6 | Simulation | 3,000 from 5107400000 | | |
 | e60f725 | Audit, 3 shards, TLS, p | 5107501 | 1,467,155 | |
 | 0.4.1 to e60f725 | Audit, 2 shards, TLS | 5107502 | 479,418 | |
+| 056a244 | Audit, 3 shards, TLS, p | 5107601 | 840,499 | 104 late calls |
+| 056a244 | Audit, gateways, TLS, p | 5107603 | 520,354 | 210 late calls |
+| 056a244 | `logins`, TLS, `slow-store` | 5107605 | 411,808 | None, and nearly the same shares |
 
-The late calls that were printed took 3.5 to 3.9 s, with three to seven runnable threads for each core. That is the known limit that a deadline needs a thread. All three of these runs were on PostgreSQL, but a short one on the
-bundled store had 7 as well. They were not repeated on a quiet machine, so P4's deadline is not shown for those set-ups.
+The late calls took 3.5 to 4.5 s, with three to seven runnable threads for each core. A lost timer would look the same, so the last two records were searched for calls that were overdue while their own member
+answered new writes. Of 6,334 calls that took over 3.2 s, three were: two ended within 3.3 s of running time, and one was a `getAll`, whose rounds each have a timeout. So this looks like the known limit that a deadline needs a thread.
+No run was repeated on a quiet machine.
 
 ### Does the traffic reach the new code?
 
@@ -88,6 +92,8 @@ The audit's keys were all owned after a few seconds, its ids came back exact, an
 | Reads of a stowed key that raced the engine | **1** |
 | Retries with a rounded time that met their receipt | 277 |
 | Calls held in line; calls refused for it | 27,234; 896 |
+
+Since b0847a4 a roomy member stows nothing until its keys take 8 MB, so most of the audit's members now get a cap of 48 MiB. The counts were not taken again.
 
 Then one rule at a time was taken out of that build, for one such run each.
 

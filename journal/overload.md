@@ -113,3 +113,12 @@ Memory was bounded, no lease ended, and calls were quick again within 3 s. Our f
 - **With small values it does refuse, but by a flag that is set once a turn.** Whenever the flag dropped, the callers filled `maxInFlight` before the next turn. Under a window of 8,000 the line stood at 15,000 to 22,000, not 4,000.
   The model offers only a millisecond of calls in a turn, and so cannot show that.
 - **With larger values it never refused.** The limit on bytes held the calls, and only the window counted as holding them.
+
+5547933 mends both: the engine tells the gate how many more calls may come, and bytes count as holding. There was time for one run of each size on it, so these do not yet show the target met.
+
+| b0847a4 | Peak | Calls a second | Goodput | Answered, p50 / p99 | Over 250 ms | Most heap after a collection |
+|---|---|---|---|---|---|---|
+| Values of 200 B | 121,000 | 954,000 | 85% | 115 / 234 ms | 0.7% | 123 MiB |
+| Values of 8,000 B | 24,300 | 333,000 | 92% | 143 / 293 ms | 1.9% | 610 MiB |
+
+In the first 5 s of the second run, almost nothing was answered for about 3 s. A prototype of the mend did the same at that size, and the three runs before it did not. The shared disk is the suspect, but that was not traced.
