@@ -22,7 +22,16 @@ every 5 s where it should be, and goes there if a trial read is answered.
 
 With 4 members at 4,000 a second, each of two gateways was killed, paused and cut off in turn. No call failed, and the longest took 90, 120 and 121 ms.
 
-A gateway has no rule of safety of its own, so it is not in the simulation. It runs the store's contract test, and the lab's and the audit's faults.
+In 0.5.0, with `trades` at 20,000 a second on 8 cores, it was 249, 180 and 117 ms, again with no error.
+
+A gateway has no rule of safety of its own, and so was at first left out of the simulation. But it repeats and delays commits, also after their member has given up.
+Now one seed in six has one to three gateways. Shards that the coordinator does not list play the database, so the simulation covers the gateway and the route to it, and none of the SQL.
+5,000 such seeds found nothing. A gateway that calls a rejected commit landed, or drops a read's wait, fails within 400 of them.
+One that answers probes while it is stuck fails no scenario there.
+
+The audit ran seven times on 0.5.0's PostgreSQL store, with 13 crashes of the database, 3 promotions and 3.5 million answers, and found no wrong one. Two of those runs shared a machine
+with a load average of 90, and 24 of their calls ended late; those that were printed, by 0.5 to 0.75 s. The one through gateways was repeated on cores of its own, and had none.
+The one without gateways was not repeated.
 
 ## One statement, not a loop
 
@@ -62,6 +71,8 @@ The sleep is in the database, so it also binds members of 0.3.0, and works throu
 `aDeposedPrimaryAnswersNoReadOnceItsSuccessorHasCommitted` fails.
 
 ## One batch of commits at a time, or three
+
+[gateway-batches.md](gateway-batches.md) has what came after this section and the next.
 
 With one out, a commit waits for half of the batch before it and then for its own, and each is two syncs in a row. Both builds and PostgreSQL alone ran at
 the same time on the same disk: `tidewater`, 20,000 keys, 30,000 a second (4,000 for PostgreSQL alone), 25 s.
