@@ -41,7 +41,10 @@ public final class Entry {
   /** The committed value, taken apart to keep the entry small. Null if there is none. */
   private byte @Nullable [] bytes;
 
-  /** The value for readers: those bytes, or their shared decoding once there is one. */
+  /**
+   * The value for readers: those bytes, their shared decoding, or a {@link Value} that has checked
+   * them.
+   */
   private volatile @Nullable Object ready;
 
   /** Local uses that the engine has not yet taken. Readers race on it; a lost count is harmless. */

@@ -3,10 +3,12 @@ package dev.leasehold.internal.key;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,6 +167,33 @@ class EntriesTest {
   void theEntryThatAReaderHoldsShowsNothingOnceItsKeyIsStowed() {
     Entry held = stow("k");
     assertThat(held.read(table.env, Codecs.bytes())).isSameAs(Entry.HIDDEN);
+  }
+
+  static final class Purse {
+    static final AtomicInteger ENCODINGS = new AtomicInteger();
+    private long gold;
+
+    public long getGold() {
+      ENCODINGS.incrementAndGet();
+      return gold;
+    }
+  }
+
+  @Test
+  void aMutableValueIsCheckedOnceAndCopiedForEachReader() {
+    Codec<Purse> codec = Codecs.json(Purse.class);
+    Entry entry = table.write("k", "{\"gold\":5}".getBytes(UTF_8));
+    ((Purse) entry.read(table.env, codec)).gold++;
+    int encodings = Purse.ENCODINGS.get();
+    assertThat(((Purse) entry.read(table.env, codec)).gold).isEqualTo(5);
+    assertThat(Purse.ENCODINGS).hasValue(encodings);
+    assertThat(entry.committed().decode(codec).gold).isEqualTo(5);
+
+    entry.publish(Value.of("{\"gold\":6,\"x\":1}".getBytes(UTF_8)));
+    for (int read = 0; read < 2; read++) {
+      assertThat(new String(codec.encode((Purse) entry.read(table.env, codec)), UTF_8))
+          .isEqualTo("{\"gold\":6,\"x\":1}");
+    }
   }
 
   @Test
