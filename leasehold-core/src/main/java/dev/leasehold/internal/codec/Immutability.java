@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec;
 
 import java.lang.reflect.Field;
+import java.util.AbstractMap.SimpleImmutableEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ public final class Immutability {
         || value instanceof String
         || (value instanceof FrozenList<?> list && list.deeplyImmutable)) {
       return true;
+    }
+    if (value instanceof SimpleImmutableEntry<?, ?> entry) {
+      return holds(entry.getKey(), depth) && holds(entry.getValue(), depth);
     }
     Structure structure = Structure.of(value.getClass());
     if (!structure.frozen || depth == MAX_DEPTH) {

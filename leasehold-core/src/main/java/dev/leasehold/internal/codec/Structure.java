@@ -43,7 +43,7 @@ public final class Structure {
               + "|util.(UUID|Optional\\w+)|time.\\w+)");
   private static final Pattern UNMODIFIABLE =
       Pattern.compile(
-          "java.util.(Optional$|ImmutableCollections.|AbstractMap.SimpleImmutableEntry"
+          "java.util.(Optional$|ImmutableCollections."
               + "|Collections.(Unmodifiable|Empty|Singleton))|kotlin.collections.Empty");
 
   public final Kind kind;

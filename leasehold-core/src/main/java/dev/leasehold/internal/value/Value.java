@@ -228,7 +228,7 @@ public final class Value {
       return this;
     }
     if (codec instanceof JsonCodec<?> json) {
-      byte[] sorted = JsonForms.canonical(json, bytes);
+      byte[] sorted = JsonForms.canonical(json, bytes, () -> Objects.requireNonNull(decode(json)));
       return Arrays.equals(sorted, bytes) ? this : of(sorted);
     }
     // A shared decoding may have filled caches since, such as that of a hash code.

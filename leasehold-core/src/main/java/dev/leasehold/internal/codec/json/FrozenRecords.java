@@ -41,6 +41,9 @@ final class FrozenRecords extends SimpleModule {
 
   private static @Nullable Object freeze(JavaType type, @Nullable Object value) {
     JavaType content = type.getContentType();
+    if (content == null) {
+      return value;
+    }
     if (value instanceof Optional<?> optional && type.isReferenceType()) {
       return optional.map(held -> freeze(content, held));
     }

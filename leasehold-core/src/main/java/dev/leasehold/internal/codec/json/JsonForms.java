@@ -7,24 +7,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Says whether two pieces of JSON hold the same value, whatever order their writers chose. */
 public final class JsonForms {
   private JsonForms() {}
 
   /** Returns the same bytes for equal values. They are the given ones, if order cannot vary. */
-  public static byte[] canonical(JsonCodec<?> codec, byte[] bytes) {
+  public static byte[] canonical(JsonCodec<?> codec, byte[] bytes, Supplier<Object> decoding) {
     if (!codec.binding.reorders && !codec.mayWriteMore()) {
       return bytes;
     }
-    Reproduction stored = codec.inspect(bytes);
-    Node tree = stored.seen;
+    Node tree = codec.writing(() -> codec.trace(decoding.get()).tree());
     boolean trimmed = false;
     for (Node node : tree.all().filter(node -> node.source != null).toList()) {
       Members members = codec.members(node.type());
       trimmed |= node.children.removeIf(field -> members.isOptional(field.name));
     }
-    return sort(codec, tree.withUnknownFields(stored.unknownFields(bytes)::get)) || trimmed
+    return sort(codec, tree.withUnknownFields(node -> Attachments.OBJECTS.of(node.source)))
+            || trimmed
         ? tree.toBytes()
         : bytes;
   }
