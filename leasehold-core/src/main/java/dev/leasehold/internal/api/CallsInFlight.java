@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * bounds their number and their bytes, until their callbacks begin.
  */
 public final class CallsInFlight implements Callers {
-  private final MemberSettings settings;
+  private final int mostCalls;
+  private final long mostBytes;
   private final String tooManyCalls;
   private final String tooManyBytes;
 
@@ -47,11 +48,10 @@ public final class CallsInFlight implements Callers {
   final LongAdder copyReads = new LongAdder();
 
   public CallsInFlight(MemberSettings settings) {
-    this.settings = settings;
-    tooManyCalls =
-        "This process has reached its limit of " + settings.maxInFlight() + " calls in flight";
-    tooManyBytes =
-        "This process has reached its limit of " + settings.bytesHeld() + " bytes in flight";
+    mostCalls = settings.maxInFlight();
+    mostBytes = settings.bytesHeld();
+    tooManyCalls = "This process has reached its limit of " + mostCalls + " calls in flight";
+    tooManyBytes = "This process has reached its limit of " + mostBytes + " bytes in flight";
   }
 
   long nextNumber() {
@@ -73,9 +73,9 @@ public final class CallsInFlight implements Callers {
   }
 
   private @Nullable String count(CallFuture<?, ?> call) {
-    boolean tooMany = weight.addAndGet(weightOf(call)) > settings.maxInFlight();
+    boolean tooMany = weight.addAndGet(weightOf(call)) > mostCalls;
     long heldBytes = isCounted(call.bytes) ? carriedBytes.getAndAdd(call.bytes) : 0;
-    return tooMany ? tooManyCalls : heldBytes >= settings.bytesHeld() ? tooManyBytes : null;
+    return tooMany ? tooManyCalls : heldBytes >= mostBytes ? tooManyBytes : null;
   }
 
   /** Decodes a value that a caller has read. */
@@ -125,7 +125,7 @@ public final class CallsInFlight implements Callers {
   }
 
   private int weightOf(CallFuture<?, ?> call) {
-    return Math.min(settings.maxInFlight(), 1 + call.bytes / MemberSettings.BYTES_PER_CALL);
+    return Math.min(mostCalls, 1 + call.bytes / MemberSettings.BYTES_PER_CALL);
   }
 
   /** Most values are so small that the limit on calls bounds them well enough. */
@@ -135,12 +135,12 @@ public final class CallsInFlight implements Callers {
 
   @Override
   public boolean areNearLimit() {
-    return weight.get() > settings.maxInFlight() / 4 * 3;
+    return weight.get() > mostCalls / 4 * 3;
   }
 
   @Override
   public boolean keepUp() {
-    return answerBytes.get() < settings.bytesHeld();
+    return answerBytes.get() < mostBytes;
   }
 
   /** Refuses further calls, and returns whether they were allowed. */

@@ -79,14 +79,16 @@ public final class ReadCall extends PendingCall {
               + (patient ? Tuning.RESEND_NANOS : Tuning.DIRECT_READ_NANOS)
               + router.peers.slownessNanos(admittedNanos);
       Entry entry = table.entries.get(key.name());
-      boolean cold =
-          entry == null ? router.hints.uses(key) < 0 : !entry.loaded() || entry.standsIn();
-      if (cold && ask == Ask.Plain.READ && askStore()) {
-        return;
+      Member hinted = entry == null ? router.hints.use(key) : null;
+      boolean cold = entry == null ? hinted == null : !entry.loaded() || entry.standsIn();
+      if (!(cold && ask == Ask.Plain.READ && askStore())) {
+        askedOwner = true;
+        router.route(this, entry, hinted, false);
       }
+    } else {
+      askedOwner = true;
+      router.route(this);
     }
-    askedOwner = true;
-    router.route(this);
   }
 
   private boolean askStore() {

@@ -167,13 +167,17 @@ public final class Router {
   }
 
   private void route(PendingCall call, @Nullable Member told, boolean confirmed) {
+    Entry entry = host.keys.get(call.key);
+    route(call, entry, entry != null ? null : told != null ? told : hints.use(call.key), confirmed);
+  }
+
+  /** Sends a call to the key's likely owner. With none, or with an entry, that is this member. */
+  void route(PendingCall call, @Nullable Entry entry, @Nullable Member owner, boolean confirmed) {
     if (!context.joined()) {
       pause(call, 2 * Tuning.FIRST_PAUSE_NANOS);
       return;
     }
     Member self = context.self();
-    Entry entry = host.keys.get(call.key);
-    Member owner = entry != null ? null : told != null ? told : hints.use(call.key);
     if (owner == null || owner.id() == self.id()) {
       if (entry != null && Host.waitsForSilentOwner(entry)) {
         call.ownerIsSilent();

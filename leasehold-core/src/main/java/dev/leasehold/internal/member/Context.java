@@ -35,6 +35,7 @@ public final class Context {
   private final Queue<PeerMessage> toSelf = new ArrayDeque<>();
   private final AtomicLong stepDueNanos;
   private @Nullable Incarnation incarnation;
+  private @Nullable Member self;
   private @Nullable Locator locator;
   private @Nullable Store store;
   private long lastNumber;
@@ -108,7 +109,7 @@ public final class Context {
    */
   public void abandon() {
     abandoned = true;
-    incarnation = null;
+    become(null);
   }
 
   public boolean isAbandoned() {
@@ -149,11 +150,12 @@ public final class Context {
   }
 
   public Member self() {
-    return incarnation().lease().member();
+    return Objects.requireNonNull(self, "not joined");
   }
 
   public void become(@Nullable Incarnation next) {
     incarnation = next;
+    self = next == null ? null : next.lease.member();
   }
 
   /** Returns null until the member has first joined. */

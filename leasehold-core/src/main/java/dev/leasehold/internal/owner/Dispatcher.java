@@ -29,6 +29,7 @@ import dev.leasehold.internal.txn.Lender;
 import dev.leasehold.internal.value.Value;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each key's jobs in order, as far as the key's state allows. */
 final class Dispatcher {
@@ -80,8 +81,7 @@ final class Dispatcher {
   }
 
   /** Puts a job in line, for the first time or after it has been away. */
-  void submit(Job job) {
-    Entry entry = job.entry();
+  void submit(Job job, @Nullable Entry entry) {
     if (!context.joined() || (entry == null && !job.borrowsAll())) {
       jobs.answer(job, new Result.Redirect(hints.use(job.key()), false, false));
     } else if ((job.borrowsAll() || (entry != null && entry.loaded())) && !borrower.gather(job)) {
@@ -209,7 +209,7 @@ final class Dispatcher {
     for (Job job = jobs.nextResumed(); job != null; job = jobs.nextResumed()) {
       any = true;
       if (!job.isAnswered()) {
-        submit(job);
+        submit(job, job.entry());
       }
     }
     return any;

@@ -156,9 +156,9 @@ public final class Host implements Directory.Listener {
       return;
     }
     if (job.isTransaction() && Budgets.isLarge(bytesToGather(job))) {
-      jobs.startWithRoom(job, this::bytesToGather, this::start);
+      jobs.startWithRoom(job, this::bytesToGather, later -> start(later, later.entry()));
     } else {
-      start(job);
+      start(job, entry);
     }
     jobs.expireIfWaiting(job);
   }
@@ -174,9 +174,9 @@ public final class Host implements Directory.Listener {
     return bytes;
   }
 
-  private void start(Job job) {
+  private void start(Job job, @Nullable Entry entry) {
     Ask ask = job.ask();
-    if (job.entry() == null && !job.borrowsAll() && context.joined()) {
+    if (entry == null && !job.borrowsAll() && context.joined()) {
       if (context.isSelf(job.from) && ask.writes()) {
         ownership.unowned.start(job.key(), job.table);
       } else {
@@ -188,7 +188,7 @@ public final class Host implements Directory.Listener {
         }
       }
     }
-    dispatcher.submit(job);
+    dispatcher.submit(job, entry != null ? entry : job.entry());
   }
 
   /** Returns when a call must have started by, on this member's clock. */

@@ -66,7 +66,7 @@ public final class Ledger {
 
   private static final int SMALL_RECEIPT_BYTES = 96;
 
-  private final Map<RequestId, Receipt> inRow = new LinkedHashMap<>();
+  private final Map<RequestId, Receipt> inRow = new LinkedHashMap<>(2);
   private long newestMillis;
   private int unsealedReceipts;
   private int recentReceipts;

@@ -80,8 +80,19 @@ public final class Wire {
     return in.readBoolean() ? getBytes(in) : null;
   }
 
+  /** Writes text as UTF-8. Most is ASCII, which needs no array in between. */
   public static void putString(Buffer out, String text) {
-    putBytes(out, text.getBytes(StandardCharsets.UTF_8));
+    int start = out.writerIndex;
+    putNumber(out, text.length());
+    int at = out.extend(text.length());
+    for (int i = 0; i < text.length(); i++) {
+      char next = text.charAt(i);
+      if (next > 0x7F) {
+        putBytes(out.writerIndex(start), text.getBytes(StandardCharsets.UTF_8));
+        return;
+      }
+      out.array[at + i] = (byte) next;
+    }
   }
 
   public static String getString(Buffer in) {
