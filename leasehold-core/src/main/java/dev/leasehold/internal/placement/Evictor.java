@@ -41,7 +41,7 @@ public final class Evictor {
   private final Alarms alarms;
   private final Timer idleTimer = Timer.of(this::stepIdly);
   private final Timer absentTimer = Timer.of(this::releaseAbsent);
-  private final Timer turnTimer = Timer.of(unused -> {});
+  private final Timer turnTimer = Timer.of(unused -> lookAgain());
   private final Queue<Absent> absent = new ArrayDeque<>();
   private final Timer unwantedTimer = Timer.of(this::releaseUnwanted);
   private final Set<Key> unwanted = new LinkedHashSet<>();
@@ -49,12 +49,19 @@ public final class Evictor {
   private long absentBytes;
   private long steppedNanos;
 
+  /** What the keys took after the last look. Most turns change nothing, and need none. */
+  private long lookedAtBytes = -1;
+
   public Evictor(Context context, OwnedKeys keys, Ownership ownership, Alarms alarms) {
     this.alarms = alarms;
     this.context = context;
     this.keys = keys;
     this.ownership = ownership;
-    keys.stower.onAsked(() -> context.env.execute(() -> {}));
+    keys.stower.onAsked(() -> context.env.execute(this::lookAgain));
+  }
+
+  private void lookAgain() {
+    lookedAtBytes = -1;
   }
 
   private boolean isOverCap() {
@@ -63,6 +70,9 @@ public final class Evictor {
 
   /** Stows idle keys, evicts while memory is short, and makes sure that the hand goes on. */
   public void endTurn(long nowNanos) {
+    if (keys.bytes() == lookedAtBytes) {
+      return;
+    }
     long tidyNanos = keys.stower.tidy(nowNanos, context.settings.maxMemoryBytes());
     if (tidyNanos != Long.MAX_VALUE) {
       context.timers.setBy(turnTimer, tidyNanos);
@@ -80,6 +90,7 @@ public final class Evictor {
       long gapNanos = Tuning.IDLE_ROUND_NANOS / Math.max(60, keys.size() / IDLE_STEPS);
       context.timers.set(idleTimer, nowNanos + gapNanos);
     }
+    lookedAtBytes = keys.bytes();
   }
 
   /** Releases about this many keys that are not in use, since the directory is nearly full. */
@@ -116,6 +127,7 @@ public final class Evictor {
   }
 
   private void stepIdly(long nowNanos) {
+    lookAgain();
     if (context.hearsCoordinator(nowNanos)) {
       // A fraction of a step is taken by chance, so that a member with few keys is no quicker.
       double steps = (double) keys.size() * (nowNanos - steppedNanos) / Tuning.IDLE_ROUND_NANOS;
