@@ -126,12 +126,12 @@ public final class Gate {
 
   <A, T> CompletableFuture<T> async(PreparedCall<A, T> call) {
     Executor callbacks = CallbackPool.forCall(settings.callbacks());
-    return NoWaitFuture.guard(submit(call, call::result, callbacks).future);
+    return NoWaitFuture.guard(submit(call, call, callbacks).future);
   }
 
   /** Makes a call and waits. The answer is decoded on the caller's thread. */
   <A, T> T await(PreparedCall<A, T> call) {
-    return call.result(await(begin(call)));
+    return call.apply(await(begin(call)));
   }
 
   <A> CallFuture<A, A> begin(PreparedCall<A, ?> call) {

@@ -21,9 +21,11 @@ record PreparedCall<A, T>(
     BiFunction<Router, Completion<A>, PendingCall> pending,
     Function<A, T> decode,
     int bytes,
-    @Nullable Stamp stamp) {
+    @Nullable Stamp stamp)
+    implements Function<A, T> {
   /** Decodes the engine's answer. A write has committed by now, whatever its codec throws. */
-  T result(A answer) {
+  @Override
+  public T apply(A answer) {
     try {
       return decode.apply(answer);
     } catch (RuntimeException | Error e) {

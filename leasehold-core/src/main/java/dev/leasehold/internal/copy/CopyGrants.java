@@ -54,7 +54,7 @@ public final class CopyGrants {
     Traffic traffic = entry.traffic;
     if (traffic != null
         && traffic.read(context.settings.readsBeforeCopies(), nowNanos)
-        && entry.committed().size() <= MOST_VALUE_BYTES) {
+        && entry.size() <= MOST_VALUE_BYTES) {
       context.env.send(reader, new Invite(context.self().id(), key));
     }
   }
@@ -95,7 +95,7 @@ public final class CopyGrants {
   }
 
   private static boolean suitsCopies(Entry entry, long nowNanos) {
-    return entry.committed().size() <= MOST_VALUE_BYTES
+    return entry.size() <= MOST_VALUE_BYTES
         && (entry.traffic == null || !entry.traffic.isWrittenOften(nowNanos));
   }
 

@@ -226,6 +226,10 @@ public final class Entry {
     return bytes == null ? 0 : bytes.length;
   }
 
+  public boolean hasValue() {
+    return bytes != null;
+  }
+
   /** Whether it is on the list of keys that have no value. */
   public boolean isListedAbsent() {
     return (flags & LISTED_ABSENT) != 0;

@@ -232,7 +232,7 @@ final class Dispatcher {
     } else if (state.isIdle()) {
       agenda.rest(state);
     } else if (ownership.forgetIfOnlyWritten(state)) {
-      coldKeys.used(state.key, state.table, state.entry.committed().bytes() != null);
+      coldKeys.used(state.key, state.table, state.entry.hasValue());
     }
   }
 

@@ -164,7 +164,7 @@ public final class Evictor {
   public void rested(KeyState state) {
     if (alarms.isWatched(state.key) && state.entry.isUnused()) {
       ownership.evict(state.key, state.entry, Reason.IDLE);
-    } else if (state.entry.committed().bytes() == null && !state.entry.isListedAbsent()) {
+    } else if (!state.entry.hasValue() && !state.entry.isListedAbsent()) {
       long nowNanos = context.now();
       list(state.key, state.entry, nowNanos);
       context.timers.setBy(
@@ -196,7 +196,7 @@ public final class Evictor {
         continue;
       }
       entry.listAbsent(false);
-      if (entry.committed().bytes() != null) {
+      if (entry.hasValue()) {
         continue;
       }
       // The call that took or deleted it is one use.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,11 @@ public final class Ledger {
   private static final int MAX_RECENT_RECEIPTS = 4096;
 
   private static final int SMALL_RECEIPT_BYTES = 96;
+
+  /** Each write encodes its ledger twice, so the buffer for that is used again. */
+  private static final AtomicReference<@Nullable Buffer> SPARE = new AtomicReference<>();
+
+  private static final int MOST_SPARE_BYTES = 64 << 10;
 
   private final Map<RequestId, Receipt> inRow = new LinkedHashMap<>(2);
   private long newestMillis;
@@ -276,26 +282,34 @@ public final class Ledger {
 
   /** An update's result is the row's value until the next write, and is not stored twice. */
   public byte[] encode(Value value) {
-    return Wire.toBytes(
-        out -> {
-          out.writeByte(FORMAT);
-          Wire.putNumber(out, newestMillis);
-          Wire.putNumber(out, archivedUpToMillis);
+    Buffer spare = SPARE.getAndSet(null);
+    Buffer out = spare != null ? spare.clear() : new Buffer(0);
+    put(out, value);
+    byte[] encoded = out.toArray();
+    if (out.array().length <= MOST_SPARE_BYTES) {
+      SPARE.setRelease(out);
+    }
+    return encoded;
+  }
 
-          Wire.putNumber(out, inRow.size());
-          for (Receipt receipt : inRow.values()) {
-            boolean isValue = isValue(receipt, value);
-            Encodings.putReceipt(
-                out.writeBoolean(isValue), isValue ? withResult(receipt, null) : receipt);
-          }
-          boolean anyLarge = largeUpdates != null && !largeUpdates.isEmpty();
-          if (margins.bytes() > 0 || anyLarge) {
-            Encodings.putMargins(out, margins);
-          }
-          if (anyLarge) {
-            putLargeUpdates(out);
-          }
-        });
+  private void put(Buffer out, Value value) {
+    out.writeByte(FORMAT);
+    Wire.putNumber(out, newestMillis);
+    Wire.putNumber(out, archivedUpToMillis);
+
+    Wire.putNumber(out, inRow.size());
+    for (Receipt receipt : inRow.values()) {
+      boolean isValue = isValue(receipt, value);
+      Encodings.putReceipt(
+          out.writeBoolean(isValue), isValue ? withResult(receipt, null) : receipt);
+    }
+    boolean anyLarge = largeUpdates != null && !largeUpdates.isEmpty();
+    if (margins.bytes() > 0 || anyLarge) {
+      Encodings.putMargins(out, margins);
+    }
+    if (anyLarge) {
+      putLargeUpdates(out);
+    }
   }
 
   public static Ledger decode(byte[] bytes, Value value) {
