@@ -40,9 +40,6 @@ public interface Env extends Executor {
     return Thread.currentThread().getId();
   }
 
-  /** Asks that the next message be delivered as soon as it comes, since much waits behind it. */
-  default void hurry() {}
-
   /**
    * Like {@link #execute}, but if the actor is idle the calling thread may take the turn itself,
    * before this returns. That saves waking the actor's thread. Tasks keep their order either way.

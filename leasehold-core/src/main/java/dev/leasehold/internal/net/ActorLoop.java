@@ -44,6 +44,9 @@ final class ActorLoop implements Executor {
   /** Calls that come closer together than this are a burst, which is better off sharing a turn. */
   private static final long BURST_NANOS = 20_000;
 
+  /** The next call may begin another burst, all of which would wait for the turn that it took. */
+  private static final long AFTER_BURST_NANOS = 2 * Timing.MILLISECOND_NANOS;
+
   /** Linux lets a timer run this late, to share its interrupt. */
   private static final long OVERSLEEP_NANOS = 50_000;
 
@@ -73,6 +76,8 @@ final class ActorLoop implements Executor {
   private long actorNanos;
   private boolean inline;
   private volatile long inlineNanos = -WATCHFUL_NANOS;
+  private volatile long calledNanos = -BURST_NANOS;
+  private volatile long burstNanos = -AFTER_BURST_NANOS;
 
   /** When the thread must wake at the latest. It is written under the lock. */
   private volatile long wakeNanos;
@@ -131,9 +136,9 @@ final class ActorLoop implements Executor {
   /** Takes a turn for the task on this thread if the actor is idle, or else queues it. */
   void runOrExecute(Runnable task) {
     if (inTurn()
+        || comesInBursts()
         || !tasks.isEmpty()
         || lock.isLocked()
-        || Clock.SYSTEM.nanos() - inlineNanos < BURST_NANOS
         || !Headroom.isAmple()
         || !lock.tryLock()) {
       execute(task);
@@ -154,6 +159,16 @@ final class ActorLoop implements Executor {
     }
   }
 
+  /** Counts a call. Threads that race may miss a burst, which costs only time. */
+  private boolean comesInBursts() {
+    long now = Clock.SYSTEM.nanos();
+    if (now - calledNanos < BURST_NANOS) {
+      burstNanos = now;
+    }
+    calledNanos = now;
+    return now - burstNanos < AFTER_BURST_NANOS;
+  }
+
   /** Returns whether the turn left something that is due before the thread would wake. */
   private boolean inlineTurn(Runnable task, long now) {
     long dueNanos = now;
@@ -168,6 +183,7 @@ final class ActorLoop implements Executor {
       inline = false;
     }
     inlineNanos = Clock.SYSTEM.nanos();
+    calledNanos = inlineNanos;
     if (dueNanos >= wakeNanos) {
       return false;
     }
@@ -197,7 +213,9 @@ final class ActorLoop implements Executor {
     if (actor == null) {
       return;
     }
-    batching.heard(from);
+    if (settings.batchesPolls) {
+      batching.heard(from);
+    }
     actorRan = true;
     try {
       actor.receive(from, message);

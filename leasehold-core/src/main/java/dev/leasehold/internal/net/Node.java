@@ -234,11 +234,6 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
-    public void hurry() {
-      loop.batching.skipNext();
-    }
-
-    @Override
     public void execute(Runnable task) {
       loop.execute(task);
     }

@@ -19,6 +19,7 @@ public final class NodeSettings {
   Set<Address> aliases = Set.of();
   boolean admitsNewcomers;
   boolean sharesPort;
+  boolean batchesPolls = true;
   Security security = Security.loopbackOnly();
   Consumer<Throwable> onFailure = failure -> {};
   long sweepNanos = 1000 * Timing.MILLISECOND_NANOS;
@@ -73,6 +74,12 @@ public final class NodeSettings {
    */
   public NodeSettings sharePort() {
     sharesPort = true;
+    return this;
+  }
+
+  /** Has the node read each message as it comes, however many do; see {@link PollBatching}. */
+  public NodeSettings readAtOnce() {
+    batchesPolls = false;
     return this;
   }
 

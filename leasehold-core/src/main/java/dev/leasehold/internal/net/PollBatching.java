@@ -5,7 +5,7 @@ import dev.leasehold.internal.protocol.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a node reads its sockets at intervals, and not as each message comes. Waking a
+ * Decides when a server reads its sockets at intervals, and not as each message comes. Waking a
  * thread costs it and the sender far more than the message does, and a node that rests between
  * turns is woken by no sender.
  *
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * callers wait for each answer before they ask again, is not slowed.
  */
 final class PollBatching {
-  /** A forwarded read meets two of these, and a first look at a key up to four. */
+
   static final long GAP_NANOS = 400_000;
 
   /** A busier node gathers enough sooner, and its longer turns leave less time to spare. */
@@ -41,10 +41,6 @@ final class PollBatching {
 
   void turnBegins(long nowNanos) {
     turnNanos = nowNanos;
-  }
-
-  void skipNext() {
-    turnNanos -= GAP_NANOS;
   }
 
   /** Returns how long to rest before the next turn. */

@@ -224,9 +224,7 @@ final class Dispatcher {
     }
     runQueue(state);
     lender.askBackIfWanted(state);
-    if (state.hold() == Hold.RESERVED && state.queue.size() > 1) {
-      context.env.hurry();
-    }
+
     if (state.phase() == Phase.SERVING && state.open() != null && state.sent() == null) {
       toCommit.add(state);
     } else if (state.isIdle()) {

@@ -41,6 +41,7 @@ public final class MemberProcess {
     this.launch = launch;
     NodeSettings engineSettings =
         new NodeSettings("leasehold-engine", Engine.READER)
+            .readAtOnce()
             .listen(launch.listen())
             .security(launch.security())
             .onFailure(this::failed);

@@ -33,13 +33,6 @@ class PollBatchingTest {
     assertThat(restAfterTurns(PollBatching.GAP_NANOS, 2, 16)).isZero();
   }
 
-  @Test
-  void aTurnInAHurryIsFollowedByNoRest() {
-    restAfterTurns(50_000, 1, 16);
-    rests.skipNext();
-    assertThat(rests.restNanos(nowNanos + TURN_NANOS)).isZero();
-  }
-
   private long restAfterTurns(long apartNanos, int messagesEach, int senders) {
     long restNanos = 0;
     for (int turn = 0, message = 0; turn < 1000; turn++) {
