@@ -91,3 +91,34 @@ the commits is about 0.1, and the replicas' background threads 0.2.
   small step in an entry that is synced anyway. The rule would have to know whose each epoch is, since a live runner commits under a dead lender's.
 - **Patches of several stretches.** A value that changes in two distant places is still written whole. Margins are now in four stored formats: the
   ledger, the log, the records and PostgreSQL's rows.
+
+## Rows in memory after all
+
+A plain `lab run tidewater --members 16 --keys 2000000 --rate 750000` failed 60,000 calls, though a sweep had held twice that rate. Timers inside the processes showed reads waiting over 25 ms at the
+shard. A claim's answer needs its row too and stands in the same queue, so keys stayed cold, and cold keys made more reads. The sweeps had hidden it by taking the keys at lower rates. A profile gave RocksDB's `get` 31% of the leader's thread.
+
+| Option | Outcome |
+|---|---|
+| Keep the drained write buffers as a cache | Not built. They hold what was written lately, and the rows that get read are the others |
+| Keep only the row just read, for its claim | No gain that could be seen |
+| Fetch every row on the other threads, 64 batches at once | A store read took 4.4 ms in the mean, against 2.6 from memory, switched in turn within one noisy run at 750,000 |
+| Rows in direct memory or a mapped file | Not built. The first would grow a server past a container's limit unasked, and the second writes every patch to the disk again |
+| **All rows and patches on the heap, as far as they fit** | Kept (9656342). The archive's heap went from 2 to 3 GiB for it |
+
+We had rejected the last one above, because it saves 10 µs of a call whose sockets cost more. That compared the wrong things: the sockets' cost is spread over all members, and those 10 µs fall on one thread.
+The losers were switches in throw-away builds, and are in no commit.
+
+Settings were switched every 0.7 s in one run at 300,000 a second, on 32 cores, while 13% of reads went to the store. The host was busy, so only the differences count.
+
+| A read's wait at the shard, ms | Mean | p90 | p99 |
+|---|---|---|---|
+| RocksDB, and keys taken in rounds of 50 ms | 4.07 | 12.8 | over 25 |
+| Rounds of 10 ms alone | 1.98 | 5.3 | 10.6 |
+| Rows in memory alone | 0.36 | 0.59 | 7.0 |
+| **Both** | 0.18 | 0.44 | 1.4 |
+
+Rounds of 2 or 3 ms were no better, and took the coordinators from 1.3 to 2.1 cores. A first version still sent a burst's reads through the other threads once the role had used its half of the time, and backed up again at 600,000.
+A row that is in memory is now always answered at once. The plain run at 750,000 then had no error.
+
+A caution for whoever repeats this: the first run on a new virtual machine is far worse than the next, since the host backs its memory only as it is touched. The run with 60,000 errors was such a first one. The run after it, at
+1,000,000, failed in the same way.

@@ -4,8 +4,8 @@ import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.protocol.Timing;
 
 /**
- * Every time that a member's engine waits for. Safety rests on none of them: those that it does
- * rest on are in {@link Timing}.
+ * The times for which a member's calls and keys wait. Safety rests on none of them: those that it
+ * does rest on are in {@link Timing}.
  */
 public final class Tuning {
   private static final long MS = Timing.MILLISECOND_NANOS;

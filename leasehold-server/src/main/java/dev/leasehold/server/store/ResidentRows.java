@@ -56,6 +56,6 @@ final class ResidentRows {
   }
 
   private int partOf(byte[] key) {
-    return Integer.remainderUnsigned(Arrays.hashCode(key) * 0x9E3779B9 >>> 8, parts.length);
+    return Integer.remainderUnsigned((Arrays.hashCode(key) * 0x9E3779B9) >>> 8, parts.length);
   }
 }

@@ -1,0 +1,47 @@
+# What keeps reads over 2 ms
+
+## The problem
+
+The tight limits allow 1% of reads to take over 2 ms. With [idle keys](idle-keys.md) hidden from the collector and [rows in memory](cold-rows.md#rows-in-memory-after-all), 3 to 5% still did at 750,000 a second.
+
+## How it was measured
+
+`tidewater`, 16 members and 2 million keys on 32 cores. A throw-away build kept histograms inside each process, by the path that a read took, and its settings were switched every 0.7 s in turn, so that
+the host's drift and the keys' warming fell on all alike. Each figure is the share of all reads that took over 2 ms.
+
+## The roofline
+
+A forwarded read is two socket writes and three wake-ups, about 0.1 ms. The load adds 0.2 ms, since the calls of one tick start one after another. A process that only sleeps for 1 ms at a time was over 2 ms late
+for 0.1 to 0.2% of the time beside our runs. So the limit leaves room, and what breaks it is waiting.
+
+## What each change gains
+
+| | At 600,000: share, median forwarded read, cores | At 750,000: share |
+|---|---|---|
+| Before | 2.9%, 0.81 ms, 15.2 | 3.0% |
+| No caller takes a turn while calls come in bursts | 2.4%, 0.79, 14.1 | 2.0% |
+| Members do not [rest between turns](wake-ups.md) | 3.2%, 0.46, 17.4 | 1.9% |
+| **Both** | 1.9%, 0.39, 16.4 | 1.8%, with the servers not resting either |
+| Both, and the engine yields after each turn | 2.0%, 0.41, 16.4 | |
+
+At 500,000, a rest of 120 µs gave 1.8% against 1.4% with none. Servers that did not rest gained nothing, so they still do.
+
+Not resting is a trade: a sixth more CPU at 600,000 a second, for half the time of a forwarded read. We took it because the rate at the tight limits matters most. A member of a large fleet has too few messages to rest, so that CPU is unchanged.
+
+A caller's turn saves a wake-up for a lone call. In a burst it made every later call of that thread wait, and the engine was woken all the same.
+
+## Callbacks on the engine's thread
+
+They had never been measured alone. With the pool always used, 6.1% of reads took over 2 ms at 750,000, against 3.0%, and the median write 3.9 ms against 3.4. At 300,000 the pool's threads took 1.9 of 17.5 cores. So they stay.
+
+## Wrong guesses
+
+- **The collector.** Each young collection runs 23 threads, so we expected one member's pause to stall all. Only 7 to 8% of the slow reads ended during or just after any member's pause.
+- **The pool as a trap.** A member that is preempted inside a callback takes that for a slow callback and moves to the pool, and the worst runs had it there for 40 s. But those were runs on a host that withheld CPU. On the pool by force, a quiet run was only as much worse as above.
+- **A thread stacked behind the engine.** Yielding should have let it run, and changed nothing.
+
+## What is left
+
+Nine tenths of the slow reads fall in stalls of a few milliseconds that reach three to eight members at once, so one owner or shard stands still. They thin out over the first minute and a half, as the compilers finish and fewer keys are taken:
+at 600,000 the p99 of successive 5 s fell from 4.1 to 1.7 ms. The load's own thread, which does nothing but sleep and call, is over 2 ms late for 0.3 to 0.5% of the reads, and waits 70 µs for a core after each wake-up while a third of the cores are idle.
+That points at where a virtual machine's scheduler puts a woken thread, which we did not confirm. Fewer busy cores make it rarer, so the next gain is a [shorter path](short-path.md).
