@@ -46,7 +46,7 @@ The aim was fewer lines in `internal/codec` than the 4,517 of 0.4.0, and it was 
 | Before | 5,147 |
 | With the first seven fixes | 5,366 |
 | One view of any container's parts, for comparing, digesting, sizing and sharing; one form for all leaves; one walk over annotations; one way to write for both bindings | 4,944 |
-| One wrapper for filled collections, no class for a write's output, and the later fixes | 4,888 |
+| One wrapper for filled collections, no class for a write's output, and the later fixes | 4,896 |
 
 What is left is mostly cases that a test demands. The one large piece that could go is the direct binding of plain records, about 750 lines. Keeping only
 its check by a copy would save about 480, and so meet the aim. That was timed by sending its reads and writes through the mapper. Three alternating runs
@@ -80,4 +80,13 @@ And an owner forgot that it had checked a mutable value's bytes, so each local r
 the next value's, so the entry keeps the checked `Value` instead.
 
 A bean's write is still about a third dearer than in 0.4.0, for the second encoding and the table of mutable objects. Dropping that encoding was considered. But an excused
-field with a getter can make bytes that no reader reproduces, and they must not be acknowledged. A value with a set or a map still pays for the trees if its write has an id.
+field with a getter can make bytes that no reader reproduces, and they must not be acknowledged. A value with a set or a map still pays for one tree if its write has an id.
+
+The shorter code was at first slower in two places. A record with a map took 6.4 µs to write against 3.6, until entries got a short path. A record through the mapper took
+5.3 µs to read against 3.4, until freezing stopped asking each element whether it was a collection. Both are now level with 0.4.1, by CPU time in three runs side by side.
+The manual's figures from `lab codec` were taken before the second change.
+
+`lab calls` ran once for each build. Now and 0.4.0 agree within a fifth on 1 MB. The run of 0.4.1 was up to 45% faster there, which the alternating runs above do not bear out.
+
+An import of 2 million lines of 550 B took 44, 49 and 73 s on those 8 cores, and 33 s on 24 overloaded ones, against an aim of 30. The codec is no part of it. Five in six of
+the command's samples are on its one engine thread, spread flatly over acquiring, lending and stowing each key.
