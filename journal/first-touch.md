@@ -67,7 +67,36 @@ So the target of 1.3 is just missed. The store pays a little, since a key that i
 | A row is not used while its last owner may show the one before | None of 2,500 seeds. `UnownedWritesTest` has the scene |
 | No answer before the first roster | Nothing, and it cannot matter: until then the last epoch is 0. The rule was deleted |
 
-Not built: a cold key that a transaction *borrows* is still taken first. Lending a vacant key needs a guard against the same key being in one commit twice at the same epoch.
-
 Two mistakes were found by `SlowStoreTest`, and one by the whole build. Keys that were wanted while the coordinator was not heard were forgotten, and so stayed cold. A resent write dropped the answer to its first copy.
 And the warm-up's stub did not know the new question, so the runs above had no warm-up.
+
+## A transfer that takes no key
+
+A transfer still took its cold keys first. That is two synced rounds before its commit, and it set the write p99 of `trades`. Now a cold lead is written as any unowned key is. A cold key that is borrowed is
+looked up by the transfer's caller, which stands in for it and lends it, and the borrower's commit claims the epoch. The caller then takes the key behind the call, so that players do not gather at the banks' owners.
+
+The figures are from the simulation, with traffic of the shape of `trades` and no key owned at the start. *Light* is 8 members, 80,000 keys and 100,000 calls a second, with a synced round of up to 2 ms; a third of its transfers touch a key for the first time.
+*Heavy* is 4 members, 200,000 keys and 224,000 calls a second, with rounds of up to 6 ms; that is each member's share of four times PostgreSQL's rate.
+
+| | Light: write p99 | Reads over 1 ms | Heavy: write p99 | Reads over 1 ms |
+|---|---|---|---|---|
+| Take every cold key | 7.3 ms | 0.33% | 18.4 ms | 0.85% |
+| Take all but the lead (5d110f1) | 6.8 | 0.30% | 17.7 | 0.84% |
+| Take none | 5.2 | 0.57% | 13.8 | 1.71% |
+| **Take none, unless the lead is busy** | 5.5 | 0.40% | 16.3 | 0.88% |
+| For comparison, every key owned at the start | 5.3 | 0.27% | 14.8 | |
+
+Taking none looked best until we counted the reads. Anyone may claim a vacant key at once, so its loan has no [promise](loan-promises.md), and the lead's readers wait. A vacant loan that loses a race also voids all that shares its commit.
+So a lead that this member has in five transfers a second or more still has its cold keys taken. With that bound at 2 and at 12 a second, the light write p99 was 5.7 and 5.2 ms, and 0.36% and 0.52% of reads waited.
+The store pays with about 30% more reads while keys are cold, since a row is read beside each question to the directory, also for keys that turn out to have an owner.
+
+| Rule taken out | What notices |
+|---|---|
+| A key whose grant is on its way is not lent | Seed 22, by an invariant |
+| A batch with two loans of one key is not sent | `aKeyThatIsLentAgainOnceItIsVacantIsNotWrittenTwiceInOneCommit` |
+| A vacant loan has no promise | `theLeadIsNotShownMeanwhileSinceAnyoneMayClaimTheKey` |
+| The commit claims the loan's epoch | `theTransferNeedsNoGrantAndItsCallerTakesTheKeyBehindIt` |
+| No grant is asked for during the loan | `itsLenderAsksForNoGrantUntilTheLoanHasEnded` |
+
+1,500 seeds passed without each of the last four, whose scenes are in `VacantLoansTest`. Two of those scenes at first passed without their rules too: in one the key was vacant at the epoch that the store had already,
+and in the other the second transfer never met the first.

@@ -70,3 +70,39 @@ Thousands of writes served a second, with the p99 in ms if none failed. 4 member
 | 250 | 142; 146 | 177; 168 |
 
 With 8 members, 0.2.0 had served 12,000 of 250,000; that was not run again. 200,000 within 25 ms was not reached on these machines.
+
+## `hotbank` again: where 15 µs go
+
+The target was 150,000 transfers a second, which leaves the owner's thread 6.6 µs for each. **It was not reached.** All runs were on a machine whose other cores were busy, and the same code took 6 to 14 µs from one half second or run to the next.
+
+The owner's engine thread, with 4 members at 40,000 a second (f9f6748, one run, async-profiler):
+
+| Share | Work |
+|---|---|
+| 12% | The user's code, its codec and the check that values read back |
+| 25% | Admitting the job, its order, receipts and look-ups |
+| 14% | Sealing the rows, and encoding the commit |
+| 13% | Answering, and giving the loans back |
+| 13% | Sockets, and decoding messages |
+| 3% | Taking in the loan |
+| 13% | The owner's own quarter of the callers |
+
+The rest is scattered, and no method but the write to the socket has 3%. The shard's leader spends about 5 µs on each row, and a key has one commit out at a time, so that time and the owner's sealing and answering are in a row.
+The roofline is the user's code at 1.8 µs, or 550,000 a second, and the leader's thread at 200,000 to 300,000. Transfers between two keys that one member has run at 240,000 a second, callers included. So the cost is that of a new key
+in each transfer, and it is spread over everything.
+
+These were timed on the owner's thread, with three members calling over loopback and a store that answers at once. The variants ran at the same time, twice; each figure is the median of 24 or 30 half seconds.
+
+| Design | µs a transfer | Allocated | Outcome |
+|---|---|---|---|
+| As it is | 9.4; 10.7 | 11.2 KB | |
+| Give the loan back as a patch (c6fde8e) | 9.0; 10.8 | 9.8 KB | Taken back |
+| And run a transfer as it arrives, with no hold, into a ledger buffer of the right size (c6fde8e) | 9.5; 10.0 | 9.3 KB | Taken back. We had guessed that time followed allocation |
+| Move the cold side to the hot key's owner, with the moves free and the callers there too | 16.0, against 10.1 | 9.6 KB | Worse, in one run. The owner now wakes, lends and stows each player itself. A move would add a grant and a claim each way |
+
+One cost was new and large. For a few commits of 0.5.0, a hot key that was idle between two commits decoded and encoded its whole ledger for each receipt that was settled: 27 to 48 µs and 100 KB a transfer. e156a05 mended that.
+
+In the lab, with 4 members and one shard on 8 cores, sweeps of 6 s a rate achieved at most 47,700 to 49,900 a second before cycles were ended (fbd2a21), and 60,200 to 62,700 at e156a05, which has all later changes to the engine too. Neither held 25 ms at 40,000 on that machine. Those are single runs.
+
+**What could reach the target** is to take the payer's row off that thread altogether. The owner would reserve the bank for each caller in turn, as it does for lambdas. The caller would run all of its waiting deposits on its own players, seal their rows, and send them
+with the bank's new value, and the owner would only add them to its commit. That leaves the user's code and a round trip for each caller in a row. It needs a new message, look-ups of the bank's receipts by the caller, and a new argument for P9, and was not built.

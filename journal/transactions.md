@@ -57,6 +57,10 @@ safety. Lambdas that wait in one process share a reservation. One key took 60,00
 A *lent* key takes one transaction for each commit. In `trades` the hottest player is in about 100 transfers a second, and
 that set the sustained rate until [such a player led its own transfers](hot-keys.md). Past that limit, the key's queue refuses borrowers after 150 ms so that they hold nothing else up.
 
+What limits `trades` now is the time of a commit. In the simulation, with 4 members at 224,000 calls a second and one thread each, the write p99 was 18, 45 and 217 ms for synced rounds of up to 6, 10 and 14 ms.
+With a thread for each call it was 18, 30 and 51. A busy player's writes change their lead with each deposit, each change waits for the write before it to end (P9), and the busy banks tie those waits together.
+We guessed that `RunnerChoice` picked badly, since its table of heat is crowded at that rate. A table 16 times as large, a lower bound for a hot key and a quarter of the weight for remote keys each left the p99 between 25 and 28 ms (8 members, rounds of up to 10 ms).
+
 ## A write that starved behind loans
 
 The independent check then found a hot key on which 7,374 retries were still open 90 s after the load had stopped, while

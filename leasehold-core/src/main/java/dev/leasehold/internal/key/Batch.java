@@ -35,6 +35,8 @@ public final class Batch {
   /** The earliest of its loans' {@linkplain Loan#promisedMillis promises}. */
   long promisedMillis = Long.MAX_VALUE;
 
+  private boolean hasVacantLoan;
+
   private @Nullable ByteBudget budget;
   private long budgetBytes;
 
@@ -82,10 +84,20 @@ public final class Batch {
     } else {
       borrowed.batch = this;
       loans.add(borrowed);
+      hasVacantLoan |= borrowed.loan.vacant();
       promisedMillis = Math.min(promisedMillis, borrowed.loan.promisedMillis());
     }
     borrowed.batchBytes = (long) borrowed.draft.value.size() + borrowed.loan.row().ledger().length;
     bytes += borrowed.batchBytes;
+  }
+
+  /**
+   * Whether it has two loans of one key, of which the store could accept both. A key that is
+   * granted anew has a higher epoch, but one that is vacant may have the same.
+   */
+  boolean mayWriteAKeyTwice() {
+    return hasVacantLoan
+        && loans.stream().map(borrowed -> borrowed.loan.key()).distinct().count() < loans.size();
   }
 
   void leaveBudget() {

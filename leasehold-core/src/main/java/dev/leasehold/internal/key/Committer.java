@@ -56,6 +56,10 @@ public final class Committer {
   /** Sends a key's open batch, unless an earlier one is still out. */
   public void sendOpen(KeyState state) {
     if (state.phase() == Phase.SERVING && state.open() != null && state.sent() == null) {
+      if (state.open().mayWriteAKeyTwice()) {
+        ownership.fence(state);
+        return;
+      }
       Batch batch = state.sendBatch();
       send(batch, state);
       agenda.lookBy(state, batch.sentNanos + Tuning.SLOW_SERVER_NANOS);
@@ -84,8 +88,9 @@ public final class Committer {
     }
     for (Borrowed borrowed : batch.loans) {
       borrowed.sent = borrowed.draft.value;
-      borrowed.commits++;
-      writes.add(seal(borrowed.draft, borrowed.loan.epoch(), borrowed.version(), borrowed.stored));
+      Commit.Write write =
+          seal(borrowed.draft, borrowed.loan.epoch(), borrowed.version(), borrowed.stored);
+      writes.add(borrowed.commits++ == 0 && borrowed.loan.vacant() ? write.claiming() : write);
     }
     int showOldMillis = showsOld ? Timing.SHOW_OLD_VALUE_MILLIS : 0;
     Commit commit = new Commit(context.self().id(), context.nextNumber(), showOldMillis, writes);

@@ -155,6 +155,7 @@ public final class KeyState extends Timer {
   }
 
   public void lend(Lent loan) {
+    Invariant.check(taking == null || isOnlyWritten(), "no grant is on its way for a lent key");
     entry.hide();
     lent = loan;
     make(Transition.LEND);
@@ -333,6 +334,11 @@ public final class KeyState extends Timer {
   /** Whether the key is served, and under no hold. */
   public boolean isFree() {
     return phase == Phase.SERVING && hold == Hold.FREE;
+  }
+
+  /** Whether it is {@linkplain UnownedWrites written} with no grant asked for. */
+  public boolean isOnlyWritten() {
+    return taking != null && !taking.wantsGrant;
   }
 
   public boolean isIdle() {

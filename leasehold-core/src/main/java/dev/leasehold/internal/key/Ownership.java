@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * member then <i>stands in</i>: it claims the epoch that the key last had, which nobody serves any
  * more, and commits under it until its own grant comes. That is safe since each commit also names
  * the version that it follows. It shows no value meanwhile, for it has no lease on the key, and
- * lends none, for an earlier loan of that epoch could be in the same commit.
+ * lends none, for its grant would void the loan.
  */
 public final class Ownership {
   public final Departures departures;
@@ -84,10 +84,9 @@ public final class Ownership {
     return state;
   }
 
-  /** Asks for the grant of a key that was only being written, if it is such a key. */
+  /** Asks for the grant of a key that was only being written, unless it is lent. */
   public void wantGrant(KeyState state) {
-    Taking taking = state.taking();
-    if (taking != null && !taking.wantsGrant) {
+    if (state.isOnlyWritten() && state.lent() == null) {
       acquire(state, Directory.Terms.PLAIN);
     }
   }
@@ -96,8 +95,7 @@ public final class Ownership {
    * Forgets a key that was only being written, once nothing is under way. Returns whether it was.
    */
   public boolean forgetIfOnlyWritten(KeyState state) {
-    Taking taking = state.taking();
-    boolean done = taking != null && !taking.wantsGrant && state.isQuiet();
+    boolean done = state.isOnlyWritten() && state.isQuiet();
     if (done) {
       drop(state.key, state.entry, null, false);
     }

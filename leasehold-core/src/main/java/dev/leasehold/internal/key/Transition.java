@@ -21,7 +21,7 @@ public enum Transition {
 
   RESERVE(state(Phase.SERVING, Hold.FREE), state(Hold.RESERVED)),
   END_RESERVATION(state(Phase.SERVING, Hold.RESERVED), state(Hold.FREE)),
-  LEND(state(Phase.SERVING, Tenure.GRANTED, Hold.FREE), state(Hold.LENT)),
+  LEND(state(Phase.SERVING, Hold.FREE), state(Hold.LENT)),
   END_LOAN(state(Phase.SERVING, Hold.LENT), state(Hold.FREE)),
   COMPUTE(state(Phase.SERVING, Hold.FREE), state(Hold.COMPUTING)),
   END_COMPUTING(state(Phase.SERVING, Hold.COMPUTING), state(Hold.FREE)),
@@ -49,7 +49,7 @@ public enum Transition {
     GONE
   }
 
-  /** What right this member has to its epoch. Only a granted key is shown, lent or shared. */
+  /** What right this member has to its epoch. Only a granted key is shown or shared. */
   public enum Tenure {
     /** It has no epoch yet. */
     NONE,

@@ -15,6 +15,8 @@ import dev.leasehold.store.Store;
  * earlier one any more. A later owner claims a higher epoch before it shows anything, so the commit
  * either lands before that claim or is rejected. Other writers like this one are told apart by the
  * row's version.
+ *
+ * <p>Such a key may be lent, and the borrower's commit then claims the epoch.
  */
 public final class UnownedWrites {
   /** A key that is still busy after so many commits is taken at once. */
@@ -80,7 +82,7 @@ public final class UnownedWrites {
     }
     taking.reading = null;
     // A receipt in the row answers a retry, which must not be while an owner shows the row before.
-    if (!reading.claimable() || reading.waitNanos() > 0) {
+    if (!reading.claimable() || reading.waitNanos() > 0 || state.queue.borrowers() > 1) {
       ownership.wantGrant(state);
       return;
     }

@@ -99,7 +99,7 @@ final class Dispatcher {
   private void enqueue(Job job, KeyState state) {
     long nowNanos = context.now();
     job.queuedNanos = nowNanos;
-    if (!job.ask().writes()) {
+    if (!lender.needsNoGrant(job)) {
       ownership.wantGrant(state);
     }
     if (job.ask() instanceof Ask.Swap swap && swap.after() != 0 && takeResult(job, swap, state)) {
@@ -107,7 +107,7 @@ final class Dispatcher {
     }
     if (job.holds(state) || (job.resumed && (!job.isTransaction() || keepsItsTurn(job, state)))) {
       state.queue.addFirst(job);
-    } else if (job.ask().borrows() && Lender.refuses(job, state, nowNanos)) {
+    } else if (job.ask().borrows() && lender.refuses(job, state, nowNanos)) {
       jobs.answer(job, Result.Plain.OVERLOADED);
     } else if (isUnhindered(job, state)) {
       start(job, state);

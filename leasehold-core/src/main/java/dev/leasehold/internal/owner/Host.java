@@ -177,7 +177,7 @@ public final class Host implements Directory.Listener {
   private void start(Job job, @Nullable Entry entry) {
     Ask ask = job.ask();
     if (entry == null && !job.borrowsAll() && context.joined()) {
-      if (context.isSelf(job.from) && ask.writes()) {
+      if (ask.borrows() || (context.isSelf(job.from) && ask.writes())) {
         ownership.unowned.start(job.key(), job.table);
       } else {
         coldKeys.usedAgain(job.key(), job.table);
@@ -232,7 +232,9 @@ public final class Host implements Directory.Listener {
     // The directory may name this member for a grant whose reply was lost. Taking the key heals
     // that.
     boolean elsewhere = entry == null || (!local && waitsForSilentOwner(entry));
-    if (elsewhere && !forward.confirmed()) {
+    // A borrower first asks its transaction's caller, whose key it is likely to become.
+    boolean looksUp = entry == null && forward.ask().borrows() && hints.uses(forward.key()) < 0;
+    if (elsewhere && !forward.confirmed() && !looksUp) {
       return new Result.Redirect(hints.use(forward.key()), false, false);
     }
     if (!local && (entry == null || entry.epoch() == 0) && !context.hearsCoordinator(nowNanos)) {

@@ -51,9 +51,7 @@ public final class RunnerChoice {
     halvedNanos = context.now();
   }
 
-  /**
-   * Also starts to take the other keys that may be free, so that they do not pile up at the runner.
-   */
+  /** May also start to take the other keys, if they are free. */
   public Key choose(List<Key> keys) {
     cool();
     Key chosen = keys.get(0);
@@ -70,8 +68,20 @@ public final class RunnerChoice {
         chosenIsHere = here;
       }
     }
+    // A wide transaction finds all of its owners at once this way. And a key that is lent while it
+    // is vacant comes with no promise, so a busy lead's readers would wait.
+    if (keys.size() > 2 || best == CONTENDED_HERE || heat[slot(chosen)] >= HOT) {
+      keys.forEach(this::takeIfFree);
+    }
     keys.forEach(key -> warm(key, 1));
     return chosen;
+  }
+
+  private void takeIfFree(Key key) {
+    // Nothing would bound these loads, and large values would be evicted again before their turn.
+    if (hints.uses(key) < 0 && !owned.table(key.table()).hasLargeValues()) {
+      take.accept(key);
+    }
   }
 
   /** Keys that are always used together go by their order, so that every member picks the same. */
@@ -97,10 +107,6 @@ public final class RunnerChoice {
 
   private int rankElsewhere(Key key) {
     int uses = hints.uses(key);
-    // Nothing would bound these loads, and large values would be evicted again before their turn.
-    if (uses < 0 && !owned.table(key.table()).hasLargeValues()) {
-      take.accept(key);
-    }
     return heat[slot(key)] * LIKELY_USERS * RANKS + (uses < 0 ? UNKNOWN : ELSEWHERE + uses);
   }
 

@@ -4,17 +4,13 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.lease.DirectoryMessages.Recall;
 import dev.leasehold.internal.peer.PeerMessage;
-import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules;
 import dev.leasehold.sim.game.Rules.Temper;
-import dev.leasehold.sim.world.Node;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,15 +68,7 @@ class LoanPromiseTest extends Stage {
   @Test
   void aRecallWaitsForThePromise() {
     commitUnheard();
-    Node directory =
-        new Node(world, cluster.network, c.machine(), new Address(c.machine().name(), 1));
-    directory.start(new Rpc(directory).asActor());
-    long epoch = cluster.servers.ownership.epochOf(Request.key(1));
-    directory.execute(
-        () ->
-            directory.send(
-                new Address(b.machine().name(), 7000),
-                new Recall(Request.key(1), b.member(), epoch)));
+    long epoch = recall(b, 1);
     world.runFor(5 * MILLISECOND);
 
     takeKey1ThenReadBothKeys(b);
@@ -132,11 +120,6 @@ class LoanPromiseTest extends Stage {
     int[] lent = Rules.seenIn(answer.text()).get(0);
 
     assertThat(read(a)).contains(lent[lent.length - 1]);
-  }
-
-  private void holdBackVerdicts(long nanos) {
-    cluster.network.delay(
-        p -> p.to().equals(a.machine()) && p.body() instanceof Verdict, nanos, nanos);
   }
 
   private static boolean isForward(Object message) {

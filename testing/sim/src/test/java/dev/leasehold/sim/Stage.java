@@ -4,11 +4,16 @@ import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.DirectoryMessages.Recall;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
 import dev.leasehold.sim.game.Trails;
 import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Node;
 import dev.leasehold.sim.world.World;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -93,6 +98,24 @@ abstract class Stage {
   <T> CompletableFuture<T> finished(CompletableFuture<T> future) {
     assertThat(world.runUntil(future::isDone, 4 * SECOND)).isTrue();
     return future;
+  }
+
+  /** Asks an owner for a key back, as the directory does, and returns the epoch that is to end. */
+  long recall(Service owner, int key) {
+    long epoch = cluster.servers.ownership.epochOf(Request.key(key));
+    Recall recall = new Recall(Request.key(key), owner.member(), epoch);
+    Node sender =
+        new Node(
+            world, cluster.network, new Machine(world, "recaller", 1), new Address("recaller", 0));
+    sender.start(new Rpc(sender).asActor());
+    sender.execute(() -> sender.send(new Address(owner.machine().name(), 7000), recall));
+    return epoch;
+  }
+
+  /** Keeps A from hearing how its commits have ended. */
+  void holdBackVerdicts(long nanos) {
+    cluster.network.delay(
+        p -> p.to().equals(a.machine()) && p.body() instanceof Verdict, nanos, nanos);
   }
 
   void cutOff(Service service, List<Machine> from, long nanos) {
