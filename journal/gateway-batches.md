@@ -89,4 +89,4 @@ Of the rest, the commit and its sync are 17% of the profile, and no function of 
 of the CPU, by these figures, and make the median write slower. That was not built.
 
 Read p99 is a cold read's time for as long as over 1% of reads are cold. That is two hops and 0.4 ms of the server's CPU: 1.3 ms at the median, where PostgreSQL alone takes 0.4.
-In the same pair of runs read p99 was 2.8 ms against 1.05.
+In the same pair of runs read p99 was 2.8 ms against 1.05. At 96,000 a second, in single runs minutes apart, the median write was 1.7 times the peer's, and read p99 1.8 times.
