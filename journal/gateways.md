@@ -29,9 +29,8 @@ Now one seed in six has one to three gateways. Shards that the coordinator does 
 5,000 such seeds found nothing. A gateway that calls a rejected commit landed, or drops a read's wait, fails within 400 of them.
 One that answers probes while it is stuck fails no scenario there.
 
-The audit ran seven times on 0.5.0's PostgreSQL store, with 13 crashes of the database, 3 promotions and 3.5 million answers, and found no wrong one. Two of those runs shared a machine
-with a load average of 90, and 24 of their calls ended late; those that were printed, by 0.5 to 0.75 s. The one through gateways was repeated on cores of its own, and had none.
-The one without gateways was not repeated.
+The audit ran eight times on 0.5.0's PostgreSQL store, with 14 crashes of the database, 3 promotions and 4.0 million answers, and found no wrong one. Two of those runs shared a machine
+with a load average of 90, and 24 of their calls ended late; those that were printed, by 0.5 to 0.75 s. Both seeds were repeated on cores of their own, and had no late call.
 
 ## One statement, not a loop
 
