@@ -34,7 +34,9 @@ final class WarmUp {
   private static final int KEYS = 400;
 
   private static final int KEYS_AT_ONCE = 16;
-  private static final long LONGEST_NANOS = 1500 * Timing.MILLISECOND_NANOS;
+
+  /** A machine that is short of CPU takes longest, and needs it most. */
+  private static final long LONGEST_NANOS = 10 * Timing.SECOND_NANOS;
 
   /** A starved JVM takes seconds over its first call. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
