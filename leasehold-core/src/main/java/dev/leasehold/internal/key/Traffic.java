@@ -126,11 +126,15 @@ public final class Traffic {
     remoteCalls++;
     shared |= remoteCalls > MOVE_COST && remoteCalls > localCalls;
     long share = count(member);
-    boolean wonVote = member == candidate && lead >= bar;
-    return wonVote
+    return hasMajority(member)
         || (windowIsFull(nowNanos)
             && share >= 2L * localCalls + MOVE_COST
             && share >= remoteCalls / 10);
+  }
+
+  /** Whether a member has won the running vote. */
+  public boolean hasMajority(long member) {
+    return member == candidate && lead >= bar;
   }
 
   /**

@@ -108,6 +108,9 @@ public final class Tuning {
   /** The same for keys that are taken. A longer round's claims would hold up the store's reads. */
   public static final long TAKING_ROUND_MILLIS = 10;
 
+  /** How often a member that has calls looks at how late its timers run. */
+  public static final long SLOWNESS_SAMPLE_NANOS = 100 * MS;
+
   /** A lease that has gone this long without a renewal shows that the coordinator is away. */
   public static final long STALE_LEASE_NANOS = 1200 * MS;
 

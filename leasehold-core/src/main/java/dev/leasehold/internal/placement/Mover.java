@@ -31,11 +31,19 @@ public final class Mover {
   /** Below this many calls a second, a member's load is not worth evening out. */
   private static final int BUSY_LOAD = 1000;
 
-  /** A JVM has compiled most of a call's path after this many calls. */
-  private static final int WARM_CALLS = 2000;
+  /** Above this many, a member that is slow may only be busy, as the key's next owner would be. */
+  private static final int HEAVY_LOAD = 10_000;
 
-  /** Added to the load that a member reports until then, so that nobody sheds busy keys to it. */
-  private static final int COLD_LOAD = 1 << 24;
+  /** A member reports its load plus this much for each grade of its {@link Slowness}. */
+  private static final int LOAD_PER_GRADE = 1 << 24;
+
+  /** A member of this grade gives its busy keys to callers that are several times quicker. */
+  private static final int SLOW_GRADE = 2;
+
+  private static final int TIMES_QUICKER = 3;
+
+  /** A key is busy once it has had this many {@linkplain Traffic#recentCalls recent calls}. */
+  private static final int BUSY_KEY_CALLS = 32;
 
   private static final int BACKLOG_JOBS = 500;
   private static final int QUEUED_LOANS = 3;
@@ -47,6 +55,7 @@ public final class Mover {
   private final Agenda agenda;
   private final Ownership ownership;
   private final Rounds rounds;
+  private final Slowness slowness;
 
   /** The keys that leave in the next round, and for whom. */
   private final Map<Key, Member> earned = new LinkedHashMap<>();
@@ -61,7 +70,6 @@ public final class Mover {
   private int shedLoad;
   private int shedKeys;
   private long unhealthyUntilNanos;
-  private int reports;
   private boolean closing;
 
   public Mover(Context context, OwnedKeys keys, Agenda agenda, Ownership ownership) {
@@ -70,21 +78,31 @@ public final class Mover {
     this.agenda = agenda;
     this.ownership = ownership;
     rounds = new Rounds(context, Tuning.ROUND_MILLIS, this::handOverEarned);
+    slowness = new Slowness(context);
   }
 
   /** Returns the load to report with a call. */
   public int reportedLoad(long nowNanos) {
-    reports = Math.min(WARM_CALLS, reports + 1);
-    return load(nowNanos) + (isWarm() ? 0 : COLD_LOAD);
+    slowness.called(nowNanos);
+    return load(nowNanos) + slowness.grade() * LOAD_PER_GRADE;
   }
 
-  private boolean isWarm() {
-    return reports == WARM_CALLS || Integer.compareUnsigned(served, WARM_CALLS) >= 0;
-  }
-
-  /** Whether a caller's JVM is no colder than this one. */
+  /** Whether a caller is quick, or no slower than this member. */
   private boolean canServe(PeerMessage.Forward forward) {
-    return forward.load() < COLD_LOAD || !isWarm();
+    return forward.load() / LOAD_PER_GRADE <= Math.max(1, slowness.grade());
+  }
+
+  /**
+   * Whether this member is too short of CPU for a key that others depend on, and a caller is not.
+   * They would all wait for it, and their calls would starve its own.
+   */
+  private boolean isTooSlowFor(Traffic traffic, PeerMessage.Forward forward) {
+    int grade = slowness.grade();
+    return grade >= SLOW_GRADE
+        && forward.load() / LOAD_PER_GRADE * TIMES_QUICKER <= grade
+        && load < HEAVY_LOAD
+        && traffic.shared()
+        && traffic.recentCalls() >= BUSY_KEY_CALLS;
   }
 
   /**
@@ -136,9 +154,13 @@ public final class Mover {
 
   private @Nullable Reason reasonToMove(Entry entry, PeerMessage.Forward forward, long nowNanos) {
     Traffic traffic = trafficOf(entry, nowNanos);
+    slowness.called(nowNanos);
     entry.addCredit(1);
     entry.takeUses();
-    boolean won = traffic.remote(forward.fromMember(), nowNanos);
+    // A slow caller's calls come in bursts, which look like the largest share.
+    boolean won =
+        traffic.remote(forward.fromMember(), nowNanos)
+            && (canServe(forward) || traffic.hasMajority(forward.fromMember()));
     // A rate of its own would be over another stretch than the load, and after a pause far lower.
     int rate = (int) (load(nowNanos) * traffic.closeWindow(nowNanos, ++served));
     boolean behind = isBehind(entry);
@@ -154,14 +176,18 @@ public final class Mover {
     return switch (context.settings.movePolicy()) {
       case ALWAYS_MOVE -> Reason.ALWAYS_MOVE;
       case NEVER_MOVE -> null;
-      case ADAPTIVE ->
-          behind
-              ? null
-              : won
-                  ? Reason.TRAFFIC
-                  : rate > 0 && canServe(forward) && sheds(rate, forward.load() % COLD_LOAD)
-                      ? Reason.LOAD
-                      : null;
+      case ADAPTIVE -> {
+        if (entry.loaded() && isTooSlowFor(traffic, forward)) {
+          yield Reason.LOAD;
+        } else if (behind) {
+          yield null;
+        } else if (won) {
+          yield Reason.TRAFFIC;
+        }
+        yield rate > 0 && canServe(forward) && sheds(rate, forward.load() % LOAD_PER_GRADE)
+            ? Reason.LOAD
+            : null;
+      }
     };
   }
 

@@ -1,0 +1,51 @@
+package dev.leasehold.internal.placement;
+
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.protocol.Timing;
+
+/**
+ * How long this member would keep the callers of a key waiting, in grades of 10 ms. It is how late
+ * its engine's timers have run in the last second or so, and more while its JVM is new.
+ */
+final class Slowness extends Timer {
+  private static final long GRADE_NANOS = 10 * Timing.MILLISECOND_NANOS;
+
+  /** So that one pause, however long, makes no member slow. */
+  private static final long LATEST_NANOS = 12 * GRADE_NANOS;
+
+  private static final int SAMPLES = 8;
+
+  /** A JVM has compiled most of a call's path after this many calls. */
+  private static final int WARM_CALLS = 2000;
+
+  private static final int COLD_GRADES = 5;
+
+  private final Context context;
+  private int calls;
+  private long sampleNanos;
+  private long lateNanos;
+
+  Slowness(Context context) {
+    this.context = context;
+  }
+
+  /** Counts a call that this member makes or serves. An idle member takes no samples. */
+  void called(long nowNanos) {
+    calls = Math.min(WARM_CALLS, calls + 1);
+    if (!isSet()) {
+      sampleNanos = nowNanos + Tuning.SLOWNESS_SAMPLE_NANOS;
+      context.timers.set(this, sampleNanos);
+    }
+  }
+
+  @Override
+  protected void due(long nowNanos) {
+    lateNanos += (Math.min(nowNanos - sampleNanos, LATEST_NANOS) - lateNanos) / SAMPLES;
+  }
+
+  int grade() {
+    return (int) (lateNanos / GRADE_NANOS) + (calls < WARM_CALLS ? COLD_GRADES : 0);
+  }
+}
