@@ -76,6 +76,9 @@ public final class Entry {
   /** Only a key that other members call for has any. */
   public @Nullable Traffic traffic;
 
+  /** It outlasts a rest, or a busy key would never learn how long its slow callers need. */
+  @Nullable Reservation reservation;
+
   public Entry(Lease lease) {
     this.lease = lease;
   }

@@ -55,7 +55,6 @@ public final class KeyState extends Timer {
   private @Nullable Batch open;
   private @Nullable Batch sent;
   private @Nullable Lent lent;
-  private @Nullable Reservation reservation;
   private @Nullable Sharing sharing;
   private @Nullable Heir heir;
   private boolean justLoaded;
@@ -141,17 +140,17 @@ public final class KeyState extends Timer {
 
   /** Returns when the reservation lapses. */
   public long reserve(long member, long nowNanos, long resultDueNanos) {
-    if (reservation == null) {
-      reservation = new Reservation();
+    if (entry.reservation == null) {
+      entry.reservation = new Reservation();
     }
-    reservation.begin(member, nowNanos, resultDueNanos);
+    entry.reservation.begin(member, nowNanos, resultDueNanos);
     make(Transition.RESERVE);
-    return reservation.untilNanos();
+    return entry.reservation.untilNanos();
   }
 
   public void endReservation(long nowNanos) {
     make(Transition.END_RESERVATION);
-    queue.held(Ask.Plain.RESERVE, nowNanos - Objects.requireNonNull(reservation).sinceNanos);
+    queue.held(Ask.Plain.RESERVE, nowNanos - Objects.requireNonNull(entry.reservation).sinceNanos);
   }
 
   public void lend(Lent loan) {
@@ -223,8 +222,8 @@ public final class KeyState extends Timer {
 
   /** Notes a new value, which voids the lambdas that are running on the one before. */
   public void overwritten() {
-    if (reservation != null) {
-      reservation.stopAwaiting();
+    if (entry.reservation != null) {
+      entry.reservation.stopAwaiting();
     }
   }
 
@@ -283,7 +282,7 @@ public final class KeyState extends Timer {
   }
 
   public @Nullable Reservation reservation() {
-    return reservation;
+    return entry.reservation;
   }
 
   public @Nullable Sharing sharing() {
@@ -350,7 +349,7 @@ public final class KeyState extends Timer {
         && hold == Hold.FREE
         && queue.isIdle()
         && heir == null
-        && (reservation == null || reservation.resultDueNanos() == 0);
+        && (entry.reservation == null || entry.reservation.resultDueNanos() == 0);
   }
 
   /** Returns every job that is waiting for this key. */
