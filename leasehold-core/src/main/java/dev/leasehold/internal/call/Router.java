@@ -178,14 +178,17 @@ public final class Router {
       return;
     }
     Member self = context.self();
-    if (owner == null || owner.id() == self.id()) {
+    Peer peer = owner == null || owner.id() == self.id() ? null : peers.at(owner.address());
+    if (owner == null || peer == null) {
       if (entry != null && Host.waitsForSilentOwner(entry)) {
         call.ownerIsSilent();
       }
       send(call, self, true);
-    } else if (peers.isSilent(peers.at(owner.address()), owner.id(), !confirmed, context.now())) {
+    } else if (peers.isSilent(peer, owner.id(), context.now())) {
       call.ownerIsSilent();
       host.take(call.key, owner);
+      send(call, self, true);
+    } else if (!confirmed && peers.mayHaveLeft(peer, context.now())) {
       send(call, self, true);
     } else {
       send(call, owner, confirmed);

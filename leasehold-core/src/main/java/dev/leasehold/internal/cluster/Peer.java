@@ -22,6 +22,9 @@ public final class Peer extends Timer {
 
   long awaitedSinceNanos;
 
+  /** How often its timer has found it quiet in this wait. */
+  int quietLooks;
+
   /** The member here that does not answer, or 0, and when a call last had to know. */
   long silentMember;
 

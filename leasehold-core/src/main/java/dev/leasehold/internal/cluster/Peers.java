@@ -22,8 +22,17 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
   private static final long FORGET_NANOS = TimeUnit.HOURS.toNanos(1);
 
+  /** An idle connection stays open for this long. */
+  private static final long CONNECTED_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   /** Quick peers are never pinged, so the estimate halves this often to end a slow spell. */
   private static final long HALF_LIFE_NANOS = 5 * Timing.SECOND_NANOS;
+
+  /**
+   * A dial and a ping take several of this engine's own turns. If those are slow, the time that has
+   * passed says nothing about the peer.
+   */
+  private static final long LEAST_QUIET_LOOKS = Tuning.SILENT_NANOS / Tuning.PING_NANOS;
 
   private final Context context;
   private final Consumer<Peer> onSilence;
@@ -69,7 +78,13 @@ public final class Peers {
   public Peer heard(Address address, long nowNanos) {
     Peer peer = at(address);
     peer.heardNanos = nowNanos;
-    peer.hungUp = false;
+    peer.quietLooks = 0;
+    if (peer.hungUp) {
+      // The pings that are out were lost, perhaps with an earlier process at this address.
+      peer.hungUp = false;
+      peer.pingedNanos = 0;
+      peer.nextPingNanos = 0;
+    }
     return peer;
   }
 
@@ -86,6 +101,7 @@ public final class Peers {
   public long call(Peer peer, long nowNanos) {
     if (peer.awaited++ == 0) {
       peer.awaitedSinceNanos = nowNanos;
+      peer.quietLooks = 0;
       context.timers.setBy(peer, nowNanos + Tuning.PING_NANOS);
     }
     if (!peer.riders.isEmpty()) {
@@ -104,23 +120,28 @@ public final class Peers {
     }
   }
 
-  /**
-   * Returns whether a member is silent, and keeps pinging it if so. One that only a hint names is
-   * silent if its connection has ended: it has probably left, and the directory then says so at
-   * once.
-   */
-  public boolean isSilent(Peer peer, long member, boolean hinted, long nowNanos) {
-    if (peer.silentMember != member && !(hinted && peer.hungUp)) {
+  /** Returns whether a member is silent, and keeps pinging it if so. */
+  public boolean isSilent(Peer peer, long member, long nowNanos) {
+    if (peer.silentMember != member) {
       return false;
     }
     markSilent(peer, member, nowNanos);
     return true;
   }
 
+  /**
+   * Whether a hint that names this peer is worth a question to the directory. With no connection it
+   * may have left, and a dial to an address that nobody has any more is never refused.
+   */
+  public boolean mayHaveLeft(Peer peer, long nowNanos) {
+    return (peer.hungUp || peer.heardNanos == 0 || nowNanos - peer.heardNanos > CONNECTED_NANOS)
+        && !peer.isAwaited()
+        && context.hearsCoordinator(nowNanos);
+  }
+
   /** Notes that a member does not answer, and that a call is waiting for it to. */
   public void markSilent(Peer peer, long member, long nowNanos) {
     peer.silentMember = member;
-    peer.hungUp = false;
     peer.missedNanos = nowNanos;
     context.timers.setBy(peer, Math.max(nowNanos, peer.nextPingNanos));
   }
@@ -184,7 +205,9 @@ public final class Peers {
   void watch(Peer peer, long nowNanos) {
     if (peer.awaited > 0) {
       long patienceNanos = Tuning.SILENT_NANOS + slownessNanos(nowNanos);
-      if (probe(peer, peer.awaitedSinceNanos, nowNanos) > patienceNanos) {
+      peer.quietLooks++;
+      if (probe(peer, peer.awaitedSinceNanos, nowNanos) > patienceNanos
+          && peer.quietLooks >= LEAST_QUIET_LOOKS) {
         onSilence.accept(peer);
       }
     }

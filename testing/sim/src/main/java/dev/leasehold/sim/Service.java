@@ -250,6 +250,7 @@ final class Service implements Observer {
                         waiting.isEmpty() || world.now() <= machine.disturbedUntil(),
                         "deadline",
                         () -> machine + " closed with calls waiting: " + waiting);
+                    cluster.network.hangUp(engine);
                     crash();
                     then.run();
                   }));

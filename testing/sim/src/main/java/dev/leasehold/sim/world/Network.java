@@ -7,7 +7,7 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 public final class Network {
   private final World world;
   private final Message.Reader reader;
-  private final Map<Address, Node> nodes = new HashMap<>();
+  private final Map<Address, Node> nodes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final List<Rule> rules = new ArrayList<>();
   private final List<Consumer<Packet>> watchers = new ArrayList<>();
@@ -186,15 +186,28 @@ public final class Network {
 
   private void mayNotice(Node sender, Address peer, double probability) {
     if (world.chance(probability)) {
-      world.after(
-          drawDelay(),
-          () ->
-              sender.deliver(
-                  actor -> {
-                    sender.peerLevels.remove(peer);
-                    actor.disconnected(peer);
-                  }));
+      notice(sender, peer, drawDelay());
     }
+  }
+
+  /** Ends a node's connections as a process that shuts down does, after all that it has sent. */
+  public void hangUp(Node leaver) {
+    for (Node node : nodes.values()) {
+      if (node.peerLevels.containsKey(leaver.self()) && reaches(leaver.machine(), node.machine())) {
+        notice(node, leaver.self(), weather.usualNanos);
+      }
+    }
+  }
+
+  private void notice(Node node, Address peer, long afterNanos) {
+    world.after(
+        afterNanos,
+        () ->
+            node.deliver(
+                actor -> {
+                  node.peerLevels.remove(peer);
+                  actor.disconnected(peer);
+                }));
   }
 
   private record Cut(List<Machine> from, List<Machine> to) {}
