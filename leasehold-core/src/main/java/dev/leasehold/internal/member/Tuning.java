@@ -108,7 +108,7 @@ public final class Tuning {
   /** The same for keys that are taken. A longer round's claims would hold up the store's reads. */
   public static final long TAKING_ROUND_MILLIS = 10;
 
-  /** How often a member that has calls looks at how late its timers run. */
+  /** How often the owner of a busy key looks at how late its timers run. */
   public static final long SLOWNESS_SAMPLE_NANOS = 100 * MS;
 
   /** A lease that has gone this long without a renewal shows that the coordinator is away. */

@@ -83,7 +83,7 @@ public final class Mover {
 
   /** Returns the load to report with a call. */
   public int reportedLoad(long nowNanos) {
-    slowness.called(nowNanos);
+    slowness.called();
     return load(nowNanos) + slowness.grade() * LOAD_PER_GRADE;
   }
 
@@ -101,8 +101,11 @@ public final class Mover {
     return grade >= SLOW_GRADE
         && forward.load() / LOAD_PER_GRADE * TIMES_QUICKER <= grade
         && load < HEAVY_LOAD
-        && traffic.shared()
-        && traffic.recentCalls() >= BUSY_KEY_CALLS;
+        && isBusy(traffic);
+  }
+
+  private static boolean isBusy(Traffic traffic) {
+    return traffic.shared() && traffic.recentCalls() >= BUSY_KEY_CALLS;
   }
 
   /**
@@ -154,7 +157,10 @@ public final class Mover {
 
   private @Nullable Reason reasonToMove(Entry entry, PeerMessage.Forward forward, long nowNanos) {
     Traffic traffic = trafficOf(entry, nowNanos);
-    slowness.called(nowNanos);
+    slowness.called();
+    if (isBusy(traffic)) {
+      slowness.watch(nowNanos);
+    }
     entry.addCredit(1);
     entry.takeUses();
     // A slow caller's calls come in bursts, which look like the largest share.

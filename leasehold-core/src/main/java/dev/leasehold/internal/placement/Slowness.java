@@ -7,7 +7,8 @@ import dev.leasehold.internal.protocol.Timing;
 
 /**
  * How long this member would keep the callers of a key waiting, in grades of 10 ms. It is how late
- * its engine's timers have run in the last second or so, and more while its JVM is new.
+ * its engine's timers have run in the last second or so, and more while its JVM is new. Only a
+ * member that serves a busy key starts to take samples, so the others are not woken for them.
  */
 final class Slowness extends Timer {
   private static final long GRADE_NANOS = 10 * Timing.MILLISECOND_NANOS;
@@ -31,9 +32,13 @@ final class Slowness extends Timer {
     this.context = context;
   }
 
-  /** Counts a call that this member makes or serves. An idle member takes no samples. */
-  void called(long nowNanos) {
+  /** Counts a call that this member makes or serves. */
+  void called() {
     calls = Math.min(WARM_CALLS, calls + 1);
+  }
+
+  /** Takes a sample soon, and more until they show the member to be quick. */
+  void watch(long nowNanos) {
     if (!isSet()) {
       sampleNanos = nowNanos + Tuning.SLOWNESS_SAMPLE_NANOS;
       context.timers.set(this, sampleNanos);
@@ -43,6 +48,9 @@ final class Slowness extends Timer {
   @Override
   protected void due(long nowNanos) {
     lateNanos += (Math.min(nowNanos - sampleNanos, LATEST_NANOS) - lateNanos) / SAMPLES;
+    if (lateNanos >= GRADE_NANOS) {
+      watch(nowNanos);
+    }
   }
 
   int grade() {
