@@ -260,7 +260,7 @@ public final class Mover {
         load > BUSY_LOAD
             && shedKeys < MAX_SHED_KEYS_PER_SECOND
             && shedLoad < load / 4
-            && remaining > callerLoad * 3L / 2 + rate;
+            && remaining > callerLoad + Math.max(callerLoad / 2, rate / 4);
     if (sheds) {
       shedLoad += rate;
       shedKeys++;
