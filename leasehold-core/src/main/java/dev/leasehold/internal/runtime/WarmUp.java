@@ -13,12 +13,10 @@ import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Timing;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,8 +37,6 @@ final class WarmUp {
 
   /** A machine that is short of CPU takes longest, and needs it most. */
   private static final long LONGEST_NANOS = 10 * Timing.SECOND_NANOS;
-
-  private static final long REST_NANOS = 60 * Timing.MILLISECOND_NANOS;
 
   /** A starved JVM takes seconds over its first call. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -74,29 +70,10 @@ final class WarmUp {
       return;
     }
     try {
-      long startNanos = Clock.SYSTEM.nanos();
       run(security);
-      awaitCompilers(Math.min(Clock.SYSTEM.nanos() - startNanos, LONGEST_NANOS) / 2);
     } catch (RuntimeException e) {
       LOG.info("This member's first calls may be slow, since it could not warm up", e);
     }
-  }
-
-  /**
-   * The compilers are seconds behind by now, and would take most of the process's CPU from its
-   * first calls. They have caught up when the process rests; a busy one is not waited for long.
-   */
-  private static void awaitCompilers(long longestNanos) {
-    long untilNanos = Clock.SYSTEM.nanos() + longestNanos;
-    Optional<Duration> before;
-    do {
-      before = cpuTime();
-      LockSupport.parkNanos(REST_NANOS);
-    } while (!cpuTime().equals(before) && Clock.SYSTEM.nanos() < untilNanos);
-  }
-
-  private static Optional<Duration> cpuTime() {
-    return ProcessHandle.current().info().totalCpuDuration();
   }
 
   /** Returns how many keys were played through. */
