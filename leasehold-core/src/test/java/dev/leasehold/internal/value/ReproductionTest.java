@@ -248,6 +248,14 @@ class ReproductionTest {
   }
 
   @Test
+  void aComputedGetterIsStoredOnlyIfItAsksToBe() {
+    for (Codec<Tool> codec :
+        List.of(Codecs.json(Tool.class), Codecs.json(new ObjectMapper() {}, Tool.class))) {
+      assertThat(text(Value.encode(codec, new Tool(1)))).isEqualTo("{'wear':1,'life':99}");
+    }
+  }
+
+  @Test
   void theResultOfOneThatAsksIsReplacedByEachWrite() {
     assertThat(rewritten(Codecs.json(Tool.class), "{'wear':1,'life':7}"))
         .isEqualTo("{'wear':1,'life':99}");
