@@ -45,7 +45,8 @@ These are single runs in this order, on the same 25 machines for members, with t
 | And busy keys avoid slow members, and silence counts the caller's own turns | 0 | 1,220, 2,133 ms | 70,000 |
 | And a wait for the compilers; one machine had become very slow | 31, all on that one | 1,449, 3,167 ms | 145,000 |
 
-The last row's longest calls were the starved lambdas, which were mended afterwards. [Large fleets](../docs/scale.md) has the runs of the final build.
+The last row's longest calls were the starved lambdas, which were mended afterwards. [Large fleets](../docs/scale.md) has three runs of the final build, on other machines:
+no error, and longest writes of 1.6 to 1.9 s, which misses the 500 ms. They were not traced. The lambdas' mend was measured alone only in the simulation, and the two changes of the third row only together.
 The price of the longer warm-up is a later start on a slow machine: up to five of the 25 fell behind the lab's steps of 7 s, by 10 to 40 s over the sixteen steps.
 
 ## Slowness
@@ -62,7 +63,7 @@ serves over 10,000 calls a second: then the key is what makes it late, and would
 
 The extra turns shifted the simulation's random numbers, and two scenarios failed. Run on 40 seeds, each also failed on 6 without any of this work.
 `hotKeysSpreadOverTheMembersThatUseThem` had found a real weakness: the margin for shedding counted the key's rate twice, so the owner of the hottest key could keep a second
-large one for good. That was mended. `aStoreThatSuddenlyTakesMostOfTheTimeoutFailsAFewCallsAtFirst` expects the failures to be over after 9 s, and
+large one for good. With a smaller margin it fails on 2 of the 40. `aStoreThatSuddenlyTakesMostOfTheTimeoutFailsAFewCallsAtFirst` expects the failures to be over after 9 s, and
 a last one can come 3 s later. With the third way to sample it has no busy key and runs as before, so that is still open.
 
 ## What the simulation found
@@ -83,7 +84,7 @@ On one machine of 8 cores that also runs the servers. Eight machines each ran ev
 |---|---|---|---|
 | 24 | Before | 710, 231 to 1,457 ms | 43 ms |
 | 24 | **After** | 684, 336 to 1,362 ms | 30 ms |
-| 24 | After, and `start` waits until the compilers rest (SETTLE) | 720, 264 to 1,228 ms | 29 ms |
+| 24 | After, and `start` waits until the compilers rest (de77272, reverted) | 720, 264 to 1,228 ms | 29 ms |
 | 16 | **After** | 190, 125 to 308 ms | 20 ms |
 | 16 | After, and no callback runs on the engine's thread for 20 s | 294, 103 to 459 ms | 25 ms |
 
@@ -103,6 +104,9 @@ Among 400 members it dials some 300 peers in that second. Dialling them before t
 | That, with `-XX:TieredStopAtLevel=1`, on three others | 2 to 13% |
 | Before, but with the rate rising over 33 s, on three other machines | 6 to 475 |
 
-An earlier trial had found no gain in a longer warm-up; here it takes its whole 10 s. We found no second cause. Each member got about 200 ms of CPU a second, of which the optimizing compiler's
+An earlier trial had found no gain in a longer warm-up; here it takes its whole 10 s. On one machine we found no second cause. Each member got about 200 ms of CPU a second, of which the optimizing compiler's
 threads took 105 and the engine 35, while it waited 900 ms for a core. The most common logged failure was that the member's own engine had not answered. Few keys moved.
 Under fair sharing the engine is one runnable thread beside four compilers, and a library cannot lower their priority.
+
+With 400 members on separate machines, three starts lost 42,000, 21,000 and 284,000 calls, against 192,000 in one run of 0.4.0 and a goal of 45,000. The third run's losses were spread
+over all 25 machines, which points to the servers, whose JVMs were new too, or to a shared key. It was not traced, so that is a guess.
