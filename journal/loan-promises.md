@@ -30,6 +30,19 @@ of 0.1 to 1 ms and no stalls, with CPU free. The seed decides every figure, so e
 
 Writes did not change. What remains are reads of lent keys.
 
+**Real processes have not confirmed it.** `trades` with 4 members, 500,000 keys and one shard on 8 cores of a busy machine, in three pairs of sweeps with 7 or 8 s a rate; read and write p99 in ms.
+2bc7151 has every other change of those hours too. It ran first in each pair.
+
+| Calls a second | Servers' heap | f9f6748 | 2bc7151 |
+|---|---|---|---|
+| 50,000 | 1 GiB | 8.5 / 21; 9.3 / 23 | 5.7 / 148; 7.6 / 18 |
+| 100,000 | 1 GiB | 6.6 / 16; 10.6 / 24 | 77 / 285; 20 / 52 |
+| 150,000 | 1 GiB | 8.1 / 27; 9.2 / 24 | 10.7 / 63; 53 / 167 |
+| 100,000 | As shipped | 10.0 / 24 | 9.7 / 27 |
+| 150,000 | As shipped | 7.2 / 20 | 5.3 / 14 |
+
+The bad figures come from spells of one to three seconds, whose cause was not found. Claims matched the keys taken, so they were no fences. Moves fell to a fifth, since a transfer no longer takes another member's cold player.
+
 ## Rules taken out
 
 The races need a claim within 50 ms of a commit whose answer is late, so each has a scene in `LoanPromiseTest`.
