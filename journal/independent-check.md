@@ -51,6 +51,113 @@ torn transactions, 9 requests applied twice, and swords both doubled and lost. T
 build that let a key change while its function ran on the second thread, and kept the stale result, gave 52 forks and 9
 torn transactions in 30 s. Servers of 0.1.0 on empty folders became ready, and gave 17,249 impossible orders.
 
+## The last check of 0.5.0
+
+A reader who had written none of the product read its changes since f9f6748, and then repeated the runs on cbcf3ec with fresh seeds. **No wrong answer was found, by either.** Of 71 jobs, 68 passed.
+One failed on late calls, and two missed the target for waits under overload. None was run again to make it pass. [The earlier runs](#runs-for-050) follow this section.
+
+### What was read
+
+| Change | What could go wrong | Why it does not |
+|---|---|---|
+| [A lead is shown while its commit is out](loan-promises.md) | The lender crashes, hangs or loses its lease | It promises only what its lease covers, and the coordinator lets that run out. A close waits for the promise |
+| | A recall, an eviction or a hand-over | The first two wait for the promise, and a hand-over waits for the loan. A borrower is quiet for 100 ms at the earliest after the loan was made |
+| | Clocks drift, or a request is sent again | The borrower's count is 2% short and starts no later than the lender's. Only the answer to the newest request is taken |
+| | A lender or a store of 0.4 | That lender promises nothing, so the lead is hidden. Both stores already kept the time to hold a read back with every key of a commit |
+| A vacant key is lent (2bc7151) | A claim on a key other than the lead; a stale row; two loans of one key | 0.4.1's `Prepare` and `commit_2` take such claims. The version rejects a stale row, and a batch with two such loans is not sent |
+| A transfer waits without its own key (588932c) | A cycle, or no progress | It gives the loan back if its key is in demand, and holds the key after three tries |
+| A write runs as it arrives (29a1b9d) | It passes a waiting job, or never expires | It needs an empty queue, no hold and no heir. One that still waits gets its timer |
+| A mutable value is checked once (5771358) | Readers share an object, or get an older value | Each decodes its own copy, and the check is kept only beside the same bytes |
+| `ResidentRows` | A stale row after a restore, a move, an erase or a backup's load | Every write passes through `put`, and a restore clears it. The warming scan skips each key that has changed, and a load stops the scan |
+| Deploys, the gate, connections, the lanes to PostgreSQL | | Nothing was found. They decide where and when a call runs |
+
+Only part of the JSON codec's changes was read. The messages that are now declared were not compared with 0.4.1's by eye; the two upgrades below exercise them.
+
+Two scratch programs went after what the audit is too slow or too small to meet. Each ran once, on the same product code as cbcf3ec.
+
+- **Transfers at full speed.** Three members raised both keys of a pair together, on two hot pairs and on 10,013 that all met while they were vacant. Of 227 million reads and 64,661 transfers, none was stale or torn.
+  With reads of the store not held back for a commit that has loans, it found 7 stale reads in 25 s.
+- **More rows than fit.** A shard with heaps of 2 GiB had 100,000 keys of 8,000 B rewritten, patched and deleted in four rounds, and all its replicas were killed in three of them. None of 500,000 reads was wrong, and at most 631 MiB was live after a round.
+
+The review also found that the promises rest on six times, where their page said five. That is mended.
+
+### The tests that changed since f9f6748
+
+| Test | Verdict |
+|---|---|
+| `ReproductionTest` | **Was weaker:** nothing checked a computed getter with the application's own mapper. That is back (26ca00f). A getter's stored result is now kept on purpose, and has wider tests |
+| `AdmissionTest`, `UnknownFieldsTest`, `StoredJsonTest` | Stricter. Callers fill the gate before a turn and get their whole rate back; more puts must be in doubt; no field is left out of the comparison |
+| `LevelsTest`, `GroupLevelTest` | As strict, one release later, and with new cases for refusing 0.3.0 |
+| `RocksStorageTest` | Stricter: as many keys, now shaped so that half of them pass through the rows in memory, and a restore |
+| `ShardTest`, `ShapeTest`, `ErasureTest`, `FingerprintsTest`, `LedgerTest`, `GameScenarioTest` | Only what served 0.3.0 went, with its code. The other assertions are the same |
+| `PollBatchingTest` | One case went with `hurry`, since members no longer rest between turns |
+| `EntriesTest` | As strict. Its cap is smaller so that keys are still stowed |
+| `MessageFuzzTest`, `LoanPromiseTest`, `KeyStateTest`, `TestEnv` | Helpers moved or signatures changed |
+| `ReadsBackTest`, `ProtobufCodecTest`, `GeneratedShapesTest`, `PurseCheckTest`, `SharedLoansTest` | Only additions |
+| The simulation | Stricter: its excuses for old members are gone, and they now meet erases, P9 and changes of shape. Two things are kinder: peers that can be reached always notice a clean close, and a gateway's announcements are no leak |
+
+One gap remains. The test that a warming scan overwrites nothing newer runs on `MemoryStorage`, as the simulation does, and so never reaches `ResidentRows`.
+
+### The runs on cbcf3ec
+
+The untimed jobs ran side by side on 32 cores, beside a whole build, at load averages of up to 70 when looked at. A `p` marks `--partitions`. Each audit changed the cluster's shape, 2 to 18 times.
+
+| Run | Seed | Answers | Violations |
+|---|---|---|---|
+| Audit, 3 shards, TLS, p | 29512001 | 1,217,759 | |
+| Audit, 0.4.1 to cbcf3ec, shards, TLS | 29512002 | 472,408 | |
+| Audit, gateways, TLS, p | 29512003 | 768,123 | **4 late calls** |
+| Audit, 0.4.1 to cbcf3ec, gateways | 29512004 | 397,200 | |
+| `logins`, TLS, `slow-store` | 29512005 | 407,864, errors included | |
+| Audit, PostgreSQL without gateways | 29512006 | 262,832 | |
+| `tidewater`, TLS, eight faults in turn | 29512007 | 1,206,072, errors included | |
+| Simulation | 3,000 from 29512000000 | | None. Two searches for an order were given up |
+| [The hammer](#does-the-traffic-reach-the-new-code) | | 78.7 million reads, 513,196 writes | |
+
+Every program that once showed a fault passed, but for the one that needs 0.3.0 and was not run. `BigTxns` passed four times, three of them with a quick store.
+
+The late calls took 3.50 to 3.54 s of running time. One was a new JVM's first call. Three were in a JVM that was 5 s old, whose engine fell half a second behind: every call that was due then ended late, and new writes took as long.
+Of 310 calls that took over 3.2 s, none was overdue while its member answered new writes. So this looks like the known limit that a deadline needs a thread, and not like a lost timer.
+
+### Overload still misses its target
+
+The target is over 80% of the peak answered, and 99% of those within 250 ms. Each run had 8 cores for all its processes, while two other timed jobs used 16 more.
+
+| Values | Peak | Goodput | Answered, p50 / p99 | Over 250 ms | |
+|---|---|---|---|---|---|
+| 200 B | 101,000 | 91% | 116 / 241 ms | 0.7% | Passed |
+| 200 B | 100,000 | 97% | 127 / 245 ms | 0.7% | Passed |
+| 200 B | 109,000 | 100% | 124 / 310 ms | 3.1% | **Failed** |
+| 8,000 B | 25,000 | 70% | 128 / 1,132 ms | 3.8% | **Failed.** Nothing was answered for 3 s, and 2,098 writes ended as unknown |
+
+With small values the p99 lies so near the target that a run can fall on either side. That leaves out the first 5 s, in which 30 to 38% of the answers took longer.
+
+**The stall with large values is the store's own.** [The disk had been the suspect](overload.md#on-real-processes). But three more runs, made to trace it, two at a time on an otherwise quiet machine, all had seconds with almost no answers, and two of them had their folders in memory.
+Thread dumps of the last show why. At about 200 MB a second, RocksDB flushes more slowly than buffers fill. A replica's thread then waits in `RocksStorage.freeze`, from `put` or from `snapshot`, for up to 4.5 s, and when both followers or the leader wait, nothing commits.
+Only the leader's own backlog makes it turn writes away. The same wait is in 0.4.1. It was not mended.
+
+### Availability on cbcf3ec
+
+One run, with the faults one after another: `tidewater` at 8,000 a second, 4 members, on 8 cores of their own. With no fault the longest call took 38 ms. No lease ended falsely.
+
+| Fault | Longest read | Longest write | Errors |
+|---|---|---|---|
+| An owner is killed | 193 ms | All keys writable after 3.2 s | 11 |
+| An owner is paused | 180 ms | After 3.0 s | 1 |
+| An owner is cut off | The timeout | After 3.3 s | 414 |
+| Each member closes in turn | 173 ms | 228 ms | 0 |
+| A leader is killed | 1,178 ms | 1,429 ms | 0 |
+| The coordinator is killed and restarted | 470 ms | The timeout | 1,985 |
+| The only shard is killed and restarted | The timeout | The timeout | 44,374 |
+| A shard and a partition are added and removed | 404 ms | 1,265 ms | 0 |
+
+The rows of the promises' table hold in kind, with these reservations:
+
+- A change of shape held one write for 1.3 s, against "some tens of milliseconds". The p99 of writes was 231 ms over those 32 s.
+- A read timed out while an owner was cut off, where the earlier run's longest took 346 ms. It may have been that member's own; this was not traced.
+- A fifth of the writes failed while the coordinator was down, and over half of the reads while the shard was. The table allows both on keys that have no owner, and every member had just been restarted. Which keys they fell on was not traced.
+- Not measured in this run: a lost gateway, an owner that is cut off only from the coordinator or that renews but is silent, and a dead holder of a copy.
+
 ## Runs for 0.5.0
 
 No run gave a wrong answer. Two things that were promised did not hold, and were mended: [short waits under overload](overload.md#on-real-processes), and a bounded heap under large transfers.
