@@ -144,6 +144,9 @@ public interface Leasehold extends AutoCloseable {
   /** Returns this process's counters. */
   Stats stats();
 
+  /** Adds a listener to every later call of this member and its views, unless it has an equal. */
+  void onCall(CallListener listener);
+
   /** Finishes the calls in flight and gives up every key, so that nobody waits for the lease. */
   @Override
   void close();

@@ -13,8 +13,8 @@ import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /**
- * Shows a member's {@link Stats} as meters named {@code leasehold.*}. It needs no Spring: {@code
- * new LeaseholdMetrics(leasehold).bindTo(registry)}.
+ * Shows a member's {@link Stats}, and its calls' latencies and outcomes, as meters named {@code
+ * leasehold.*}. It needs no Spring: {@code new LeaseholdMetrics(leasehold).bindTo(registry)}.
  */
 public final class LeaseholdMetrics implements MeterBinder {
   private record Figure(String name, ToLongFunction<Stats> value, String description) {}
@@ -63,6 +63,7 @@ public final class LeaseholdMetrics implements MeterBinder {
 
   @Override
   public void bindTo(MeterRegistry registry) {
+    member.onCall(new CallMeters(registry));
     Gauge.builder(PREFIX + "ready", member, m -> m.isReady() ? 1 : 0)
         .description("1 while this member holds a lease")
         .register(registry);

@@ -158,7 +158,7 @@ final class BlockingTable<V> implements Table<V> {
 
   @Override
   public <A, R> R apply(String key, Command<V, A, R> command, A argument, @Nullable RequestId id) {
-    return gate.await(calls.invoke(command, List.of(calls.key(key)), argument, id));
+    return gate.await(calls.invoke("apply", command, List.of(calls.key(key)), argument, id));
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.leasehold.internal.value.Value;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
   final long number;
   final int bytes;
   final long deadlineNanos;
+
+  /** Null unless somebody listens. It is set before the call starts. */
+  @Nullable Consumer<@Nullable RuntimeException> onEnd;
 
   private final CallsInFlight calls;
   private final @Nullable Stamp stamp;
@@ -144,6 +148,9 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
     } else if (!STEP.compareAndSet(this, Step.REFUSED, Step.DELIVERED)) {
       return;
     }
+    if (executor != AT_ONCE) {
+      report();
+    }
     try {
       if (failure == null) {
         future.complete(decode.apply(answer));
@@ -155,6 +162,13 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
       future.completeExceptionally(e);
     }
     answer = null;
+  }
+
+  /** A blocking call's own thread does this, so that listeners never run in the engine's turn. */
+  void report() {
+    if (onEnd != null) {
+      onEnd.accept(failure);
+    }
   }
 
   /** Cheaper than the identity's. */

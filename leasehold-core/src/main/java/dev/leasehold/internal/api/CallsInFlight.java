@@ -1,5 +1,6 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.CallListener;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.NotAppliedException;
@@ -12,11 +13,13 @@ import dev.leasehold.store.Key;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The calls that a process has made and not yet had back, which any thread may start and end. It
@@ -40,6 +43,7 @@ public final class CallsInFlight implements Callers {
   /** Those that came while room was limited, and that the engine has yet to see. */
   final AtomicInteger onTheirWay = new AtomicInteger();
 
+  final CopyOnWriteArrayList<CallListener> listeners = new CopyOnWriteArrayList<>();
   final LongAdder localReads = new LongAdder();
   final LongAdder notApplied = new LongAdder();
   final LongAdder unknown = new LongAdder();
@@ -101,6 +105,21 @@ public final class CallsInFlight implements Callers {
       unknown.increment();
     } else if (failure instanceof UpdateFailedException) {
       updatesFailed.increment();
+    }
+  }
+
+  /**
+   * Tells the listeners of a call. What one of them throws must not pass for the call's outcome.
+   */
+  void report(PreparedCall<?, ?> call, long nanos, @Nullable RuntimeException failure) {
+    for (CallListener listener : listeners) {
+      try {
+        listener.ended(call.table(), call.name(), call.procedure(), nanos, failure);
+      } catch (Throwable e) {
+        listeners.remove(listener);
+        LoggerFactory.getLogger(CallListener.class)
+            .error("A call listener threw, and is removed", e);
+      }
     }
   }
 

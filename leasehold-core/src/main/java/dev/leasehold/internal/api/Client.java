@@ -1,5 +1,6 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.CallListener;
 import dev.leasehold.Codec;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
@@ -114,7 +115,7 @@ public final class Client implements Leasehold {
       A argument,
       @Nullable RequestId id) {
     List<Key> keys = keys(named);
-    return calls(named.get(0)).through(gate).invoke(procedure, keys, argument, id);
+    return calls(named.get(0)).through(gate).invoke("transact", procedure, keys, argument, id);
   }
 
   @Override
@@ -135,7 +136,10 @@ public final class Client implements Leasehold {
     }
     List<Key> keys = keys(List.of(named));
     return new PreparedCall<>(
-        (router, done) -> new OutcomeCall(router, id, keys, done), Function.identity(), 0, null);
+        keys.get(0).table(),
+        "outcomeOf",
+        (router, done) -> new OutcomeCall(router, id, keys, done),
+        Function.identity());
   }
 
   private List<Key> keys(List<? extends TableKey<?>> named) {
@@ -203,6 +207,11 @@ public final class Client implements Leasehold {
         gate.calls.undecodable.sum(),
         copyReads,
         counters.get(Counter.STORE_STALL_MILLIS));
+  }
+
+  @Override
+  public void onCall(CallListener listener) {
+    gate.calls.listeners.addIfAbsent(Objects.requireNonNull(listener, "listener"));
   }
 
   @Override

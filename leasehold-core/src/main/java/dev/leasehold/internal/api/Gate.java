@@ -155,8 +155,16 @@ public final class Gate {
     }
   }
 
-  /** The engine ends each call in time. The wait has its own limit in case the engine hangs. */
   <A> A await(CallFuture<A, A> call) {
+    try {
+      return answerOf(call);
+    } finally {
+      call.report();
+    }
+  }
+
+  /** The engine ends each call in time. The wait has its own limit in case the engine hangs. */
+  private <A> A answerOf(CallFuture<A, A> call) {
     try {
       return call.future.get(call.deadlineNanos - clock.nanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
@@ -183,6 +191,9 @@ public final class Gate {
     long startNanos = clock.nanos();
     CallFuture<A, T> future =
         new CallFuture<>(calls, call, startNanos + timeoutNanos, decode, executor);
+    if (!calls.listeners.isEmpty()) {
+      future.onEnd = failure -> calls.report(call, clock.nanos() - startNanos, failure);
+    }
     int room = entrance.room(call.stamp() != null);
     boolean limited = room != Router.UNLIMITED;
     String refusal =

@@ -13,16 +13,29 @@ import org.jspecify.annotations.Nullable;
  * A call that has been checked and encoded, ready to be made in its blocking or its asynchronous
  * form.
  *
+ * @param name with the table and the procedure, what a {@link dev.leasehold.CallListener} is told
  * @param pending makes what the engine keeps of it
  * @param bytes what it carries, counted against the in-flight limit
  * @param stamp null unless it is a write
  */
 record PreparedCall<A, T>(
+    String table,
+    String name,
+    String procedure,
     BiFunction<Router, Completion<A>, PendingCall> pending,
     Function<A, T> decode,
     int bytes,
     @Nullable Stamp stamp)
     implements Function<A, T> {
+  /** A call that writes nothing. */
+  PreparedCall(
+      String table,
+      String name,
+      BiFunction<Router, Completion<A>, PendingCall> pending,
+      Function<A, T> decode) {
+    this(table, name, "", pending, decode, 0, null);
+  }
+
   /** Decodes the engine's answer. A write has committed by now, whatever its codec throws. */
   @Override
   public T apply(A answer) {

@@ -73,14 +73,15 @@ final class TableCalls<V> {
   PreparedCall<Value, V> get(String name) {
     Key key = key(name);
     return new PreparedCall<>(
+        table.name,
+        "get",
         (router, done) -> new ReadCall(router, key, table, done),
-        value -> gate.calls.decode(key, value, codec),
-        0,
-        null);
+        value -> gate.calls.decode(key, value, codec));
   }
 
   PreparedCall<Value, Void> put(String name, V value, @Nullable RequestId id) {
     return set(
+        "put",
         key(name),
         Value.encode(
             codec, Objects.requireNonNull(value, "A value must not be null; delete removes a key")),
@@ -88,31 +89,37 @@ final class TableCalls<V> {
   }
 
   PreparedCall<Value, Void> delete(String name, @Nullable RequestId id) {
-    return set(key(name), Value.ABSENT, id);
+    return set("delete", key(name), Value.ABSENT, id);
   }
 
   PreparedCall<Value, Void> erase(String name, @Nullable RequestId id) {
     Key key = key(name);
     Stamp stamp = gate.stamp(id, "=erase", List.of(key), codec);
-    return write(Change.erasing(key, codec, stamp), unused -> null);
+    return write("erase", "", Change.erasing(key, codec, stamp), unused -> null);
   }
 
-  PreparedCall<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
+  PreparedCall<Value, Void> set(String call, Key key, Value value, @Nullable RequestId id) {
     Stamp stamp = gate.stamp(id, "=set", List.of(key), codec, value);
     if (value.bytes() != null && codec.keepsUnknownFields()) {
       Change put = running(key, stamp, table.puts().put, value, Puts.putting(value));
-      return write(put.resulting(Value.ABSENT, null), unused -> null);
+      return write(call, "", put.resulting(Value.ABSENT, null), unused -> null);
     }
-    return write(Change.setting(key, codec, stamp, value), unused -> null);
+    return write(call, "", Change.setting(key, codec, stamp, value), unused -> null);
   }
 
   PreparedCall<Value, Boolean> putIfAbsent(String name, V value, @Nullable RequestId id) {
-    return compareAndSet(name, null, Objects.requireNonNull(value, "A value must not be null"), id);
+    return swap(
+        "putIfAbsent", name, null, Objects.requireNonNull(value, "A value must not be null"), id);
+  }
+
+  PreparedCall<Value, Boolean> compareAndSet(
+      String name, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
+    return swap("compareAndSet", name, expected, value, id);
   }
 
   /** Both values are encoded now, so that what the caller does to them later has no effect. */
-  PreparedCall<Value, Boolean> compareAndSet(
-      String name, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
+  private PreparedCall<Value, Boolean> swap(
+      String call, String name, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
     Key key = key(name);
     Value before = Value.encode(codec, expected);
     Value after = Value.encode(codec, value);
@@ -120,7 +127,7 @@ final class TableCalls<V> {
     Value pair = Puts.pair(before, after);
     Puts puts = table.puts();
     Change change = running(key, stamp, puts.compareAndSet, pair, puts.comparing(pair));
-    return write(change.resulting(Puts.YES, Puts.NO), Puts::wasSet);
+    return write(call, "", change.resulting(Puts.YES, Puts.NO), Puts::wasSet);
   }
 
   PreparedCall<Value, V> update(String name, UnaryOperator<V> update, @Nullable RequestId id) {
@@ -133,17 +140,20 @@ final class TableCalls<V> {
           cell.set(update.apply(cell.get()));
           return cells.value(0);
         };
-    return write(running(key, stamp, null, Value.ABSENT, logic), value -> value.decode(codec));
+    return write(
+        "update", "", running(key, stamp, null, Value.ABSENT, logic), value -> value.decode(codec));
   }
 
   /** Calls a procedure whose first key is in this table. */
   <A, R> PreparedCall<Value, R> invoke(
-      Procedure<A, R> procedure, List<Key> keys, A argument, @Nullable RequestId id) {
+      String call, Procedure<A, R> procedure, List<Key> keys, A argument, @Nullable RequestId id) {
     Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
     Value encoded = Value.encode(procedure.argument(), argument);
     Stamp stamp = gate.stamp(id, procedure.name(), keys, procedure.argument(), encoded);
     Signature signature = gate.hasNamesakeOf(procedure) ? null : Signature.of(procedure);
     return write(
+        call,
+        procedure.name(),
         Change.running(keys, codec, stamp, signature, encoded, Logic.of(procedure, encoded)),
         result -> result.decode(procedure.result()));
   }
@@ -174,10 +184,10 @@ final class TableCalls<V> {
             limit,
             values);
     return new PreparedCall<>(
+        table.name,
+        values ? "scan" : "keys",
         (router, done) -> new ScanCall(router, scan, done),
-        page -> new Page<>(page.items().stream().map(shown).toList(), page.next()),
-        0,
-        null);
+        page -> new Page<>(page.items().stream().map(shown).toList(), page.next()));
   }
 
   /** Holds bytes until it is asked, so that one bad value spoils no page. */
@@ -211,13 +221,19 @@ final class TableCalls<V> {
   PreparedCall<Value, Void> place(String name, boolean here) {
     Key key = key(name);
     return new PreparedCall<>(
-        (router, done) -> new PlaceCall(router, key, here, done), unused -> null, 0, null);
+        table.name,
+        here ? "prefer" : "release",
+        (router, done) -> new PlaceCall(router, key, here, done),
+        unused -> null);
   }
 
   PreparedCall<Optional<Owner>, Optional<Owner>> owner(String name) {
     Key key = key(name);
     return new PreparedCall<>(
-        (router, done) -> new LocateCall(router, key, done), Function.identity(), 0, null);
+        table.name,
+        "owner",
+        (router, done) -> new LocateCall(router, key, done),
+        Function.identity());
   }
 
   private Change running(
@@ -225,9 +241,13 @@ final class TableCalls<V> {
     return Change.running(List.of(key), codec, stamp, procedure, argument, logic);
   }
 
-  private <T> PreparedCall<Value, T> write(Change change, Function<Value, T> decode) {
+  private <T> PreparedCall<Value, T> write(
+      String name, String procedure, Change change, Function<Value, T> decode) {
     long thread = gate.env.callingThread();
     return new PreparedCall<>(
+        table.name,
+        name,
+        procedure,
         (router, done) -> {
           WriteCall call = new WriteCall(router, change, thread, done);
           return gate.failsFast ? FailFast.guard(call) : call;
