@@ -7,6 +7,7 @@ import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
@@ -41,7 +42,7 @@ final class ShapeChange implements AutoCloseable {
   private final Tier tier;
   private final PrintWriter out;
   private final Node node;
-  private final Rpc.Group leases;
+  private final ReplicaGroup leases;
 
   ShapeChange(ClusterFile cluster, Tier tier, PrintWriter out) {
     this.cluster = cluster;
@@ -54,7 +55,7 @@ final class ShapeChange implements AutoCloseable {
                 .security(cluster.protection().load()));
     Rpc rpc = new Rpc(node.env());
     this.leases = rpc.group(cluster.coordinators());
-    node.start(rpc.asActor());
+    node.start(rpc);
   }
 
   /** Returns the coordinator's plan, once it has a leader. */

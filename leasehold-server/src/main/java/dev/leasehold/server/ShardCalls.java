@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
@@ -25,7 +26,7 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
 
   private final Node node;
   private final Rpc rpc;
-  private final Map<Integer, Rpc.Group> shards = new HashMap<>();
+  private final Map<Integer, ReplicaGroup> shards = new HashMap<>();
   private final ClusterFile cluster;
 
   ShardCalls(ClusterFile cluster) {
@@ -38,7 +39,7 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
                 .security(cluster.protection().load()));
     this.rpc = new Rpc(node.env());
 
-    node.start(rpc.asActor());
+    node.start(rpc);
   }
 
   Backups backups() throws IOException {

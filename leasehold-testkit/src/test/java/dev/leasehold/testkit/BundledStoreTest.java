@@ -58,7 +58,7 @@ class BundledStoreTest {
       Store store =
           new ShardedStore(
               rpc, new Layout("test", List.of(), List.of(), addresses(), Duration.ZERO));
-      member.start(rpc.asActor());
+      member.start(rpc);
       return new StoreClient(store, member.env());
     }
 

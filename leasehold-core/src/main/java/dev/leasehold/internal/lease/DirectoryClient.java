@@ -14,6 +14,7 @@ import dev.leasehold.internal.lease.DirectoryMessages.Vacant;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
@@ -61,9 +62,9 @@ public final class DirectoryClient implements Directory {
         answer -> reply.accept(Objects.requireNonNull(((Placed) answer).placement()));
     Acquire acquire = new Acquire(key, self, terms);
     if (terms.silentMember() == 0) {
-      return start(partitions, key, Rpc.Group::call, acquire, placed);
+      return start(partitions, key, ReplicaGroup::call, acquire, placed);
     }
-    OpenCall parked = start(partitions, key, Rpc.Group::callParked, acquire, placed);
+    OpenCall parked = start(partitions, key, ReplicaGroup::callParked, acquire, placed);
     return () -> {
       if (open.contains(parked)) {
         parked.cancel();
@@ -78,7 +79,7 @@ public final class DirectoryClient implements Directory {
     return start(
         partitions,
         key,
-        Rpc.Group::call,
+        ReplicaGroup::call,
         new Look(new Acquire(key, self, Terms.PLAIN)),
         answer -> {
           if (answer instanceof Vacant free) {
@@ -126,7 +127,7 @@ public final class DirectoryClient implements Directory {
   private void tell(Routes groups, Key key, Message notice) {
     if (notices < MAX_NOTICES) {
       notices++;
-      start(groups, key, Rpc.Group::call, notice, done -> notices--);
+      start(groups, key, ReplicaGroup::call, notice, done -> notices--);
     }
   }
 

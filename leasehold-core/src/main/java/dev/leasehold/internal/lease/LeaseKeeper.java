@@ -12,6 +12,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
@@ -40,7 +41,7 @@ public final class LeaseKeeper implements Actor {
   private final Address memberAddress;
   private final Membership membership;
   private final List<Address> givenCoordinators;
-  private Rpc.Group coordinators;
+  private ReplicaGroup coordinators;
   private String clusterId = "";
   private boolean hasShards;
   private @Nullable Held held;

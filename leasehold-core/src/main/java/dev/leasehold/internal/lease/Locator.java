@@ -6,6 +6,7 @@ import dev.leasehold.internal.lease.DirectoryMessages.Locate;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.store.Call;
@@ -36,7 +37,7 @@ public final class Locator {
   public Call guess(Key key, Consumer<@Nullable Placement> reply) {
     return partitions.call(
         key,
-        Rpc.Group::callAny,
+        ReplicaGroup::callAny,
         new Guess(key),
         answer -> reply.accept(((Placed) answer).placement()));
   }

@@ -9,6 +9,7 @@ import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
@@ -36,7 +37,7 @@ public final class MemoryClient implements ClusterMemory, AutoCloseable {
   private final Layout layout;
 
   /** Used on the actor's thread only. */
-  private final Map<List<Address>, Rpc.Group> groups = new HashMap<>();
+  private final Map<List<Address>, ReplicaGroup> groups = new HashMap<>();
 
   private volatile boolean closed;
 

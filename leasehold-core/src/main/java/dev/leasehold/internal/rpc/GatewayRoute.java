@@ -24,14 +24,14 @@ public final class GatewayRoute {
   private static final Message REPLACED = new Probe(0);
 
   private final Rpc rpc;
-  private final Rpc.Group coordinator;
+  private final ReplicaGroup coordinator;
   private final Message question;
   private final Function<Message, List<Address>> serversIn;
   private final Message trial;
 
   private List<Address> servers = List.of();
-  private Rpc.@Nullable Group group;
-  private Rpc.@Nullable Group onTrial;
+  private @Nullable ReplicaGroup group;
+  private @Nullable ReplicaGroup onTrial;
   private @Nullable Call asking;
   private long askedNanos;
 
@@ -89,7 +89,7 @@ public final class GatewayRoute {
       group.whenSilent(() -> askAfter(URGENT_ASK_GAP_NANOS));
       return;
     }
-    Rpc.Group all = group;
+    ReplicaGroup all = group;
     Address preferred = listed.get(0);
     onTrial = rpc.group(List.of(preferred));
     onTrial.call(

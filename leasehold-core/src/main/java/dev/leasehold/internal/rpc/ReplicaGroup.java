@@ -11,13 +11,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls to one group, and what is known of its leader.
+ * The calls to one group, and what is known of its leader. Each call is sent until it is answered
+ * or cancelled, so it must be safe to repeat. Its reply runs once at most, and never inside the
+ * method that made the call.
  *
  * <p>Silence is judged for the group, and is met with probes, never with the requests themselves. A
  * leader is left only when it says so, when its connection fails, or when it is silent and another
  * replica claims to lead. So an overloaded leader gets each request about once.
  */
-final class ReplicaGroup implements Rpc.Group {
+public final class ReplicaGroup {
 
   /** The most calls that are sent again in 100 ms on the guess that they were lost. */
   static final int MOST_GUESSES = 32;
@@ -84,7 +86,7 @@ final class ReplicaGroup implements Rpc.Group {
     this.anyReplica = replicas.get(rpc.env.random().nextInt(replicas.size()));
   }
 
-  @Override
+  /** Calls the leader. */
   public Call call(Message body, Consumer<Message> reply) {
     return start(
         Kind.LEADER,
@@ -93,29 +95,32 @@ final class ReplicaGroup implements Rpc.Group {
         reply);
   }
 
-  @Override
+  /** Calls whichever replica answers. */
   public Call callAny(Message body, Consumer<Message> reply) {
     return start(Kind.ANY, anywhere, body, reply);
   }
 
-  @Override
+  /**
+   * Calls the leader, which may keep the request for seconds. It is repeated after 1, 2 and then
+   * every 4 seconds, in case it was lost, and at once when the leader changes.
+   */
   public Call callParked(Message body, Consumer<Message> reply) {
     return start(Kind.PARKED, parked, body, reply);
   }
 
-  @Override
+  /** Hears that a replica has just acted as the leader, which saves looking for it. */
   public void heardFromLeader(Address replica) {
     if (!replica.equals(leader) && replicas.contains(replica)) {
       follow(replica, now());
     }
   }
 
-  @Override
+  /** Runs a task each time that calls wait and no leader answers. */
   public void whenSilent(Runnable task) {
     whenSilent = task;
   }
 
-  @Override
+  /** Sends nothing more. Each waiting or later call ends with this answer instead. */
   public void retire(Message answer) {
     finalAnswer = answer;
     rpc.groups.remove(this);

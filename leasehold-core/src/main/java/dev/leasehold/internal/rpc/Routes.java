@@ -34,16 +34,16 @@ public final class Routes {
   private final Tier tier;
   private final List<Address> coordinators;
   private RangeMap map;
-  private Rpc.@Nullable Group[] groups = {};
-  private Rpc.@Nullable Group coordinator;
+  private @Nullable ReplicaGroup[] groups = {};
+  private @Nullable ReplicaGroup coordinator;
   private @Nullable Call asking;
   private long nextAskNanos;
   private long askGapNanos = FIRST_ASK_GAP_NANOS;
 
-  /** One of the ways to call a {@link Rpc.Group}. */
+  /** One of the ways to call a {@link ReplicaGroup}. */
   @FunctionalInterface
   public interface Way {
-    Call send(Rpc.Group group, Message body, Consumer<Message> reply);
+    Call send(ReplicaGroup group, Message body, Consumer<Message> reply);
   }
 
   public Routes(Rpc rpc, Layout layout, Tier tier) {
@@ -60,7 +60,7 @@ public final class Routes {
 
   /** Calls the leader of the key's group. */
   public Call call(Key key, Message body, Consumer<Message> reply) {
-    return call(key, Rpc.Group::call, body, reply);
+    return call(key, ReplicaGroup::call, body, reply);
   }
 
   public Call call(Key key, Way way, Message body, Consumer<Message> reply) {
@@ -80,13 +80,13 @@ public final class Routes {
   }
 
   /** Returns the group that is believed to have a key, if its address is known. */
-  private Rpc.@Nullable Group groupOf(Key key) {
+  private @Nullable ReplicaGroup groupOf(Key key) {
     return groups[map.groupOf(key)];
   }
 
   /** Hears that a replica has just acted as the leader for a key. */
   public void heardFromLeader(Key key, Address replica) {
-    Rpc.Group group = groupOf(key);
+    ReplicaGroup group = groupOf(key);
     if (group != null) {
       group.heardFromLeader(replica);
     }
@@ -101,9 +101,9 @@ public final class Routes {
   }
 
   private void adopt(RangeMap other) {
-    Rpc.@Nullable Group[] next = new Rpc.Group[other.groups().size()];
+    @Nullable ReplicaGroup[] next = new ReplicaGroup[other.groups().size()];
     for (int i = 0; i < Math.max(groups.length, next.length); i++) {
-      Rpc.Group old = i < groups.length ? groups[i] : null;
+      ReplicaGroup old = i < groups.length ? groups[i] : null;
       List<Address> replicas = other.share(i) == 0 ? List.of() : other.replicas(i);
       if (old != null && !Collections.disjoint(replicas, map.replicas(i))) {
         next[i] = old;
@@ -113,7 +113,7 @@ public final class Routes {
         old.retire(new MapIs(tier, other));
       }
       if (!replicas.isEmpty()) {
-        Rpc.Group group = rpc.group(replicas);
+        ReplicaGroup group = rpc.group(replicas);
         group.whenSilent(this::askCoordinator);
         next[i] = group;
       }
@@ -176,7 +176,7 @@ public final class Routes {
       if (cancelled) {
         return;
       }
-      Rpc.Group group = groupOf(key);
+      ReplicaGroup group = groupOf(key);
       if (group == null) {
         askCoordinator();
         rpc.afterPause(this::send);
@@ -230,7 +230,7 @@ public final class Routes {
       Message request = body.apply(map);
       List<Message> answers = new ArrayList<>();
       for (int owner : owners) {
-        Rpc.Group group = groups[owner];
+        ReplicaGroup group = groups[owner];
         if (group == null) {
           askCoordinator();
           startAgain();

@@ -6,17 +6,15 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.actor.LongMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.store.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 
 /**
  * One actor's calls to replica groups. It does no I/O: the actor passes on its messages, its
- * disconnections and the end of each turn.
+ * disconnections and the end of each turn. A node that only makes calls runs it as its actor.
  */
-public final class Rpc {
+public final class Rpc implements Actor {
   /** Odd, so ids never repeat; large, so that they form no long runs in the open-addressed map. */
   private static final long ID_STEP = 0x9E3779B97F4A7C15L;
 
@@ -51,7 +49,7 @@ public final class Rpc {
   }
 
   /** Returns a new way to call a group, which lasts as long as this object. */
-  public Group group(List<Address> replicas) {
+  public ReplicaGroup group(List<Address> replicas) {
     ReplicaGroup group = new ReplicaGroup(this, replicas);
     groups.add(group);
     return group;
@@ -62,10 +60,11 @@ public final class Rpc {
     groups.forEach(ReplicaGroup::findLeader);
   }
 
-  /** Handles the message if it is an {@link Answer}, and returns whether it was. */
-  public boolean receive(Address from, Message message) {
+  /** Ignores all but the {@link Answer}s to its own calls. */
+  @Override
+  public void receive(Address from, Message message) {
     if (!(message instanceof Answer answer)) {
-      return false;
+      return;
     }
     WaitingCall call = waiting.get(answer.call());
     if (call != null) {
@@ -75,9 +74,9 @@ public final class Rpc {
         group.probeAnswered(from, answer);
       }
     }
-    return true;
   }
 
+  @Override
   public void disconnected(Address peer) {
     for (ReplicaGroup group : groups) {
       group.disconnected(peer);
@@ -85,10 +84,11 @@ public final class Rpc {
   }
 
   /**
-   * Sends what is due. Call it after the turn's last {@link Group#call}.
+   * Sends what is due. Call it after the turn's last {@link ReplicaGroup#call}.
    *
    * @return the time by which it must be called again; {@link Long#MAX_VALUE} if no call waits
    */
+  @Override
   public long endTurn() {
     if (waiting.isEmpty() && paused.isEmpty()) {
       return Long.MAX_VALUE;
@@ -116,26 +116,6 @@ public final class Rpc {
     paused.add(task);
   }
 
-  /** Returns an actor that does nothing but make these calls. */
-  public Actor asActor() {
-    return new Actor() {
-      @Override
-      public void receive(Address from, Message message) {
-        Rpc.this.receive(from, message);
-      }
-
-      @Override
-      public void disconnected(Address peer) {
-        Rpc.this.disconnected(peer);
-      }
-
-      @Override
-      public long endTurn() {
-        return Rpc.this.endTurn();
-      }
-    };
-  }
-
   void checkBy(long nanos) {
     checkNanos = Math.min(checkNanos, nanos);
   }
@@ -143,32 +123,5 @@ public final class Rpc {
   long nextId() {
     lastId += ID_STEP;
     return lastId & Long.MAX_VALUE;
-  }
-
-  /**
-   * A replica group. Each call is sent until it is answered or cancelled, so it must be safe to
-   * repeat. Its reply runs once at most, and never inside the method that made the call.
-   */
-  public interface Group {
-    /** Calls the leader. */
-    Call call(Message body, Consumer<Message> reply);
-
-    /** Hears that a replica has just acted as the leader, which saves looking for it. */
-    void heardFromLeader(Address replica);
-
-    /** Runs a task each time that calls wait and no leader answers. */
-    void whenSilent(Runnable task);
-
-    /** Sends nothing more. Each waiting or later call ends with this answer instead. */
-    void retire(Message answer);
-
-    /** Calls whichever replica answers. */
-    Call callAny(Message body, Consumer<Message> reply);
-
-    /**
-     * Calls the leader, which may keep the request for seconds. It is repeated after 1, 2 and then
-     * every 4 seconds, in case it was lost, and at once when the leader changes.
-     */
-    Call callParked(Message body, Consumer<Message> reply);
   }
 }

@@ -104,7 +104,8 @@ public final class Engine implements Actor {
     } else {
       // Each Rpc ignores the answers that are not its own, so both must see them all.
       lastingRpc.receive(from, message);
-      if (directory != null && !directory.rpc.receive(from, message)) {
+      if (directory != null) {
+        directory.rpc.receive(from, message);
         directory.client.receive(from, message);
       }
     }

@@ -91,7 +91,7 @@ class RpcTest implements Env, Clock {
   private final Replica b = new Replica();
   private final Replica c = new Replica();
   private Rpc rpc = new Rpc(this);
-  private Rpc.Group group = rpc.group(List.copyOf(replicas.keySet()));
+  private ReplicaGroup group = rpc.group(List.copyOf(replicas.keySet()));
   private long millis;
   private int replies;
 

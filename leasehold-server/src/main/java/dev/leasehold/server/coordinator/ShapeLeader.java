@@ -47,7 +47,8 @@ final class ShapeLeader {
   }
 
   void receive(Address from, Message message) {
-    if (!rpc.receive(from, message) && message instanceof MapIs heard) {
+    rpc.receive(from, message);
+    if (message instanceof MapIs heard) {
       reshapers.get(heard.tier().ordinal()).heard(heard.map());
     }
   }

@@ -9,6 +9,7 @@ import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Routes;
@@ -51,7 +52,7 @@ final class Calls implements AutoCloseable {
   private final Rpc rpc;
   private final ClusterFile cluster;
   private final Map<Tier, Routes> routes = new EnumMap<>(Tier.class);
-  private final Map<List<Address>, Rpc.Group> groups = new HashMap<>();
+  private final Map<List<Address>, ReplicaGroup> groups = new HashMap<>();
   private final Map<Long, Waiting> waiting = new ConcurrentHashMap<>();
   private final AtomicLong lastId = new AtomicLong();
 

@@ -2,7 +2,7 @@ package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.server.reshape.MoveMessages.Abandon;
 import dev.leasehold.server.reshape.MoveMessages.Adopt;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
@@ -62,7 +62,7 @@ final class Export {
   private final Holdings holdings;
   private final Cargo cargo;
   private final Leadership leader;
-  private final Rpc.Group target;
+  private final ReplicaGroup target;
   private final Changes changes = new Changes();
   private final long nonce;
 
@@ -80,7 +80,8 @@ final class Export {
   private long sealedNanos;
   private long resumeNanos;
 
-  Export(Move move, Env env, Holdings holdings, Cargo cargo, Leadership leader, Rpc.Group target) {
+  Export(
+      Move move, Env env, Holdings holdings, Cargo cargo, Leadership leader, ReplicaGroup target) {
     this.move = move;
     this.env = env;
     this.holdings = holdings;

@@ -7,6 +7,7 @@ import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
@@ -94,7 +95,7 @@ public final class Handovers {
   }
 
   /** Returns the way to call another group of this tier. */
-  public Rpc.Group peer(int group) {
+  public ReplicaGroup peer(int group) {
     return peers.get(group, newest());
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.server.reshape;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 public final class PeerGroups {
   private final Rpc rpc;
   private final IntFunction<List<Address>> listed;
-  private final Map<Integer, Rpc.Group> groups = new HashMap<>();
+  private final Map<Integer, ReplicaGroup> groups = new HashMap<>();
   private final Set<Integer> retired = new HashSet<>();
 
   /**
@@ -40,7 +41,7 @@ public final class PeerGroups {
   }
 
   /** Returns a group. One that has no known address never answers. */
-  Rpc.Group get(int group, RangeMap map) {
+  ReplicaGroup get(int group, RangeMap map) {
     return groups.computeIfAbsent(
         group,
         unused ->

@@ -48,7 +48,7 @@ public final class StoreLoad {
                 .clusterId(cluster.clusterId()));
     Rpc rpc = new Rpc(node.env());
     store = new ShardedStore(rpc, cluster.shards());
-    node.start(rpc.asActor());
+    node.start(rpc);
   }
 
   public static void main(String[] args) throws Exception {

@@ -11,6 +11,7 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
@@ -68,7 +69,7 @@ final class TestShards implements AutoCloseable {
   private final Map<Address, Actor> actors = new LinkedHashMap<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final Rpc rpc = new Rpc(new TestEnv(new Address("member", 1)));
-  private final List<Rpc.Group> groups;
+  private final List<ReplicaGroup> groups;
   private Predicate<Message> stop = body -> false;
   private long nanos;
   private long sequence;

@@ -43,7 +43,7 @@ class GatewayContractTest extends StoreContract {
                 .clusterId(servers.cluster.clusterId()));
     members.add(node);
     Rpc rpc = new Rpc(node.env());
-    node.start(rpc.asActor());
+    node.start(rpc);
     Store store =
         CompletableFuture.supplyAsync(
                 () -> RemoteStore.of(rpc, servers.cluster.layout()), node.env())

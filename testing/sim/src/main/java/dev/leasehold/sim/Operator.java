@@ -3,6 +3,7 @@ package dev.leasehold.sim;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.server.reshape.PlanMessages.Progress;
 import dev.leasehold.server.reshape.PlanMessages.Reshape;
@@ -21,7 +22,7 @@ final class Operator {
   private final Cluster cluster;
   private final World world;
   private final Node node;
-  private final Rpc.Group leases;
+  private final ReplicaGroup leases;
   private int changing;
   private boolean stopped;
 
@@ -33,7 +34,7 @@ final class Operator {
             world, cluster.network, new Machine(world, "operator", 1), new Address("operator", 0));
     Rpc rpc = new Rpc(node);
     this.leases = rpc.group(cluster.servers.layout.coordinators());
-    node.start(rpc.asActor());
+    node.start(rpc);
   }
 
   /** Makes one random change after another, and now and then one on top of another. */

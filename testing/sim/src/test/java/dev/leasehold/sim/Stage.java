@@ -107,7 +107,7 @@ abstract class Stage {
     Node sender =
         new Node(
             world, cluster.network, new Machine(world, "recaller", 1), new Address("recaller", 0));
-    sender.start(new Rpc(sender).asActor());
+    sender.start(new Rpc(sender));
     sender.execute(() -> sender.send(new Address(owner.machine().name(), 7000), recall));
     return epoch;
   }

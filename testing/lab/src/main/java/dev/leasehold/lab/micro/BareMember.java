@@ -43,7 +43,7 @@ final class BareMember implements Membership {
                 .listen(new Address("127.0.0.1", 0)));
     rpc = new Rpc(node.env());
     keeper = new LeaseKeeper(keeperNode.env(), coordinators, node.env().self(), this);
-    node.start(rpc.asActor());
+    node.start(rpc);
     keeperNode.start(keeper);
   }
 

@@ -207,7 +207,8 @@ final class Service implements Membership, Actor, Directory.Listener {
 
   @Override
   public void receive(Address from, Message message) {
-    if (!rpc.receive(from, message) && directory != null) {
+    rpc.receive(from, message);
+    if (directory != null) {
       directory.receive(from, message);
     }
   }
