@@ -1,32 +1,46 @@
 package dev.leasehold.internal.lease;
 
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.Directory.Placement;
+import dev.leasehold.internal.lease.Directory.Terms;
+import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
+import dev.leasehold.internal.lease.DirectoryMessages.Crowded;
+import dev.leasehold.internal.lease.DirectoryMessages.Look;
+import dev.leasehold.internal.lease.DirectoryMessages.Placed;
+import dev.leasehold.internal.lease.DirectoryMessages.Recall;
+import dev.leasehold.internal.lease.DirectoryMessages.Release;
+import dev.leasehold.internal.lease.DirectoryMessages.StopWaiting;
+import dev.leasehold.internal.lease.DirectoryMessages.Vacant;
+import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.ReplicaGroup;
+import dev.leasehold.internal.rpc.Routes;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directory, as one incarnation of a member uses it, on the engine's thread. Each request is
  * sent again until it is answered or cancelled. A reply never runs inside the call that asked for
  * it.
  */
-public interface Directory {
+public final class Directory {
   /**
-   * Asks for a key. It is granted, always under a fresh epoch, if it is free, if its owner has
-   * expired, if its owner is this member, or if its epoch is {@link Terms#replacing}. Otherwise the
-   * reply names the owner, as a hint that may be stale. An expired member may get no reply.
+   * The most releases and withdrawals that are kept for resending. A release that is dropped leaves
+   * an entry which heals when someone asks for its key, or when the member leaves.
    */
-  Call acquire(Key key, Terms terms, Consumer<Placement> reply);
-
-  /**
-   * As {@link #acquire}, but a key that is free may be left so. {@code vacant} then gets an epoch
-   * such that nobody will ever show the key under it or an earlier one.
-   */
-  Call look(Key key, Consumer<Placement> reply, LongConsumer vacant);
-
-  /** Frees a key if it is still at this epoch. The member must have stopped serving it. */
-  void release(Key key, long epoch);
+  private static final int MAX_NOTICES = 100_000;
 
   /**
    * The terms of an acquire. Zero stands for none.
@@ -36,15 +50,15 @@ public interface Directory {
    * @param silentMember an owner that does not answer. While that member has the key, the request
    *     waits at the directory, which recalls the key if the member goes on renewing.
    */
-  record Terms(long replacing, long above, long silentMember) {
+  public record Terms(long replacing, long above, long silentMember) {
     public static final Terms PLAIN = new Terms(0, 0, 0);
   }
 
   /** Who has a key, and at which epoch. Only a {@code granted} one allows a claim. */
-  record Placement(Member owner, long epoch, boolean granted) {}
+  public record Placement(Member owner, long epoch, boolean granted) {}
 
   /** What the directory tells a member unasked, on the engine's thread. */
-  interface Listener {
+  public interface Listener {
     /**
      * Others cannot reach this member for the key: it must stop serving it and release this epoch.
      */
@@ -55,5 +69,133 @@ public interface Directory {
      * keys, idle or not, if that does not help.
      */
     default void crowded(int keys) {}
+  }
+
+  private final Member self;
+  private final Listener listener;
+  private final Routes partitions;
+
+  /** The same groups again, so that no acquire queues behind a mass release. */
+  private final Routes noticePartitions;
+
+  private final Set<OpenCall> open = new LinkedHashSet<>();
+  private int notices;
+  private boolean closed;
+
+  public Directory(Rpc rpc, Layout layout, Member self, Listener listener) {
+    this.self = self;
+    this.listener = listener;
+    this.partitions = new Routes(rpc, layout, Tier.PARTITIONS);
+    this.noticePartitions = new Routes(rpc, layout, Tier.PARTITIONS);
+  }
+
+  /**
+   * Asks for a key. It is granted, always under a fresh epoch, if it is free, if its owner has
+   * expired, if its owner is this member, or if its epoch is {@link Terms#replacing}. Otherwise the
+   * reply names the owner, as a hint that may be stale. An expired member may get no reply.
+   */
+  public Call acquire(Key key, Terms terms, Consumer<Placement> reply) {
+    Consumer<Message> placed =
+        answer -> reply.accept(Objects.requireNonNull(((Placed) answer).placement()));
+    Acquire acquire = new Acquire(key, self, terms);
+    if (terms.silentMember() == 0) {
+      return start(partitions, key, ReplicaGroup::call, acquire, placed);
+    }
+    OpenCall parked = start(partitions, key, ReplicaGroup::callParked, acquire, placed);
+    return () -> {
+      if (open.contains(parked)) {
+        parked.cancel();
+        // On the acquires' own group, so that it cannot fall behind a later wait for this key.
+        tell(partitions, key, new StopWaiting(key, self.id(), terms.silentMember()));
+      }
+    };
+  }
+
+  /**
+   * As {@link #acquire}, but a key that is free may be left so. {@code vacant} then gets an epoch
+   * such that nobody will ever show the key under it or an earlier one.
+   */
+  public Call look(Key key, Consumer<Placement> reply, LongConsumer vacant) {
+    return start(
+        partitions,
+        key,
+        ReplicaGroup::call,
+        new Look(new Acquire(key, self, Terms.PLAIN)),
+        answer -> {
+          if (answer instanceof Vacant free) {
+            vacant.accept(free.epoch());
+          } else {
+            reply.accept(Objects.requireNonNull(((Placed) answer).placement()));
+          }
+        });
+  }
+
+  /** Frees a key if it is still at this epoch. The member must have stopped serving it. */
+  public void release(Key key, long epoch) {
+    tell(noticePartitions, key, new Release(key, epoch));
+  }
+
+  /** Handles what the directory sends unasked, and ignores all else. */
+  public void receive(Address from, Message message) {
+    if (message instanceof Crowded crowded && isForSelf(crowded.member())) {
+      listener.crowded((int) Math.min(crowded.keys(), MAX_NOTICES - notices));
+    } else if (message instanceof Recall recall && isForSelf(recall.member())) {
+      // A slow member must not spend the time that it has for its release on finding the leader.
+      noticePartitions.heardFromLeader(recall.key(), from);
+      listener.recalled(recall.key(), recall.epoch());
+    }
+  }
+
+  /** An earlier member may have had this address. */
+  private boolean isForSelf(long member) {
+    return member == self.id() && !closed;
+  }
+
+  /** Cancels every call. Later ones are never sent. */
+  public void close() {
+    closed = true;
+    // Newest first, or each cancellation would let a queued call out.
+    List<OpenCall> calls = new ArrayList<>(open);
+    Collections.reverse(calls);
+    calls.forEach(OpenCall::cancel);
+  }
+
+  private void tell(Routes groups, Key key, Message notice) {
+    if (notices < MAX_NOTICES) {
+      notices++;
+      start(groups, key, ReplicaGroup::call, notice, done -> notices--);
+    }
+  }
+
+  private OpenCall start(
+      Routes groups, Key key, Routes.Way way, Message body, Consumer<Message> reply) {
+    OpenCall call = new OpenCall(reply);
+    if (!closed) {
+      open.add(call);
+      call.sent = groups.call(key, way, body, call);
+    }
+    return call;
+  }
+
+  private final class OpenCall implements Call, Consumer<Message> {
+    private final Consumer<Message> reply;
+    private @Nullable Call sent;
+
+    OpenCall(Consumer<Message> reply) {
+      this.reply = reply;
+    }
+
+    @Override
+    public void accept(Message answer) {
+      open.remove(this);
+      reply.accept(answer);
+    }
+
+    @Override
+    public void cancel() {
+      if (open.remove(this) && sent != null) {
+        sent.cancel();
+      }
+    }
   }
 }

@@ -10,7 +10,7 @@ import dev.leasehold.internal.copy.CopyMessage;
 import dev.leasehold.internal.inspect.InspectMessages;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.CoordinatorMessages;
-import dev.leasehold.internal.lease.DirectoryClient;
+import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Context;
@@ -64,7 +64,7 @@ public final class Engine implements Actor {
   private @Nullable DirectoryLink directory;
 
   /** One incarnation's calls to the directory, which end with it. */
-  private record DirectoryLink(Rpc rpc, DirectoryClient client) {}
+  private record DirectoryLink(Rpc rpc, Directory client) {}
 
   Engine(Context context, OwnedKeys keys, Callers callers) {
     this.context = context;
@@ -203,7 +203,7 @@ public final class Engine implements Actor {
       locator.startOver(layout);
     }
     Rpc rpc = Rpc.yielding(context.env);
-    directory = new DirectoryLink(rpc, new DirectoryClient(rpc, layout, lease.member(), host));
+    directory = new DirectoryLink(rpc, new Directory(rpc, layout, lease.member(), host));
     lastingRpc.findLeaders();
     rpc.findLeaders();
     context.become(new Context.Incarnation(lease, directory.client));

@@ -3,9 +3,9 @@ package dev.leasehold.lab.micro;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.CoordinatorMessages;
+import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.Directory.Terms;
-import dev.leasehold.internal.lease.DirectoryClient;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.Membership;
@@ -31,7 +31,7 @@ final class BareMember implements Membership {
   private final Node keeperNode;
   private final Node node;
   private final Rpc rpc;
-  private @Nullable DirectoryClient directory;
+  private @Nullable Directory directory;
 
   BareMember(List<Address> coordinators, Security security) {
     Message.Reader reader = Envelopes.reader(CoordinatorMessages.READER);
@@ -87,7 +87,7 @@ final class BareMember implements Membership {
     node.env()
         .execute(
             () -> {
-              directory = new DirectoryClient(rpc, layout, lease.member(), (key, epoch) -> {});
+              directory = new Directory(rpc, layout, lease.member(), (key, epoch) -> {});
               joined.complete(lease.member());
             });
   }

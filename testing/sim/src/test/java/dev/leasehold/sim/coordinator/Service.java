@@ -5,7 +5,6 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.Directory.Terms;
-import dev.leasehold.internal.lease.DirectoryClient;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.Locator;
@@ -36,7 +35,7 @@ final class Service implements Membership, Actor, Directory.Listener {
   boolean working = true;
   boolean obeysRecalls = true;
   int renewals;
-  DirectoryClient directory;
+  Directory directory;
   private final Fleet fleet;
   private final Node keeperNode;
   private final Node engineNode;
@@ -171,7 +170,7 @@ final class Service implements Membership, Actor, Directory.Listener {
   public void joined(Lease lease, Layout layout) {
     leases.add(lease);
     execute(() -> locator = new Locator(rpc, layout));
-    execute(() -> directory = new DirectoryClient(rpc, layout, lease.member(), this));
+    execute(() -> directory = new Directory(rpc, layout, lease.member(), this));
   }
 
   @Override
