@@ -1,7 +1,6 @@
 package dev.leasehold.testkit;
 
 import dev.leasehold.internal.actor.Env;
-import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Envelopes;
@@ -33,8 +32,8 @@ final class EmbeddedServers implements AutoCloseable {
   EmbeddedServers(boolean withStore, UnaryOperator<Env> wrap, Consumer<Throwable> onFailure) {
     this.clusterId = UUID.randomUUID().toString();
     this.onFailure = onFailure;
-    SoloReplica<Runnable> leases = bind("leases", CoordinatorMessages.READER);
-    SoloReplica<Runnable> directory = bind("directory", CoordinatorMessages.READER);
+    SoloReplica<Runnable> leases = bind("leases", LeaseRole.READER);
+    SoloReplica<Runnable> directory = bind("directory", LeaseRole.READER);
     List<SoloReplica<ShardRole.Batch>> shards = new ArrayList<>();
     while (withStore && shards.size() < SHARDS) {
       shards.add(bind("shard", ShardRole.READER));

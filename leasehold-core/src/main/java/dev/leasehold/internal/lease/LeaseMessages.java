@@ -2,7 +2,6 @@ package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
-import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.wire.Buffer;
@@ -12,11 +11,9 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
-import java.util.Collections;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What members, directory partitions and operators say to the lease group, and its answers. */
+/** What members say to the lease group, and its answers. */
 public final class LeaseMessages {
   private static final int JOINED = 49;
   private static final int JOINED_WITH_MAPS = 58;
@@ -87,44 +84,4 @@ public final class LeaseMessages {
   /** The lease was renewed, or else it has ended for good. */
   @Tag(52)
   public record Standing(boolean renewed) implements Message {}
-
-  /** Asks the leader for {@link Members}. */
-  @Tag(53)
-  public record ListMembers() implements Message {}
-
-  /**
-   * The members that hold a lease, by id.
-   *
-   * @param renewals how many this replica has granted since it started
-   * @param expiries how many leases of this generation ended other than by a clean leave
-   */
-  @Tag(54)
-  public record Members(List<MemberAge> members, long renewals, long expiries) implements Message {}
-
-  /** A member, and how much of its lease has passed since its last renewal. */
-  public record MemberAge(Member member, long leaseAgeMillis) {}
-
-  /** A partition asks for the {@link Roster}, if there is a newer one than it has. No envelope. */
-  @Tag(55)
-  public record AskRoster(long knownVersion) implements Message {}
-
-  /**
-   * Tells a partition who has expired: each id below {@code nextMember} that is not in {@code
-   * live}, which is sorted. That stays true for ever, so a roster is safe at any delay and from any
-   * replica. No envelope.
-   */
-  @Tag(56)
-  public record Roster(long version, long nextMember, List<Long> live) implements Message {
-    public static Roster get(Buffer in) {
-      return Messages.getFields(in, Roster.class);
-    }
-
-    public boolean expired(long member) {
-      return member < nextMember && Collections.binarySearch(live, member) < 0;
-    }
-  }
-
-  /** A partition asks that a member which ignores recalls be renewed no more. No envelope. */
-  @Tag(57)
-  public record Revoke(long member) implements Message {}
 }

@@ -5,7 +5,6 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -130,23 +129,6 @@ public final class RangeMap {
   public boolean agrees(RangeMap other, int group) {
     return LongStream.concat(Arrays.stream(starts), Arrays.stream(other.starts))
         .allMatch(start -> (groupAt(start) == group) == (other.groupAt(start) == group));
-  }
-
-  /** Returns the next version, in which one group has given another its last so many positions. */
-  public RangeMap moving(int from, int to, long positions) {
-    ArrayDeque<Range> ranges = new ArrayDeque<>();
-    long left = positions;
-    for (int i = starts.length - 1; i >= 0; i--) {
-      long taken = owners[i] == from ? Math.min(left, end(i) - starts[i]) : 0;
-      left -= taken;
-      if (taken > 0) {
-        ranges.push(new Range(end(i) - taken, to));
-      }
-      if (taken < end(i) - starts[i]) {
-        ranges.push(new Range(starts[i], owners[i]));
-      }
-    }
-    return new RangeMap(version + 1, groups, List.copyOf(ranges));
   }
 
   /** Returns the same ranges under this version, with these groups. */

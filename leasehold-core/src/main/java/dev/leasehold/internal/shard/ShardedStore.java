@@ -1,6 +1,5 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Routes;
@@ -9,8 +8,6 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
-import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -23,11 +20,6 @@ public final class ShardedStore extends RemoteStore {
   /** Calls through {@code rpc}, whose messages and turns the caller goes on passing to it. */
   public ShardedStore(Rpc rpc, Layout layout) {
     this.shards = new Routes(rpc, layout, Tier.SHARDS);
-  }
-
-  /** Calls shards that have no coordinator. */
-  public ShardedStore(Rpc rpc, List<List<Address>> shards) {
-    this(rpc, new Layout("", List.of(), List.of(), shards, Duration.ZERO));
   }
 
   @Override

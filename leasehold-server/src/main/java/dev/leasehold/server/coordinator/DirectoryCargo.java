@@ -1,11 +1,11 @@
 package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.lease.Directory.Placement;
-import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.coordinator.RosterMessages.Roster;
 import dev.leasehold.server.reshape.Cargo;
 import dev.leasehold.server.reshape.Item;
 import dev.leasehold.store.Key;

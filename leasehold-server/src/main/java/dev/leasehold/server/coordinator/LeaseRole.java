@@ -5,13 +5,9 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
-import dev.leasehold.internal.lease.LeaseMessages.AskRoster;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Leave;
-import dev.leasehold.internal.lease.LeaseMessages.ListMembers;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
-import dev.leasehold.internal.lease.LeaseMessages.Revoke;
-import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -21,6 +17,10 @@ import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.coordinator.RosterMessages.AskRoster;
+import dev.leasehold.server.coordinator.RosterMessages.ListMembers;
+import dev.leasehold.server.coordinator.RosterMessages.Revoke;
+import dev.leasehold.server.coordinator.RosterMessages.Roster;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
@@ -43,7 +43,10 @@ import org.slf4j.LoggerFactory;
 public final class LeaseRole implements Role<Runnable> {
   /** Reads the bodies of all that the lease group and the partitions send or receive. */
   public static final Message.Reader READER =
-      CoordinatorMessages.READER.or(MoveMessages.READER).or(PlanMessages.READER);
+      CoordinatorMessages.READER
+          .or(RosterMessages.READER)
+          .or(MoveMessages.READER)
+          .or(PlanMessages.READER);
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaseRole.class);
 

@@ -1,7 +1,6 @@
 package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
-import dev.leasehold.internal.lease.LeaseMessages.Roster;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
@@ -10,6 +9,7 @@ import dev.leasehold.server.coordinator.LeaseEntry.Change;
 import dev.leasehold.server.coordinator.LeaseEntry.End;
 import dev.leasehold.server.coordinator.LeaseEntry.Silence;
 import dev.leasehold.server.coordinator.LeaseEntry.StopRenewing;
+import dev.leasehold.server.coordinator.RosterMessages.Roster;
 import dev.leasehold.server.disk.Blocks;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;

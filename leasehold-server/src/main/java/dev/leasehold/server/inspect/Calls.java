@@ -18,6 +18,7 @@ import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.coordinator.RosterMessages;
 import dev.leasehold.server.replication.StartedGroups;
 import dev.leasehold.server.reshape.PlanMessages;
 import dev.leasehold.store.Key;
@@ -82,6 +83,7 @@ final class Calls implements AutoCloseable {
     Message.Reader reader =
         Envelopes.reader(
             CoordinatorMessages.READER
+                .or(RosterMessages.READER)
                 .or(ShardMessages.READER)
                 .or(InspectMessages.READER)
                 .or(PlanMessages.READER)

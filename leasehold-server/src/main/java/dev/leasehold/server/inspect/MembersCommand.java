@@ -4,8 +4,8 @@ import static dev.leasehold.server.inspect.Terminal.row;
 
 import dev.leasehold.internal.inspect.InspectMessages.Describe;
 import dev.leasehold.internal.inspect.InspectMessages.Description;
-import dev.leasehold.internal.lease.LeaseMessages.MemberAge;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.server.coordinator.RosterMessages.MemberAge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -157,7 +157,7 @@ public record Plan(RangeMap map, SortedMap<Integer, List<Address>> changes, @Nul
     if (map.share(to) == 0) {
       positions = Math.min(positions, lacking / FIRST_SLICE);
     }
-    return new Move(from, to, map.moving(from, to, positions));
+    return Move.of(map, from, to, positions);
   }
 
   public static void put(Buffer out, Plan plan) {

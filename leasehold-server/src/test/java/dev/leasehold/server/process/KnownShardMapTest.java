@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.server.reshape.Move;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +17,12 @@ class KnownShardMapTest {
   private static final String SAMPLE =
       "format=1\nmap 010201016100010101620001020000808080800801 4060162632\n";
   private static final RangeMap MAP =
-      RangeMap.founding(List.of(Address.parseList("a:1"), Address.parseList("b:1")), 1)
-          .moving(0, 1, RangeMap.SPACE / 2);
+      Move.of(
+              RangeMap.founding(List.of(Address.parseList("a:1"), Address.parseList("b:1")), 1),
+              0,
+              1,
+              RangeMap.SPACE / 2)
+          .next();
 
   @TempDir Path data;
 
@@ -27,7 +32,7 @@ class KnownShardMapTest {
     known.saw(RangeMap.founding(MAP.groups()));
     assertThat(known.newest()).isEqualTo(MAP);
 
-    RangeMap newer = MAP.moving(0, 1, 7);
+    RangeMap newer = Move.of(MAP, 0, 1, 7).next();
     known.saw(newer);
     known.save();
     assertThat(open(Files.readString(data.resolve("shard-map"))).newest()).isEqualTo(newer);

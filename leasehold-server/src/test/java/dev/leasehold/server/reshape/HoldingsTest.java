@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class HoldingsTest {
   private static final RangeMap BASE =
       RangeMap.founding(List.of(List.of(new Address("a", 1)), List.of(new Address("b", 1))));
-  private static final Move MOVE = new Move(0, 1, BASE.moving(0, 1, RangeMap.SPACE / 2));
+  private static final Move MOVE = Move.of(BASE, 0, 1, RangeMap.SPACE / 2);
   private static final Key MOVING = keyOf(0);
   private static final Key STAYING = keyOf(1);
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class MoveTest {
   private final TestShards cluster = new TestShards(3);
   private final RangeMap before = cluster.map();
-  private final Move move = new Move(0, 1, before.moving(0, 1, before.share(0)));
+  private final Move move = Move.of(before, 0, 1, before.share(0));
   private final Key moving = cluster.claimed(0, "moving");
   private final Key other = cluster.claimed(2, "other");
 

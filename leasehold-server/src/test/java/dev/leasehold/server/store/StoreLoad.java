@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages;
@@ -13,6 +14,7 @@ import dev.leasehold.store.Margins;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,7 +49,9 @@ public final class StoreLoad {
             new NodeSettings("load", Envelopes.reader(ShardMessages.READER))
                 .clusterId(cluster.clusterId()));
     Rpc rpc = new Rpc(node.env());
-    store = new ShardedStore(rpc, cluster.shards());
+    store =
+        new ShardedStore(
+            rpc, new Layout("", List.of(), List.of(), cluster.shards(), Duration.ZERO));
     node.start(rpc);
   }
 

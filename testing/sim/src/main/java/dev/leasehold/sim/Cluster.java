@@ -8,6 +8,7 @@ import dev.leasehold.internal.peer.AlarmMessages;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.coordinator.RosterMessages;
 import dev.leasehold.server.store.ShardRole;
 import dev.leasehold.sim.check.History;
 import dev.leasehold.sim.game.Answer;
@@ -31,6 +32,7 @@ final class Cluster implements AutoCloseable {
   private static final Message.Reader READER =
       Envelopes.reader(
           CoordinatorMessages.READER
+              .or(RosterMessages.READER)
               .or(ShardRole.READER)
               .or(PeerMessage.READER)
               .or(CopyMessage.READER)

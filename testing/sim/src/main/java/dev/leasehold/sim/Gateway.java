@@ -1,6 +1,7 @@
 package dev.leasehold.sim;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.server.gateway.GatewayRole;
@@ -8,6 +9,7 @@ import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.Node;
 import dev.leasehold.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,12 @@ final class Gateway {
     started.start(role);
     world.after(
         world.between(World.MILLISECOND, 200 * World.MILLISECOND),
-        () -> started.execute(() -> role.serve(new ShardedStore(rpc, database))));
+        () ->
+            started.execute(
+                () ->
+                    role.serve(
+                        new ShardedStore(
+                            rpc, new Layout("", List.of(), List.of(), database, Duration.ZERO)))));
   }
 
   void crash() {

@@ -4,6 +4,7 @@ import dev.leasehold.Stats;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.LeaseMessages;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.server.coordinator.RosterMessages;
 import dev.leasehold.sim.world.Printer;
 import dev.leasehold.sim.world.World;
 import java.util.ArrayList;
@@ -11,6 +12,9 @@ import java.util.List;
 
 /** Looks for what a cluster with no calls and no keys should not have. */
 final class Leaks {
+  private static final List<Class<?>> LEASE_FAMILIES =
+      List.of(LeaseMessages.class, RosterMessages.class);
+
   /** An idle engine has about one turn a second, and one that waits for something a hundred. */
   private static final int MOST_IDLE_TURNS = 10;
 
@@ -24,7 +28,7 @@ final class Leaks {
         packet -> {
           if (!(packet.message() instanceof MapIs)
               && !(packet.message() instanceof Announce)
-              && !LeaseMessages.class.equals(packet.body().getClass().getEnclosingClass())) {
+              && !LEASE_FAMILIES.contains(packet.body().getClass().getNestHost())) {
             leaks.add(packet.from() + " sends " + Printer.print(packet.message()));
           }
         },

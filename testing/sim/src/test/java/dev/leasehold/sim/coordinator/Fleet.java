@@ -12,6 +12,7 @@ import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.DirectoryMemory;
 import dev.leasehold.server.coordinator.DirectoryRole;
 import dev.leasehold.server.coordinator.LeaseRole;
+import dev.leasehold.server.coordinator.RosterMessages;
 import dev.leasehold.sim.log.Group;
 import dev.leasehold.sim.log.Replica;
 import dev.leasehold.sim.world.Machine;
@@ -40,7 +41,8 @@ final class Fleet {
   private static final long ROUND_NANOS = MILLISECOND / 10;
 
   final World world = new World(1, null);
-  final Network network = new Network(world, Envelopes.reader(CoordinatorMessages.READER));
+  final Network network =
+      new Network(world, Envelopes.reader(CoordinatorMessages.READER.or(RosterMessages.READER)));
   final List<Machine> leaseMachines = machines("lease");
   final List<Machine> directoryMachines = machines("directory");
   final Layout layout =

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.lease.Lease;
-import dev.leasehold.internal.lease.LeaseMessages.AskRoster;
-import dev.leasehold.internal.lease.LeaseMessages.ListMembers;
-import dev.leasehold.internal.lease.LeaseMessages.Members;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.Generation;
+import dev.leasehold.server.coordinator.RosterMessages.AskRoster;
+import dev.leasehold.server.coordinator.RosterMessages.ListMembers;
+import dev.leasehold.server.coordinator.RosterMessages.Members;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network.Weather;
 import dev.leasehold.store.Key;
