@@ -20,15 +20,10 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The directory, as one incarnation of a member uses it, on the engine's thread. Each request is
@@ -78,10 +73,11 @@ public final class Directory {
   /** The same groups again, so that no acquire queues behind a mass release. */
   private final Routes noticePartitions;
 
-  private final Set<OpenCall> open = new LinkedHashSet<>();
   private int notices;
-  private boolean closed;
 
+  /**
+   * Calls through {@code rpc}, which must be {@linkplain Rpc#close closed} with the incarnation.
+   */
   public Directory(Rpc rpc, Layout layout, Member self, Listener listener) {
     this.self = self;
     this.listener = listener;
@@ -95,15 +91,22 @@ public final class Directory {
    * reply names the owner, as a hint that may be stale. An expired member may get no reply.
    */
   public Call acquire(Key key, Terms terms, Consumer<Placement> reply) {
-    Consumer<Message> placed =
-        answer -> reply.accept(Objects.requireNonNull(((Placed) answer).placement()));
     Acquire acquire = new Acquire(key, self, terms);
     if (terms.silentMember() == 0) {
-      return start(partitions, key, ReplicaGroup::call, acquire, placed);
+      return partitions.call(key, acquire, answer -> reply.accept(placementIn(answer)));
     }
-    OpenCall parked = start(partitions, key, ReplicaGroup::callParked, acquire, placed);
+    AtomicBoolean waiting = new AtomicBoolean(true);
+    Call parked =
+        partitions.call(
+            key,
+            ReplicaGroup::callParked,
+            acquire,
+            answer -> {
+              waiting.set(false);
+              reply.accept(placementIn(answer));
+            });
     return () -> {
-      if (open.contains(parked)) {
+      if (waiting.getAndSet(false)) {
         parked.cancel();
         // On the acquires' own group, so that it cannot fall behind a later wait for this key.
         tell(partitions, key, new StopWaiting(key, self.id(), terms.silentMember()));
@@ -116,16 +119,14 @@ public final class Directory {
    * such that nobody will ever show the key under it or an earlier one.
    */
   public Call look(Key key, Consumer<Placement> reply, LongConsumer vacant) {
-    return start(
-        partitions,
+    return partitions.call(
         key,
-        ReplicaGroup::call,
         new Look(new Acquire(key, self, Terms.PLAIN)),
         answer -> {
           if (answer instanceof Vacant free) {
             vacant.accept(free.epoch());
           } else {
-            reply.accept(Objects.requireNonNull(((Placed) answer).placement()));
+            reply.accept(placementIn(answer));
           }
         });
   }
@@ -135,67 +136,25 @@ public final class Directory {
     tell(noticePartitions, key, new Release(key, epoch));
   }
 
-  /** Handles what the directory sends unasked, and ignores all else. */
+  /** Handles what the directory sends unasked. An earlier member may have had this address. */
   public void receive(Address from, Message message) {
-    if (message instanceof Crowded crowded && isForSelf(crowded.member())) {
+    if (message instanceof Crowded crowded && crowded.member() == self.id()) {
       listener.crowded((int) Math.min(crowded.keys(), MAX_NOTICES - notices));
-    } else if (message instanceof Recall recall && isForSelf(recall.member())) {
+    } else if (message instanceof Recall recall && recall.member() == self.id()) {
       // A slow member must not spend the time that it has for its release on finding the leader.
       noticePartitions.heardFromLeader(recall.key(), from);
       listener.recalled(recall.key(), recall.epoch());
     }
   }
 
-  /** An earlier member may have had this address. */
-  private boolean isForSelf(long member) {
-    return member == self.id() && !closed;
-  }
-
-  /** Cancels every call. Later ones are never sent. */
-  public void close() {
-    closed = true;
-    // Newest first, or each cancellation would let a queued call out.
-    List<OpenCall> calls = new ArrayList<>(open);
-    Collections.reverse(calls);
-    calls.forEach(OpenCall::cancel);
+  private static Placement placementIn(Message answer) {
+    return Objects.requireNonNull(((Placed) answer).placement());
   }
 
   private void tell(Routes groups, Key key, Message notice) {
     if (notices < MAX_NOTICES) {
       notices++;
-      start(groups, key, ReplicaGroup::call, notice, done -> notices--);
-    }
-  }
-
-  private OpenCall start(
-      Routes groups, Key key, Routes.Way way, Message body, Consumer<Message> reply) {
-    OpenCall call = new OpenCall(reply);
-    if (!closed) {
-      open.add(call);
-      call.sent = groups.call(key, way, body, call);
-    }
-    return call;
-  }
-
-  private final class OpenCall implements Call, Consumer<Message> {
-    private final Consumer<Message> reply;
-    private @Nullable Call sent;
-
-    OpenCall(Consumer<Message> reply) {
-      this.reply = reply;
-    }
-
-    @Override
-    public void accept(Message answer) {
-      open.remove(this);
-      reply.accept(answer);
-    }
-
-    @Override
-    public void cancel() {
-      if (open.remove(this) && sent != null) {
-        sent.cancel();
-      }
+      groups.call(key, notice, done -> notices--);
     }
   }
 }

@@ -181,7 +181,7 @@ public final class ReplicaGroup {
   }
 
   private void send(WaitingCall call, long now) {
-    if (finalAnswer != null) {
+    if (finalAnswer != null || rpc.closed) {
       return;
     }
     Address to = call.kind == Kind.ANY ? anyReplica : leader;

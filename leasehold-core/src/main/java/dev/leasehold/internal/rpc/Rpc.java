@@ -27,6 +27,7 @@ public final class Rpc implements Actor {
   /** A reply may add or retire a group while they are being visited. */
   final List<ReplicaGroup> groups = new CopyOnWriteArrayList<>();
 
+  boolean closed;
   private List<Runnable> paused = new ArrayList<>();
   private long resumeNanos;
   private long lastId;
@@ -63,7 +64,7 @@ public final class Rpc implements Actor {
   /** Ignores all but the {@link Answer}s to its own calls. */
   @Override
   public void receive(Address from, Message message) {
-    if (!(message instanceof Answer answer)) {
+    if (closed || !(message instanceof Answer answer)) {
       return;
     }
     WaitingCall call = waiting.get(answer.call());
@@ -90,7 +91,7 @@ public final class Rpc implements Actor {
    */
   @Override
   public long endTurn() {
-    if (waiting.isEmpty() && paused.isEmpty()) {
+    if (closed || (waiting.isEmpty() && paused.isEmpty())) {
       return Long.MAX_VALUE;
     }
     long now = env.clock().nanos();
@@ -106,6 +107,11 @@ public final class Rpc implements Actor {
       }
     }
     return paused.isEmpty() ? checkNanos : Math.min(checkNanos, resumeNanos);
+  }
+
+  /** Sends no request from now on, and gives no reply. */
+  public void close() {
+    closed = true;
   }
 
   /** Runs a task in a turn up to 10 ms from now. */

@@ -212,7 +212,7 @@ public final class Engine implements Actor {
   /** Drops everything that was held under the last lease. */
   void left() {
     if (directory != null) {
-      directory.client.close();
+      directory.rpc.close();
       directory = null;
     }
     context.become(null);

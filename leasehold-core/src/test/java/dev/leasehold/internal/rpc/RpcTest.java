@@ -353,6 +353,27 @@ class RpcTest implements Env, Clock {
   }
 
   @Test
+  void afterItsCloseNothingIsSentOrAnswered() {
+    a.replyMillis = 50;
+    Call sent = group.call(BODY, reply -> replies++);
+    run(10);
+    for (int i = 0; i < Window.MOST; i++) {
+      group.call(BODY, reply -> replies++);
+    }
+    run(10);
+    int requests = a.requests;
+
+    rpc.close();
+    sent.cancel();
+    group.call(BODY, reply -> replies++);
+    run(5000);
+
+    assertThat(requests).isEqualTo(Window.MOST);
+    assertThat(a.requests).isEqualTo(requests);
+    assertThat(replies).isZero();
+  }
+
+  @Test
   void aReplyToAnEarlierProcessEndsNoCall() {
     a.frozen = true;
     call();

@@ -42,6 +42,9 @@ final class Service implements Membership, Actor, Directory.Listener {
   private final Rpc rpc;
   private Locator locator;
 
+  /** The present incarnation's calls to the directory; null while there is none. */
+  private Rpc directoryRpc;
+
   /** A call's reply, once it has come. */
   static final class Reply {
     Call call;
@@ -170,7 +173,11 @@ final class Service implements Membership, Actor, Directory.Listener {
   public void joined(Lease lease, Layout layout) {
     leases.add(lease);
     execute(() -> locator = new Locator(rpc, layout));
-    execute(() -> directory = new Directory(rpc, layout, lease.member(), this));
+    execute(
+        () -> {
+          directoryRpc = new Rpc(engineNode);
+          directory = new Directory(directoryRpc, layout, lease.member(), this);
+        });
   }
 
   @Override
@@ -196,7 +203,11 @@ final class Service implements Membership, Actor, Directory.Listener {
 
   @Override
   public void expired(Lease lease) {
-    execute(() -> directory.close());
+    execute(
+        () -> {
+          directoryRpc.close();
+          directoryRpc = null;
+        });
   }
 
   @Override
@@ -207,7 +218,8 @@ final class Service implements Membership, Actor, Directory.Listener {
   @Override
   public void receive(Address from, Message message) {
     rpc.receive(from, message);
-    if (directory != null) {
+    if (directoryRpc != null) {
+      directoryRpc.receive(from, message);
       directory.receive(from, message);
     }
   }
@@ -215,10 +227,13 @@ final class Service implements Membership, Actor, Directory.Listener {
   @Override
   public void disconnected(Address peer) {
     rpc.disconnected(peer);
+    if (directoryRpc != null) {
+      directoryRpc.disconnected(peer);
+    }
   }
 
   @Override
   public long endTurn() {
-    return rpc.endTurn();
+    return Math.min(rpc.endTurn(), directoryRpc == null ? Long.MAX_VALUE : directoryRpc.endTurn());
   }
 }
