@@ -111,7 +111,7 @@ public final class ReplicaGroup {
   /** Hears that a replica has just acted as the leader, which saves looking for it. */
   public void heardFromLeader(Address replica) {
     if (!replica.equals(leader) && replicas.contains(replica)) {
-      follow(replica, now());
+      follow(replica, rpc.now());
     }
   }
 
@@ -146,7 +146,7 @@ public final class ReplicaGroup {
   }
 
   private Call start(Kind kind, CallList list, Message body, Consumer<Message> reply) {
-    long now = now();
+    long now = rpc.now();
     if (!replyOwed && (kind == Kind.LEADER || (kind == Kind.PARKED && parked.size == 0))) {
       progressNanos = now;
       replyOwed = kind == Kind.LEADER;
@@ -176,7 +176,7 @@ public final class ReplicaGroup {
         next = queued.oldest) {
       queued.remove(next);
       active.add(next);
-      send(next, now());
+      send(next, rpc.now());
     }
   }
 
@@ -206,7 +206,7 @@ public final class ReplicaGroup {
   }
 
   void answered(WaitingCall call, Address from, Answer answer) {
-    long now = now();
+    long now = rpc.now();
     if (answer instanceof Reply reply) {
       if (call.kind == Kind.LEADER) {
         window.answered();
@@ -265,7 +265,7 @@ public final class ReplicaGroup {
     if (answer.call() != probe.call()) {
       return;
     }
-    long now = now();
+    long now = rpc.now();
     if (answer instanceof NotLeader notLeader) {
       Address hint = notLeader.leader();
       if (from.equals(leader)) {
@@ -309,7 +309,7 @@ public final class ReplicaGroup {
   }
 
   void disconnected(Address peer) {
-    long now = now();
+    long now = rpc.now();
     if (peer.equals(leader)) {
       loseLeader();
       rpc.checkBy(probeNanos());
@@ -426,9 +426,5 @@ public final class ReplicaGroup {
     }
     // While the calls before it are being answered, it is only waiting in their queue.
     return overtakingNanos > call.sentNanos || now - progressNanos >= LOST_NANOS;
-  }
-
-  private long now() {
-    return rpc.env.clock().nanos();
   }
 }

@@ -123,7 +123,7 @@ public final class Routes {
   }
 
   private void askCoordinator() {
-    long now = rpc.env.clock().nanos();
+    long now = rpc.now();
     if (now < nextAskNanos || coordinators.isEmpty()) {
       return;
     }

@@ -94,7 +94,7 @@ public final class Rpc implements Actor {
     if (closed || (waiting.isEmpty() && paused.isEmpty())) {
       return Long.MAX_VALUE;
     }
-    long now = env.clock().nanos();
+    long now = now();
     if (!paused.isEmpty() && now >= resumeNanos) {
       List<Runnable> due = paused;
       paused = new ArrayList<>();
@@ -115,11 +115,15 @@ public final class Rpc implements Actor {
   }
 
   /** Runs a task in a turn up to 10 ms from now. */
-  void afterPause(Runnable task) {
+  public void afterPause(Runnable task) {
     if (paused.isEmpty()) {
-      resumeNanos = env.clock().nanos() + PAUSE_NANOS;
+      resumeNanos = now() + PAUSE_NANOS;
     }
     paused.add(task);
+  }
+
+  public long now() {
+    return env.clock().nanos();
   }
 
   void checkBy(long nanos) {
