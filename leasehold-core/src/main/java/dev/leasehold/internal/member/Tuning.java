@@ -1,11 +1,10 @@
 package dev.leasehold.internal.member;
 
-import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.protocol.Timing;
 
 /**
  * The times for which a member's calls and keys wait. Safety rests on none of them: those that it
- * does rest on are in {@link Timing}.
+ * does rest on are in {@link Timing}. {@code TuningTest} says which must be shorter than which.
  */
 public final class Tuning {
   private static final long MS = Timing.MILLISECOND_NANOS;
@@ -162,24 +161,5 @@ public final class Tuning {
   /** How long a closing member goes on with other members' calls. */
   public static final long LEAVING_NANOS = 1000 * MS;
 
-  static {
-    ascending(WATCH_GAP_NANOS, ALARM_CHECK_NANOS + RESEND_NANOS, ALARM_NANOS);
-    ascending(COPY_RENEWAL_NANOS, Timing.COPY_LEASE_NANOS, COPY_WRITE_GAP_NANOS, COPY_IDLE_NANOS);
-    ascending(PING_NANOS, QUIET_BORROWER_NANOS, SILENT_NANOS, RESEND_NANOS, Timing.LEASE_NANOS);
-    ascending(Timing.SHOW_OLD_VALUE_MILLIS * MS, DIRECT_READ_NANOS, SILENT_NANOS);
-    ascending(HOLDERS_TURN_NANOS, SHORTEST_RESERVATION_NANOS, LONGEST_RESERVATION_NANOS);
-    ascending(SHARED_LOAN_NANOS, UNWANTED_LOAN_NANOS, OLD_LOAN_NANOS, LONGEST_LOAN_NANOS);
-    ascending(NEXT_KEY_NANOS, ALL_KEYS_NANOS, LONGEST_LOAN_NANOS, STUCK_STORE_NANOS);
-    ascending(SLOW_SERVER_NANOS, STUCK_STORE_NANOS, UNHEALTHY_NANOS, ABANDON_NANOS);
-    ascending(2 * LeaseKeeper.RENEWAL_NANOS, STALE_LEASE_NANOS, Timing.LEASE_NANOS, HUNG_NANOS);
-    ascending(FIRST_PAUSE_NANOS, STANDING_QUEUE_NANOS, LONGEST_PAUSE_NANOS, ADMISSION_ROUND_NANOS);
-  }
-
   private Tuning() {}
-
-  private static void ascending(long... nanos) {
-    for (int i = 1; i < nanos.length; i++) {
-      Invariant.check(nanos[i - 1] < nanos[i], "the engine's times are in order");
-    }
-  }
 }
