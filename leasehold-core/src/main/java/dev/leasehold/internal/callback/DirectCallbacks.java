@@ -1,6 +1,7 @@
 package dev.leasehold.internal.callback;
 
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Daemons;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.Queue;
@@ -72,9 +73,7 @@ final class DirectCallbacks {
 
   private void startStandby() {
     try {
-      Thread standby = new Thread(this::standBy, "leasehold-standby");
-      standby.setDaemon(true);
-      standby.start();
+      Daemons.of("leasehold-standby", this::standBy).start();
     } catch (OutOfMemoryError e) {
       standingBy.set(false);
       throw e;

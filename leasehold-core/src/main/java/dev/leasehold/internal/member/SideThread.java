@@ -1,6 +1,7 @@
 package dev.leasehold.internal.member;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Daemons;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -71,11 +72,7 @@ public final class SideThread {
         10,
         TimeUnit.SECONDS,
         new SynchronousQueue<>(),
-        task -> {
-          Thread thread = new Thread(task, "leasehold-side");
-          thread.setDaemon(true);
-          return thread;
-        });
+        task -> Daemons.of("leasehold-side", task));
   }
 
   /** Whether code on so many bytes is too slow for the engine's thread. */

@@ -3,6 +3,7 @@ package dev.leasehold.internal.net;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Daemons;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Message;
@@ -101,9 +102,7 @@ final class ActorLoop implements Executor {
   }
 
   void startThread() {
-    Thread thread = new Thread(this::run, settings.name);
-    thread.setDaemon(true);
-    thread.start();
+    Daemons.of(settings.name, this::run).start();
   }
 
   /** Never calls the actor again, and drops all tasks. The writes go on. */

@@ -41,8 +41,11 @@ public final class NodeSettings {
     return this;
   }
 
-  /** Sets the address that others dial, if it differs. Port 0 stands for the port listened on. */
-  public NodeSettings advertise(Address address) {
+  /**
+   * Sets the address that others dial, or null for the one listened on. Port 0 stands for the port
+   * listened on.
+   */
+  public NodeSettings advertise(@Nullable Address address) {
     advertised = address;
     return this;
   }

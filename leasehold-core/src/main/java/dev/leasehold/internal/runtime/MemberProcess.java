@@ -3,6 +3,7 @@ package dev.leasehold.internal.runtime;
 import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.actor.Daemons;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.lease.MemoryClient;
 import dev.leasehold.internal.net.Node;
@@ -43,13 +44,10 @@ public final class MemberProcess {
         new NodeSettings("leasehold-engine", Engine.READER)
             .readAtOnce()
             .listen(launch.listen())
+            .advertise(launch.advertise())
             .security(launch.security())
             .onFailure(this::failed);
-    engineNode =
-        Node.bind(
-            launch.advertise() == null
-                ? engineSettings
-                : engineSettings.advertise(launch.advertise()));
+    engineNode = Node.bind(engineSettings);
     // A user may name a coordinator in any way that reaches it.
     List<Address> coordinators = withEveryAddress(launch.coordinators());
     keeperNode =
@@ -67,8 +65,8 @@ public final class MemberProcess {
             hooks.wrap(keeperNode.env()),
             coordinators,
             launch.settings(),
-            this::mustNotBlock,
-            MemberProcess::runOnNewThread,
+            engineNode::inLoop,
+            task -> Daemons.of("leasehold-overdue", task).start(),
             launch.security(),
             this::close);
   }
@@ -101,12 +99,6 @@ public final class MemberProcess {
       }
     }
     return all;
-  }
-
-  private static void runOnNewThread(Runnable task) {
-    Thread thread = new Thread(task, "leasehold-overdue");
-    thread.setDaemon(true);
-    thread.start();
   }
 
   private void join() {
@@ -170,12 +162,8 @@ public final class MemberProcess {
     assembly.failed(cause);
   }
 
-  private boolean mustNotBlock() {
-    return engineNode.inLoop();
-  }
-
   private void close() {
-    if (mustNotBlock()) {
+    if (engineNode.inLoop()) {
       throw new IllegalStateException("close() must not be called from an update or a command");
     }
     if (await(

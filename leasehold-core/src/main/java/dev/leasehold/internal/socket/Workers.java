@@ -1,5 +1,6 @@
 package dev.leasehold.internal.socket;
 
+import dev.leasehold.internal.actor.Daemons;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -25,11 +26,7 @@ final class Workers {
             1,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            task -> {
-              Thread thread = new Thread(task, name);
-              thread.setDaemon(true);
-              return thread;
-            });
+            task -> Daemons.of(name, task));
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }
