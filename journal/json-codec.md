@@ -40,7 +40,7 @@ Identity is lost when a record is rebuilt. `new Item(7, wear + 1)` may be the sa
 JSON can tell. Release 0.4.0 tried. It passed the fields to an object that held the old one's very `String`, unless a text or a
 field named like `id` differed; to an equal object in the same place of a `put`; and to an object of collections alone in the same place.
 The first gave a broken sword's enchantment to the fresh sword that replaced it, and the other two are the same guess. All three are gone.
-`Inheritance` accepts the very object, the key and a declared `@Identity`. Everything else fails, and an old owner then leaves the
+`FieldCarrier` accepts the very object, the key and a declared `@Identity`. Everything else fails, and an old owner then leaves the
 call to its caller.
 
 One case has no input to compare with: an object that an earlier call read is rebuilt into another key.
@@ -81,7 +81,7 @@ lasts for a deploy, so it was left.
 
 0.4.0 compared the stored tree with its own encoding only to find unknown fields, and skipped even that if Jackson reported none. So a known
 field that decoding had changed was stored changed: a new constant as its fallback, a list without its duplicates. The comparison now
-covers every field (`Reproduction`).
+covers every field (`RoundTrip`).
 
 | On a difference | Verdict |
 |---|---|

@@ -17,7 +17,7 @@ exemptions, and ordinary code went through each:
 | Store each collection's class | Stored bytes would choose classes to load, and older builds could not read them |
 | List the classes that are harmless | `Collections.synchronizedMap` is one class whether it wraps a `HashMap` or a cache in access order |
 | Read the JDK's fields through `Unsafe` | Newer JDKs warn of it, and mean to remove it |
-| **Compare what the collection does** | Chosen. `Discipline` is its order, its comparator, and any other habit, such as a bound |
+| **Compare what the collection does** | Chosen. `CollectionRules` is its order, its comparator, and any other habit, such as a bound |
 
 An application's own collection is also an object, so it must keep its class and its fields. Where a new element goes is compared only
 if both sides can take one. So a `TreeMap` in natural order may go into a record, whose maps read back unmodifiable and in the same order.
@@ -103,5 +103,5 @@ on 32 cores. The later build also has the other changes to the codec in 0.4.1.
 Records with lists differ by less than the noise, and one with a map and a set pays about 0.1 µs in the quiet runs. Beans pay a third,
 probably for the table of mutable objects.
 
-The aim was also less code, and that failed. `Comparison` and `Structure` had 529 lines. With `Discipline`, `HiddenState`, `ExcusedFields` and
+The aim was also less code, and that failed. `Comparison` and `Structure` had 529 lines. With `CollectionRules`, `HiddenState`, `ExcusedFields` and
 `KeptCollections` they have about 1,100. Most of the growth tells ordinary collections from special ones, or makes sorted ones work.

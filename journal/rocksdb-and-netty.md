@@ -47,7 +47,7 @@ lone message of a few bytes, and 1,981 B with heap arenas. The effect on CPU was
 | Nothing native leaks | Options, filter, cache and limiter close with the database; batches, slices, iterators and checkpoints with their call; a backup's view on a change of leader, or after 60 s. |
 | Restoring is safe | No file is ingested: a snapshot's tables are linked, and a backup goes through the log. |
 | `isWritable` covers TLS | `SslHandler` counts its own queue against the channel's water marks. |
-| A peer that does not read costs bounded memory | Netty bounds nothing, so `Switchboard` does, for each peer and for the process. |
+| A peer that does not read costs bounded memory | Netty bounds nothing, so `LinkTable` does, for each peer and for the process. |
 | Reads need no pause | `autoRead` stays on. Netty reads a bounded amount from each socket in a turn, and the roles refuse work. |
 | Every buffer is released | The transport's tests and fuzzers report no leak at Netty's `paranoid` level. |
 

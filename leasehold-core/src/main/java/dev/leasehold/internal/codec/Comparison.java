@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>An application's object has the same class, and the same in every field. Its {@code equals}
  *       is not asked, since many compare only an id.
- *   <li>A collection has the same contents and the same {@link Discipline}.
+ *   <li>A collection has the same contents and the same {@link CollectionRules}.
  *   <li>An object that can change is one object afterwards if it was one before.
  *   <li>What cannot be looked into must be shown to be the same: see {@link HiddenState}.
  * </ol>
@@ -144,8 +144,8 @@ public final class Comparison {
         || (structure.ownClass != null && structure.ownClass != other.ownClass)) {
       return changed(written, read);
     }
-    Discipline before = Discipline.of(written, structure);
-    Discipline after = Discipline.of(read, other);
+    CollectionRules before = CollectionRules.of(written, structure);
+    CollectionRules after = CollectionRules.of(read, other);
     String difference = before.lostIn(after, structure.frozen || other.frozen);
     if (difference != null || !sameOrder(before.sorting(), after.sorting(), depth)) {
       return difference != null ? difference : " has a comparator, and reads back with another";

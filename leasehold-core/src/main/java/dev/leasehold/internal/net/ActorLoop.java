@@ -138,7 +138,7 @@ final class ActorLoop implements Executor {
         || comesInBursts()
         || !tasks.isEmpty()
         || lock.isLocked()
-        || !Headroom.isAmple()
+        || !StackProbe.findsRoom()
         || !lock.tryLock()) {
       execute(task);
       return;

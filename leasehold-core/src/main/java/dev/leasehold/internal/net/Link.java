@@ -24,7 +24,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
 
   final Connection connection;
 
-  private final Switchboard board;
+  private final LinkTable linkTable;
   private final Buffers buffers;
   private final FrameReader frames;
   private final Silence silence = new Silence();
@@ -39,12 +39,12 @@ final class Link implements Connection.Listener, FrameReader.Listener {
   private int idleSweeps;
 
   Link(
-      Switchboard board,
+      LinkTable linkTable,
       Poller poller,
       SocketChannel channel,
       Message.Reader reader,
       @Nullable Address dialled) {
-    this.board = board;
+    this.linkTable = linkTable;
     this.buffers = poller.buffers;
     this.connection = new Connection(poller, channel, this);
     this.frames = new FrameReader(reader, this);
@@ -75,7 +75,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
 
   private void greet(String refusal) {
     Buffer out = buffers.take();
-    board.hello(refusal).write(out);
+    linkTable.hello(refusal).write(out);
     connection.add(out);
     connection.flush();
   }
@@ -105,7 +105,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     if (other == null) {
       return;
     }
-    String refusal = board.refusal(other, dialled);
+    String refusal = linkTable.refusal(other, dialled);
     if (dialled == null) {
       greet(refusal);
     }
@@ -114,7 +114,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
       level = other.level();
       peer = dialled != null ? dialled : other.sender();
       idleSweeps = 0;
-      board.opened(this);
+      linkTable.opened(this);
     } else {
       failed(new RefusedConnection(refusal));
     }
@@ -123,7 +123,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
   @Override
   public void message(Message message) {
     idleSweeps = 0;
-    board.deliver(Objects.requireNonNull(peer), message);
+    linkTable.deliver(Objects.requireNonNull(peer), message);
   }
 
   @Override
@@ -196,7 +196,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
 
   @Override
   public void drained() {
-    board.gotRoom(this);
+    linkTable.gotRoom(this);
     closeIfRetired();
   }
 
@@ -214,7 +214,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     if (!retiring) {
       retiring = true;
       idleSweeps = 0;
-      board.stopUsing(this);
+      linkTable.stopUsing(this);
       finishMessage();
       sendSignal(Frame.RETIRE);
     }
@@ -257,7 +257,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
       closed = true;
       large = null;
       connection.close();
-      board.closed(this, cause);
+      linkTable.closed(this, cause);
     }
   }
 

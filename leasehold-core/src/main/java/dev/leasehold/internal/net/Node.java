@@ -28,7 +28,7 @@ public final class Node implements AutoCloseable {
 
   private final ActorLoop loop;
   private final Sockets sockets;
-  private final Switchboard board;
+  private final LinkTable linkTable;
   private final Address self;
   private final Env env = new NodeEnv();
   private final AtomicBoolean started = new AtomicBoolean();
@@ -42,7 +42,7 @@ public final class Node implements AutoCloseable {
         settings.listen == null
             ? new Address(UUID.randomUUID().toString(), 0)
             : sockets.listen(settings.listen);
-    this.board = new Switchboard(settings, self, loop, sockets);
+    this.linkTable = new LinkTable(settings, self, loop, sockets);
   }
 
   /**
@@ -74,8 +74,8 @@ public final class Node implements AutoCloseable {
   }
 
   private long flush(long nowNanos) {
-    long nextNanos = board.flush(nowNanos);
-    if (leaving && board.hasLeft()) {
+    long nextNanos = linkTable.flush(nowNanos);
+    if (leaving && linkTable.hasLeft()) {
       loop.end();
     }
     return nextNanos;
@@ -107,8 +107,8 @@ public final class Node implements AutoCloseable {
 
   /** Sets the cluster that this node has joined. From now on it talks to no other. */
   public void setClusterId(String clusterId) {
-    board.clusterId = clusterId;
-    loop.execute(board::dropStrangers);
+    linkTable.clusterId = clusterId;
+    loop.execute(linkTable::dropStrangers);
   }
 
   /**
@@ -117,21 +117,21 @@ public final class Node implements AutoCloseable {
   public void requireOwners(List<Address> addresses) {
     loop.execute(
         () -> {
-          addresses.forEach(board.aliases::remove);
-          board.dropStrangers();
+          addresses.forEach(linkTable.aliases::remove);
+          linkTable.dropStrangers();
         });
   }
 
   /** From now on talks only to processes that have this level, and tells the others why. */
   public void requireLevel(Level level) {
-    board.leastLevel = level;
-    loop.execute(board::dropStrangers);
+    linkTable.leastLevel = level;
+    loop.execute(linkTable::dropStrangers);
   }
 
   /** Returns the release that a peer runs, if this node is connected to it. */
   public Optional<String> releaseOf(Address peer) {
     Supplier<Optional<String>> release =
-        () -> Optional.ofNullable(board.helloOf(peer)).map(Hello::release);
+        () -> Optional.ofNullable(linkTable.helloOf(peer)).map(Hello::release);
     return inLoop()
         ? release.get()
         : CompletableFuture.supplyAsync(release, env)
@@ -141,7 +141,7 @@ public final class Node implements AutoCloseable {
 
   /** Returns why the latest connection that failed did so, for an error message. */
   public Optional<String> lastProblem() {
-    return Optional.ofNullable(board.lastProblem);
+    return Optional.ofNullable(linkTable.lastProblem);
   }
 
   /**
@@ -161,7 +161,7 @@ public final class Node implements AutoCloseable {
             loop.stopActor();
             sockets.stopListening();
             leaving = true;
-            board.leave();
+            linkTable.leave();
             loop.poller.after(FLUSH_NANOS, loop::end);
           });
     }
@@ -186,7 +186,7 @@ public final class Node implements AutoCloseable {
   }
 
   int openLinks() {
-    return CompletableFuture.supplyAsync(board::openLinks, env).join();
+    return CompletableFuture.supplyAsync(linkTable::openLinks, env).join();
   }
 
   private final class NodeEnv implements Env {
@@ -213,13 +213,13 @@ public final class Node implements AutoCloseable {
       if (to.equals(self)) {
         loop.execute(() -> loop.deliver(self, message));
       } else {
-        board.send(to, message);
+        linkTable.send(to, message);
       }
     }
 
     @Override
     public Level level(Address peer) {
-      Hello hello = board.helloOf(peer);
+      Hello hello = linkTable.helloOf(peer);
       return hello != null ? hello.level() : peer.equals(self) ? Level.CURRENT : Level.OLDEST;
     }
 

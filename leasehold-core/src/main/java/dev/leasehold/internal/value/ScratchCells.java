@@ -6,7 +6,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Procedure;
 import dev.leasehold.internal.codec.Structure;
-import dev.leasehold.internal.codec.json.Inheritance;
+import dev.leasehold.internal.codec.json.FieldCarrier;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ public final class ScratchCells implements Cells {
   public Value value(int index) {
     if (cells[index].replaced) {
       if (meetsUnknownFields()) {
-        encodeKeeping(new Inheritance());
+        encodeKeeping(new FieldCarrier());
       } else {
         cells[index].encode(isMoved(cells[index]));
       }
@@ -76,7 +76,7 @@ public final class ScratchCells implements Cells {
     if (!unknownArgument && !meetsUnknownFields()) {
       return Value.encode(procedure.result(), result);
     }
-    Inheritance write = new Inheritance();
+    FieldCarrier write = new FieldCarrier();
     if (argument.bytes() != null && procedure.argument() instanceof JsonCodec<A> json) {
       write.argument(json, argument.bytes(), !argument.encodedHere);
     }
@@ -115,7 +115,7 @@ public final class ScratchCells implements Cells {
   }
 
   /** Encodes all the new values together, since an object may have moved from one to another. */
-  private void encodeKeeping(Inheritance write) {
+  private void encodeKeeping(FieldCarrier write) {
     Map<Integer, Supplier<byte[]>> outputs = new HashMap<>();
     for (int i = 0; i < cells.length; i++) {
       Scratch<?> cell = cells[i];
@@ -150,18 +150,18 @@ public final class ScratchCells implements Cells {
     return false;
   }
 
-  private Inheritance.Origin originOf(Scratch<?> cell) {
+  private FieldCarrier.Origin originOf(Scratch<?> cell) {
     if (isMoved(cell)) {
-      return Inheritance.Origin.MOVED;
+      return FieldCarrier.Origin.MOVED;
     }
     for (Scratch<?> other : cells) {
       if (other != cell
           && Structure.partsInCommon(cell.replacement, other.read)
               > Structure.partsInCommon(cell.replacement, cell.read)) {
-        return Inheritance.Origin.MIXED;
+        return FieldCarrier.Origin.MIXED;
       }
     }
-    return Inheritance.Origin.OWN;
+    return FieldCarrier.Origin.OWN;
   }
 
   private static final class Scratch<V> implements Cell<V> {

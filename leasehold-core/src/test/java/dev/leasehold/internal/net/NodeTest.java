@@ -329,7 +329,7 @@ class NodeTest {
     Station a = start(server());
     Station b = start(server());
     Note[] notes = new Note[40];
-    Arrays.fill(notes, new Note(1, new byte[Switchboard.MAX_UNSENT_BYTES / 32]));
+    Arrays.fill(notes, new Note(1, new byte[LinkTable.MAX_UNSENT_BYTES / 32]));
 
     a.send(b.address(), notes);
     assertThat(next(a.losses)).isEqualTo(b.address());

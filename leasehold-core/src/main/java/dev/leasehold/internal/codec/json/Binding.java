@@ -37,7 +37,7 @@ abstract class Binding {
 
   abstract Parsed read(byte[] bytes) throws IOException;
 
-  abstract Members members(Class<?> type);
+  abstract BoundClass bound(Class<?> type);
 
   /** Returns what a value's JSON would decode to, or null if only decoding it can tell. */
   @Nullable Object copy(Object value) throws IOException {

@@ -41,10 +41,10 @@ public final class JsonCodec<V> implements Codec<V> {
   private final Type type;
   final Binding binding;
 
-  private final Map<Class<?>, Members> members = new ConcurrentHashMap<>();
+  private final Map<Class<?>, BoundClass> bound = new ConcurrentHashMap<>();
 
   /** Gives a class's fields that must read back: all but those that annotations leave out. */
-  public final Function<Class<?>, Field[]> keptFields = of -> members(of).kept;
+  public final Function<Class<?>, Field[]> keptFields = of -> bound(of).kept;
 
   private JsonCodec(@Nullable ObjectMapper given, Type type) {
     Version jackson = PackageVersion.VERSION;
@@ -78,7 +78,7 @@ public final class JsonCodec<V> implements Codec<V> {
     if (!isAttached(value) && trace.sourcesByEnd.values().stream().noneMatch(this::isAttached)) {
       return trace.json.toByteArray();
     }
-    Inheritance write = new Inheritance();
+    FieldCarrier write = new FieldCarrier();
     Supplier<byte[]> output = write.result(this, value);
     write.resolve();
     return output.get();
@@ -98,7 +98,7 @@ public final class JsonCodec<V> implements Codec<V> {
 
   private boolean isAttached(Object source) {
     return Attachments.OBJECTS.of(source) != null
-        || members(source.getClass()).held(source).stream()
+        || bound(source.getClass()).held(source).stream()
             .anyMatch(held -> Attachments.HELD.of(held) != null);
   }
 
@@ -152,15 +152,14 @@ public final class JsonCodec<V> implements Codec<V> {
     }
   }
 
-  private Reproduction reproduce(byte[] bytes, V value) throws IOException {
+  private RoundTrip reproduce(byte[] bytes, V value) throws IOException {
     Node stored = Node.parse(bytes, Map.of());
     Node seen = trace(value).tree();
-    Reproduction found = new Reproduction(this, stored, seen, List.of());
+    RoundTrip found = new RoundTrip(this, stored, seen, List.of());
     if (!found.changed.isEmpty()) {
       // A field whose form differs each time, as an encrypted one does, cannot be compared.
-      List<String> varying =
-          new Reproduction(this, seen, traceAnew(bytes).tree(), List.of()).changed;
-      found = new Reproduction(this, stored, seen, varying);
+      List<String> varying = new RoundTrip(this, seen, traceAnew(bytes).tree(), List.of()).changed;
+      found = new RoundTrip(this, stored, seen, varying);
     }
     if (!found.changed.isEmpty()) {
       throw new CodecException(
@@ -186,13 +185,13 @@ public final class JsonCodec<V> implements Codec<V> {
     shared.add(twin.value);
     for (Object source : twin.sourcesByEnd.values()) {
       shared.add(source);
-      shared.addAll(members(source.getClass()).held(source));
+      shared.addAll(bound(source.getClass()).held(source));
     }
     unknown.forEach(
         (holder, fields) -> {
           if (holder.source != null && !shared.contains(holder.source)) {
             Attachments.OBJECTS.put(holder.source, fields);
-            members(holder.type()).held(holder.source).stream()
+            bound(holder.type()).held(holder.source).stream()
                 .filter(held -> !shared.contains(held))
                 .forEach(held -> Attachments.HELD.put(held, fields));
           }
@@ -200,7 +199,7 @@ public final class JsonCodec<V> implements Codec<V> {
   }
 
   /** Compares some bytes with their decoding, and attaches nothing. */
-  Reproduction inspect(byte[] bytes) {
+  RoundTrip inspect(byte[] bytes) {
     try {
       return reproduce(bytes, present(binding.read(bytes)));
     } catch (IOException | IllegalArgumentException e) {
@@ -217,9 +216,9 @@ public final class JsonCodec<V> implements Codec<V> {
     return new Trace(value, binding::open, binding::write);
   }
 
-  Members members(Class<?> of) {
-    Members known = members.get(of);
-    return known != null ? known : members.computeIfAbsent(of, binding::members);
+  BoundClass bound(Class<?> of) {
+    BoundClass known = bound.get(of);
+    return known != null ? known : bound.computeIfAbsent(of, binding::bound);
   }
 
   /** Returns a number that two builds share only if they know the same fields, or 0 if unsure. */
@@ -229,9 +228,9 @@ public final class JsonCodec<V> implements Codec<V> {
 
   @Override
   public byte[] encodeOver(V value, byte[] previous) {
-    Inheritance write = new Inheritance();
+    FieldCarrier write = new FieldCarrier();
     write.stored(0, this, previous, true);
-    Supplier<byte[]> output = write.replacement(0, this, value, Inheritance.Origin.OWN);
+    Supplier<byte[]> output = write.replacement(0, this, value, FieldCarrier.Origin.OWN);
     write.resolve();
     return output.get();
   }

@@ -21,8 +21,8 @@ public final class JsonForms {
     Node tree = codec.writing(() -> codec.trace(decoding.get()).tree());
     boolean trimmed = false;
     for (Node node : tree.all().filter(node -> node.source != null).toList()) {
-      Members members = codec.members(node.type());
-      trimmed |= node.children.removeIf(field -> members.isOptional(field.name));
+      BoundClass bound = codec.bound(node.type());
+      trimmed |= node.children.removeIf(field -> bound.isOptional(field.name));
     }
     return sort(codec, tree.withUnknownFields(node -> Attachments.OBJECTS.of(node.source)))
             || trimmed
@@ -68,13 +68,13 @@ public final class JsonForms {
       }
       return sorted || node.source instanceof Set;
     }
-    Members members = codec.members(node.type());
+    BoundClass bound = codec.bound(node.type());
     List<Node> loose = new ArrayList<>(node.children);
-    loose.removeIf(field -> members.hasFixedPlace(field.name));
+    loose.removeIf(field -> bound.hasFixedPlace(field.name));
     if (loose.size() < 2) {
       return sorted;
     }
-    node.children.removeIf(field -> !members.hasFixedPlace(field.name));
+    node.children.removeIf(field -> !bound.hasFixedPlace(field.name));
     loose.sort(Comparator.comparing(field -> field.name));
     node.children.addAll(loose);
     return true;

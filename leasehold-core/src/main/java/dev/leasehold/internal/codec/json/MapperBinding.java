@@ -51,33 +51,33 @@ final class MapperBinding extends Binding {
   }
 
   @Override
-  Members members(Class<?> type) {
+  BoundClass bound(Class<?> type) {
     Structure structure = Structure.of(type);
     DeserializationConfig config = mapper.getDeserializationConfig();
     if (structure.kind != Structure.Kind.OBJECT) {
-      return new Members(type, List.of(), ExcusedFields.allBut(config, type));
+      return new BoundClass(type, List.of(), ExcusedFields.allBut(config, type));
     }
     BeanDescription bean = config.introspect(mapper.constructType(type));
     JsonIgnoreProperties.Value listed =
         config.getDefaultPropertyIgnorals(type, bean.getClassInfo());
     Set<String> ignored = listed == null ? Set.of() : listed.findIgnoredForDeserialization();
-    List<Members.Property> readable = new ArrayList<>();
+    List<BoundClass.Property> readable = new ArrayList<>();
     for (BeanPropertyDefinition property : bean.findProperties()) {
       if (DerivedGetters.isFilled(property) && !ignored.contains(property.getName())) {
         readable.add(describe(config, property));
       }
     }
     BeanDescription written = mapper.getSerializationConfig().introspect(bean.getType());
-    Members members = new Members(type, readable, ExcusedFields.allBut(config, type));
+    BoundClass bound = new BoundClass(type, readable, ExcusedFields.allBut(config, type));
     for (BeanPropertyDefinition getter : DerivedGetters.computed(mapper, written)) {
       if (getter.isExplicitlyIncluded()) {
-        members.shown.add(getter.getName());
+        bound.shown.add(getter.getName());
       } else {
-        members.computed.put(getter.getName(), holder -> resultOf(getter, holder));
+        bound.computed.put(getter.getName(), holder -> resultOf(getter, holder));
       }
     }
-    DerivedGetters.secondNames(written).forEach((name, second) -> members.copies.put(second, name));
-    return members;
+    DerivedGetters.secondNames(written).forEach((name, second) -> bound.copies.put(second, name));
+    return bound;
   }
 
   private @Nullable Node resultOf(BeanPropertyDefinition getter, Object holder) {
@@ -91,11 +91,11 @@ final class MapperBinding extends Binding {
     }
   }
 
-  private static Members.Property describe(
+  private static BoundClass.Property describe(
       DeserializationConfig config, BeanPropertyDefinition property) {
     List<PropertyName> aliases =
         config.getAnnotationIntrospector().findPropertyAliases(property.getPrimaryMember());
-    return new Members.Property(
+    return new BoundClass.Property(
         property.getName(),
         property.getRawPrimaryType(),
         aliases == null ? List.of() : aliases.stream().map(PropertyName::getSimpleName).toList(),

@@ -100,7 +100,7 @@ final class RecordBinding extends Binding {
       }
       form.parts[i] = part;
     }
-    description.append(Members.declarations(record, List.of(form.names))).append('}');
+    description.append(BoundClass.declarations(record, List.of(form.names))).append('}');
     return form;
   }
 
@@ -154,12 +154,13 @@ final class RecordBinding extends Binding {
   }
 
   @Override
-  Members members(Class<?> of) {
+  BoundClass bound(Class<?> of) {
     List<Field> fields = Structure.of(of).state();
-    List<Members.Property> properties = new ArrayList<>();
+    List<BoundClass.Property> properties = new ArrayList<>();
     for (Field field : fields) {
-      properties.add(new Members.Property(field.getName(), field.getType(), List.of(), true, true));
+      properties.add(
+          new BoundClass.Property(field.getName(), field.getType(), List.of(), true, true));
     }
-    return new Members(of, properties, fields);
+    return new BoundClass(of, properties, fields);
   }
 }

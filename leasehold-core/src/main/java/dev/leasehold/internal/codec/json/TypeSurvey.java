@@ -121,7 +121,7 @@ final class TypeSurvey {
     bean.findProperties().forEach(property -> properties.put(property.getName(), property));
     properties.values().forEach(property -> visitProperty(config, property));
     note("}");
-    note(Members.declarations(raw, properties.keySet()));
+    note(BoundClass.declarations(raw, properties.keySet()));
     visitSubtypes(type, introspector.findSubtypes(annotated));
   }
 

@@ -36,10 +36,10 @@ record UnknownFields(
    *
    * @throws CodecException if such a field would read as its default
    */
-  static List<String> unset(Members members, Node stored, Node seen, List<Node> unknown) {
+  static List<String> unset(BoundClass bound, Node stored, Node seen, List<Node> unknown) {
     List<String> unset = new ArrayList<>(0);
-    List<String> present = stored.children.stream().map(f -> members.currentName(f.name)).toList();
-    for (Members.Property property : members.readable.values()) {
+    List<String> present = stored.children.stream().map(f -> bound.currentName(f.name)).toList();
+    for (BoundClass.Property property : bound.readable.values()) {
       for (Node field : present.contains(property.name()) ? List.<Node>of() : unknown) {
         if (couldBe(field, kindOf(property.type()))) {
           if (seen.field(property.name()) != null) {

@@ -8,11 +8,11 @@
  * <p>Three rules keep one build from damaging what another has stored:
  *
  * <ol>
- *   <li>Decoding must give every stored field back, or find it unknown. {@code Reproduction}
- *       compares the stored JSON with what this build would write for it.
+ *   <li>Decoding must give every stored field back, or find it unknown. {@code RoundTrip} compares
+ *       the stored JSON with what this build would write for it.
  *   <li>{@code Attachments} ties unknown fields to the decoded objects, weakly, and each such
  *       object is written with its fields, wherever it has been put.
- *   <li>An object that a write has rebuilt has no attachment. {@code Inheritance} gives it the
+ *   <li>An object that a write has rebuilt has no attachment. {@code FieldCarrier} gives it the
  *       fields of its key or of its {@code Identity}, and fails the write if it may need others.
  * </ol>
  *

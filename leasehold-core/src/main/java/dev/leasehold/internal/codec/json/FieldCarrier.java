@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Identity}. Any other output object is a new thing, unless it may be an input that has been
  * rebuilt. Then either answer might be wrong, and so there is none.
  */
-public final class Inheritance {
+public final class FieldCarrier {
   private static final int ARGUMENT = -1;
   private static final int RESULT = -2;
 
@@ -34,18 +34,18 @@ public final class Inheritance {
   }
 
   /** The inputs that have unknown fields. */
-  private final Map<UnknownFields.Source, Spot> holders = new LinkedHashMap<>();
+  private final Map<UnknownFields.Source, Occurrence> holders = new LinkedHashMap<>();
 
-  private final List<Spot> plainInputs = new ArrayList<>();
+  private final List<Occurrence> plainInputs = new ArrayList<>();
   private final Map<Integer, Origin> origins = new HashMap<>();
-  private final List<Spot> outputs = new ArrayList<>();
+  private final List<Occurrence> outputs = new ArrayList<>();
   private boolean argumentMustSurvive;
 
   /** Adds the value that a key held. One that is not replaced keeps all of its objects. */
   public void stored(int cell, JsonCodec<?> codec, byte[] bytes, boolean replaced) {
-    Reproduction stored = codec.inspect(bytes);
+    RoundTrip stored = codec.inspect(bytes);
     IdentityHashMap<Node, UnknownFields> unknown = stored.unknownFields(bytes);
-    for (Spot input : Spot.allOf(codec, stored.seen, cell)) {
+    for (Occurrence input : Occurrence.allOf(codec, stored.seen, cell)) {
       input.unknown = unknown.get(input.node);
       input.survives = !replaced;
       if (input.unknown == null) {
@@ -69,16 +69,17 @@ public final class Inheritance {
   /** Adds a key's new value. Ask for its JSON once, after {@link #resolve}. */
   public Supplier<byte[]> replacement(int cell, JsonCodec<?> codec, Object value, Origin origin) {
     Node tree = codec.writing(() -> codec.trace(value).tree());
-    IdentityHashMap<Node, Spot> spots = new IdentityHashMap<>();
-    for (Spot output : Spot.allOf(codec, tree, cell)) {
+    IdentityHashMap<Node, Occurrence> occurrences = new IdentityHashMap<>();
+    for (Occurrence output : Occurrence.allOf(codec, tree, cell)) {
       outputs.add(output);
-      spots.put(output.node, output);
+      occurrences.put(output.node, output);
     }
     origins.put(cell, origin);
     return () -> {
-      tree.withUnknownFields(node -> spots.containsKey(node) ? spots.get(node).unknown : null);
+      tree.withUnknownFields(
+          node -> occurrences.containsKey(node) ? occurrences.get(node).unknown : null);
       Map<String, Long> ids = tree.objectIds(codec.binding.idNames);
-      for (Spot output : spots.values()) {
+      for (Occurrence output : occurrences.values()) {
         UnknownFields kept = output.unknown;
         if (kept != null && kept.referents() != UnknownFields.referents(kept.fields(), ids)) {
           throw kept.doubt();
@@ -106,7 +107,7 @@ public final class Inheritance {
     outputs.stream()
         .filter(output -> output.unknown != null && output.node.source != null)
         .forEach(output -> placed.put(output.node.source, output.unknown));
-    for (Spot output : outputs) {
+    for (Occurrence output : outputs) {
       if (output.unknown == null && output.cell == RESULT) {
         output.unknown = placed.get(output.node.source);
       }
@@ -119,32 +120,32 @@ public final class Inheritance {
 
   /** An object from an earlier read, such as the one before a put, stands for its stored twin. */
   private void followObjects() {
-    List<Spot> copies = new ArrayList<>();
-    for (Spot output : outputs) {
+    List<Occurrence> copies = new ArrayList<>();
+    for (Occurrence output : outputs) {
       output.unknown = Attachments.OBJECTS.of(output.node.source);
-      Spot input = output.unknown == null ? null : holders.get(output.unknown.source());
+      Occurrence input = output.unknown == null ? null : holders.get(output.unknown.source());
       if (input != null) {
         succeed(input, output);
       } else if (output.unknown != null) {
         copies.add(output);
       }
     }
-    Map<Spot.@Nullable Mark, List<Spot>> gone =
-        copies.isEmpty() ? Map.of() : goneBy(Spot::allContents);
-    for (Spot copy : copies) {
-      List<Spot> twins = gone.getOrDefault(copy.allContents(), List.of());
+    Map<Occurrence.@Nullable Mark, List<Occurrence>> gone =
+        copies.isEmpty() ? Map.of() : goneBy(Occurrence::allContents);
+    for (Occurrence copy : copies) {
+      List<Occurrence> twins = gone.getOrDefault(copy.allContents(), List.of());
       if (!twins.isEmpty()) {
         succeed(twins.remove(twins.size() - 1), copy);
       }
     }
   }
 
-  private void keepWithKey(Spot output) {
+  private void keepWithKey(Occurrence output) {
     Origin origin = origins.get(output.cell);
-    if (output.unknown != null || origin == Origin.MOVED || output.members.hasNamedIdentity()) {
+    if (output.unknown != null || origin == Origin.MOVED || output.bound.hasNamedIdentity()) {
       return;
     }
-    for (Spot input : holders.values()) {
+    for (Occurrence input : holders.values()) {
       if (input.root && input.type() == output.type()) {
         if (origin == Origin.MIXED || (input.cell == output.cell && input.survives)) {
           throw doubt(input);
@@ -157,15 +158,15 @@ public final class Inheritance {
   }
 
   private void followIdentities() {
-    Map<Spot.@Nullable Mark, List<Spot>> gone = goneBy(input -> input.identity);
+    Map<Occurrence.@Nullable Mark, List<Occurrence>> gone = goneBy(input -> input.identity);
     gone.remove(null);
-    for (Spot plain : plainInputs) {
+    for (Occurrence plain : plainInputs) {
       gone.getOrDefault(plain.identity, new ArrayList<>()).add(plain);
     }
-    for (Spot output : outputs) {
-      List<Spot> same = output.unknown == null ? gone.get(output.identity) : null;
+    for (Occurrence output : outputs) {
+      List<Occurrence> same = output.unknown == null ? gone.get(output.identity) : null;
       if (same != null) {
-        if (same.stream().map(Spot::allContents).distinct().count() > 1) {
+        if (same.stream().map(Occurrence::allContents).distinct().count() > 1) {
           throw doubt(same.get(0));
         }
         succeed(same.get(0), output);
@@ -177,14 +178,14 @@ public final class Inheritance {
    * An object that holds the very string or list of one with unknown fields was built from it,
    * perhaps in an earlier call. That does not say whether it is the same thing.
    */
-  private void checkHeld(Spot output) {
-    for (Object held : output.members.held(output.node.source)) {
+  private void checkHeld(Occurrence output) {
+    for (Object held : output.bound.held(output.node.source)) {
       UnknownFields model = Attachments.HELD.of(held);
       if (model == null || !model.type().equals(output.type().getName())) {
         continue;
       }
-      if (output.members.hasNamedIdentity()) {
-        if (model.identity() == output.members.identityOf(output.node)) {
+      if (output.bound.hasNamedIdentity()) {
+        if (model.identity() == output.bound.identityOf(output.node)) {
           output.unknown = model;
         }
       } else if (output.identity == null && !(output.root && model.root())) {
@@ -195,20 +196,20 @@ public final class Inheritance {
 
   /** Fails if an input with unknown fields is gone, and an output of its class may be it. */
   private void refuseDoubt() {
-    Map<Class<?>, Spot> gone = new HashMap<>();
-    Map<Spot.Mark, Integer> explained = new HashMap<>();
+    Map<Class<?>, Occurrence> gone = new HashMap<>();
+    Map<Occurrence.Mark, Integer> explained = new HashMap<>();
     plainInputs.forEach(plain -> explained.merge(plain.contents(), 1, Integer::sum));
-    for (Spot input : holders.values()) {
+    for (Occurrence input : holders.values()) {
       if (!input.survives && input.cell == ARGUMENT && argumentMustSurvive) {
         throw doubt(input);
       }
-      if (!input.survives && !input.members.hasNamedIdentity()) {
+      if (!input.survives && !input.bound.hasNamedIdentity()) {
         gone.put(input.type(), input);
         explained.remove(input.contents());
       }
     }
-    for (Spot output : outputs) {
-      Spot input = gone.get(output.type());
+    for (Occurrence output : outputs) {
+      Occurrence input = gone.get(output.type());
       if (input != null
           && output.unknown == null
           && explained.merge(output.contents(), -1, Integer::sum) < 0) {
@@ -217,9 +218,10 @@ public final class Inheritance {
     }
   }
 
-  private Map<Spot.@Nullable Mark, List<Spot>> goneBy(Function<Spot, Spot.@Nullable Mark> mark) {
-    Map<Spot.@Nullable Mark, List<Spot>> gone = new HashMap<>();
-    for (Spot input : holders.values()) {
+  private Map<Occurrence.@Nullable Mark, List<Occurrence>> goneBy(
+      Function<Occurrence, Occurrence.@Nullable Mark> mark) {
+    Map<Occurrence.@Nullable Mark, List<Occurrence>> gone = new HashMap<>();
+    for (Occurrence input : holders.values()) {
       if (!input.survives) {
         gone.computeIfAbsent(mark.apply(input), unused -> new ArrayList<>()).add(input);
       }
@@ -228,12 +230,12 @@ public final class Inheritance {
   }
 
   /** To be shown in the result keeps an argument's fields, but not those of a key's object. */
-  private static void succeed(Spot input, Spot output) {
+  private static void succeed(Occurrence input, Occurrence output) {
     input.survives |= output.cell != RESULT || input.cell == ARGUMENT;
     output.unknown = input.unknown;
   }
 
-  private static CodecException doubt(Spot input) {
+  private static CodecException doubt(Occurrence input) {
     return Objects.requireNonNull(input.unknown).doubt();
   }
 }

@@ -7,12 +7,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One object of a write's input or output, and its place there. */
-final class Spot {
+final class Occurrence {
   /** A class, and a digest of something about one of its objects. */
   record Mark(Class<?> type, long digest) {}
 
   final Node node;
-  final Members members;
+  final BoundClass bound;
 
   /** The number of its key in the write, or a negative one for the argument and the result. */
   final int cell;
@@ -31,35 +31,40 @@ final class Spot {
   /** For an input: it is still in some key's value, or has been succeeded there. */
   boolean survives;
 
-  private Spot(Node node, Members members, int cell, boolean root, long place) {
+  private Occurrence(Node node, BoundClass bound, int cell, boolean root, long place) {
     this.node = node;
-    this.members = members;
+    this.bound = bound;
     this.cell = cell;
     this.root = root;
-    long digest = members.isPart() ? place : members.identityOf(node);
+    long digest = bound.isPart() ? place : bound.identityOf(node);
     identity = digest == 0 ? null : new Mark(node.type(), digest);
   }
 
   /** Lists a tree's objects, each before those inside it. */
-  static List<Spot> allOf(JsonCodec<?> codec, Node tree, int cell) {
-    List<Spot> spots = new ArrayList<>();
-    add(spots, codec, tree, cell, true, Digest.mix(1, cell));
-    return spots;
+  static List<Occurrence> allOf(JsonCodec<?> codec, Node tree, int cell) {
+    List<Occurrence> occurrences = new ArrayList<>();
+    add(occurrences, codec, tree, cell, true, Digest.mix(1, cell));
+    return occurrences;
   }
 
   /** A place is 0 where only a position in an array, or an object with no identity, leads to it. */
   private static void add(
-      List<Spot> spots, JsonCodec<?> codec, Node node, int cell, boolean root, long place) {
+      List<Occurrence> occurrences,
+      JsonCodec<?> codec,
+      Node node,
+      int cell,
+      boolean root,
+      long place) {
     long within = node.kind == Node.Kind.ARRAY ? 0 : place;
     if (node.kind == Node.Kind.OBJECT && !(node.source instanceof Map)) {
-      Spot spot = new Spot(node, codec.members(node.type()), cell, root, place);
-      spots.add(spot);
-      within = spot.identity != null ? spot.identity.digest : root ? place : 0;
+      Occurrence found = new Occurrence(node, codec.bound(node.type()), cell, root, place);
+      occurrences.add(found);
+      within = found.identity != null ? found.identity.digest : root ? place : 0;
     }
     for (Node child : node.children) {
       if (!child.isScalar()) {
         long inside = within == 0 ? 0 : Digest.mix(within, Digest.ofText(child.name));
-        add(spots, codec, child, cell, false, inside);
+        add(occurrences, codec, child, cell, false, inside);
       }
     }
   }

@@ -15,7 +15,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one binding makes of one class: the names under which it reads and writes its fields. */
-final class Members {
+final class BoundClass {
   /**
    * Something that can be read from JSON.
    *
@@ -49,7 +49,7 @@ final class Members {
 
   private final Map<String, String> namesByAlias = new HashMap<>();
 
-  Members(Class<?> type, List<Property> properties, List<Field> kept) {
+  BoundClass(Class<?> type, List<Property> properties, List<Field> kept) {
     Identity declared = type.getAnnotation(Identity.class);
     Retired dropped = type.getAnnotation(Retired.class);
     this.identity = declared == null ? null : List.of(declared.value());

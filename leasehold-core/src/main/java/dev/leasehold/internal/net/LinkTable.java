@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's peers and connections: which link each message takes, and when one is dialled. */
-final class Switchboard {
+final class LinkTable {
   /** Once this much waits for one peer, further messages to it are dropped. */
   static final int MAX_UNSENT_BYTES = 32 << 20;
 
@@ -63,7 +63,7 @@ final class Switchboard {
   volatile Level leastLevel = Level.OLDEST;
   volatile @Nullable String lastProblem;
 
-  Switchboard(NodeSettings settings, Address self, ActorLoop loop, Sockets sockets) {
+  LinkTable(NodeSettings settings, Address self, ActorLoop loop, Sockets sockets) {
     this.settings = settings;
     this.self = self;
     this.loop = loop;
@@ -206,7 +206,7 @@ final class Switchboard {
           public void failed(Throwable cause) {
             note("to " + peer.address, cause);
             peer.dialling = false;
-            Switchboard.this.failed(peer);
+            LinkTable.this.failed(peer);
           }
         });
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * decoded and encoded again. Each stored field is given back, unknown, or changed. Custom
  * serializers, constructors and a mapper's settings therefore need no special case.
  */
-final class Reproduction {
+final class RoundTrip {
   private record Holder(Node stored, Node seen, List<Node> unknown) {}
 
   final Node seen;
@@ -32,7 +32,7 @@ final class Reproduction {
   private final List<Holder> holders = new ArrayList<>();
 
   /** Compares all but the excused fields. */
-  Reproduction(JsonCodec<?> codec, Node stored, Node seen, List<String> excused) {
+  RoundTrip(JsonCodec<?> codec, Node stored, Node seen, List<String> excused) {
     this.codec = codec;
     this.stored = stored;
     this.seen = seen;
@@ -54,17 +54,17 @@ final class Reproduction {
     IdentityHashMap<Node, UnknownFields> found = new IdentityHashMap<>();
     Map<String, Long> ids = stored.objectIds(codec.binding.idNames);
     for (Holder holder : holders) {
-      Members members = codec.members(holder.seen.type());
+      BoundClass bound = codec.bound(holder.seen.type());
       found.put(
           holder.seen,
           new UnknownFields(
               new UnknownFields.Source(bytes, found.size()),
               holder.seen.type().getName(),
               holder.seen == seen,
-              members.identityOf(holder.seen),
+              bound.identityOf(holder.seen),
               holder.unknown,
               UnknownFields.referents(holder.unknown, ids),
-              UnknownFields.unset(members, holder.stored, holder.seen, holder.unknown)));
+              UnknownFields.unset(bound, holder.stored, holder.seen, holder.unknown)));
     }
     return found;
   }
@@ -93,19 +93,18 @@ final class Reproduction {
   }
 
   private void compareFields(Node stored, Node seen) {
-    Members members = codec.members(seen.type());
+    BoundClass bound = codec.bound(seen.type());
     List<Node> unknown = new ArrayList<>(0);
     for (Node field : stored.children) {
-      String name = members.currentName(field.name);
+      String name = bound.currentName(field.name);
       Node counterpart = seen.field(name);
-      Function<Object, @Nullable Node> getter = members.computed.get(name);
-      if (members.shown.contains(name)) {
+      Function<Object, @Nullable Node> getter = bound.computed.get(name);
+      if (bound.shown.contains(name)) {
         continue;
       }
-      boolean copy =
-          members.copies.containsKey(name) && stored.field(members.copies.get(name)) != null;
-      if (copy || getter != null || (counterpart == null && !members.readable.containsKey(name))) {
-        if (members.retired.contains(name)) {
+      boolean copy = bound.copies.containsKey(name) && stored.field(bound.copies.get(name)) != null;
+      if (copy || getter != null || (counterpart == null && !bound.readable.containsKey(name))) {
+        if (bound.retired.contains(name)) {
           continue;
         }
         if (copy || (getter != null && isResultOf(getter, field, seen))) {
@@ -119,12 +118,12 @@ final class Reproduction {
       boolean back =
           counterpart == null
               ? field.isEmpty()
-              : givesBack(field, counterpart, members.keepsOrder(name));
-      if (counterpart != null && field.kind == Node.Kind.NUMBER && members.isTime(name)) {
+              : givesBack(field, counterpart, bound.keepsOrder(name));
+      if (counterpart != null && field.kind == Node.Kind.NUMBER && bound.isTime(name)) {
         // A time that was not written as one may be in any unit.
         back &= field.text.equals(counterpart.text);
       }
-      if (!back && !members.retired.contains(field.name)) {
+      if (!back && !bound.retired.contains(field.name)) {
         noteChange(seen.type().getName() + "." + field.name, field, counterpart);
       }
     }
@@ -135,7 +134,7 @@ final class Reproduction {
 
   private boolean isResultOf(Function<Object, @Nullable Node> getter, Node field, Node holder) {
     Node result = getter.apply(Objects.requireNonNull(holder.source));
-    return result != null && new Reproduction(codec, field, result, excused).changed.isEmpty();
+    return result != null && new RoundTrip(codec, field, result, excused).changed.isEmpty();
   }
 
   private boolean givesBackElements(Node stored, Node seen, boolean ordered) {

@@ -29,11 +29,11 @@ import org.jspecify.annotations.Nullable;
  * @param sorting its comparator, if that is not the natural order
  * @param habit anything else that sets it apart, in words that follow its name
  */
-record Discipline(String order, @Nullable Comparator<?> sorting, @Nullable String habit) {
+record CollectionRules(String order, @Nullable Comparator<?> sorting, @Nullable String habit) {
   private static final String SORTED = "sorted";
   private static final String INSERTION = "in the order of insertion";
-  private static final Discipline UNORDERED = new Discipline("in no order", null, null);
-  private static final Discipline IN_ORDER = new Discipline(INSERTION, null, null);
+  private static final CollectionRules UNORDERED = new CollectionRules("in no order", null, null);
+  private static final CollectionRules IN_ORDER = new CollectionRules(INSERTION, null, null);
 
   /** By the class of the collection, or the class that makes its spliterator. */
   private static final Map<String, String> HABITS =
@@ -43,7 +43,7 @@ record Discipline(String order, @Nullable Comparator<?> sorting, @Nullable Strin
           "java.util.concurrent.DelayQueue", "holds its elements back until they are due",
           "java.util.Collections$AsLIFOQueue", "is last-in, first-out");
 
-  static Discipline of(Object container, Structure structure) {
+  static CollectionRules of(Object container, Structure structure) {
     if (container instanceof List || structure.kind == Structure.Kind.HOLDER) {
       return IN_ORDER;
     }
@@ -95,7 +95,7 @@ record Discipline(String order, @Nullable Comparator<?> sorting, @Nullable Strin
 
   /** A synchronized or checked wrapper shows what it wraps only to a stream that serializes it. */
   @SuppressWarnings("ReferenceEquality")
-  private static Discipline ofWrapper(Object wrapper) {
+  private static CollectionRules ofWrapper(Object wrapper) {
     List<Object> wrapped = new ArrayList<>();
     try (ObjectOutputStream out =
         new ObjectOutputStream(OutputStream.nullOutputStream()) {
@@ -147,20 +147,21 @@ record Discipline(String order, @Nullable Comparator<?> sorting, @Nullable Strin
     return true;
   }
 
-  private static Discipline sortedBy(@Nullable Comparator<?> sorting) {
-    return new Discipline(SORTED, Comparator.naturalOrder().equals(sorting) ? null : sorting, null);
+  private static CollectionRules sortedBy(@Nullable Comparator<?> sorting) {
+    return new CollectionRules(
+        SORTED, Comparator.naturalOrder().equals(sorting) ? null : sorting, null);
   }
 
-  private static Discipline withHabit(String habit) {
-    return new Discipline(INSERTION, null, habit);
+  private static CollectionRules withHabit(String habit) {
+    return new CollectionRules(INSERTION, null, habit);
   }
 
   /**
-   * Returns what a collection with another discipline would do otherwise, or null if nothing.
+   * Returns what a collection with other rules would do otherwise, or null if nothing.
    *
    * @param fixed nothing can be added to one of them, so where a new element goes is no matter
    */
-  @Nullable String lostIn(Discipline read, boolean fixed) {
+  @Nullable String lostIn(CollectionRules read, boolean fixed) {
     if (!Objects.equals(habit, read.habit)) {
       return habit != null
           ? " " + habit + ", and does not read back so"
@@ -179,7 +180,7 @@ record Discipline(String order, @Nullable Comparator<?> sorting, @Nullable Strin
   }
 
   /** A codec may sort what it writes, so insertion order need not survive where it could have. */
-  boolean needsSameOrder(Discipline read) {
+  boolean needsSameOrder(CollectionRules read) {
     return order.equals(SORTED) || (order.equals(INSERTION) && !read.order.equals(INSERTION));
   }
 }
