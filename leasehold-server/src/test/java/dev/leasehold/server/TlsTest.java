@@ -12,7 +12,11 @@ import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Probe;
+import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Row;
+import dev.leasehold.store.Store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -23,7 +27,9 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -71,7 +77,7 @@ class TlsTest {
   private static Node node(Security security, CompletableFuture<String> outcome) {
     Node node =
         Node.bind(
-            new NodeSettings("tls", Envelopes.reader((tag, in) -> null))
+            new NodeSettings("tls", Envelopes.reader(ShardMessages.READER))
                 .listen(new Address("127.0.0.1", 0))
                 .clusterId("one")
                 .security(security));
@@ -79,7 +85,10 @@ class TlsTest {
         new Actor() {
           @Override
           public void receive(Address from, Message message) {
-            outcome.complete("delivered");
+            outcome.complete(
+                message instanceof KeyRead read
+                    ? "delivered " + Arrays.hashCode(read.reading().row().value())
+                    : "delivered");
           }
 
           @Override
@@ -115,6 +124,20 @@ class TlsTest {
       assertThat(outcome.join()).isEqualTo("delivered");
       long[] allocated = LongStream.generate(sendOne).limit(messages).toArray();
       assertThat((allocated[messages - 1] - allocated[0]) / messages).isLessThan(8192);
+    }
+  }
+
+  /** It takes many reads of the socket, most of which end in the middle of a record. */
+  @Test
+  void aLargeMessageArrivesWhole() {
+    byte[] value = new byte[4 << 20];
+    new SplittableRandom(1).nextBytes(value);
+    Message sent = new KeyRead(new Store.Reading(new Row(1, 0, new byte[0], value), 0));
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    try (Node server = node(pem(ours, ours), outcome);
+        Node client = node(pem(ours, ours), outcome)) {
+      client.env().execute(() -> client.env().send(server.env().self(), sent));
+      assertThat(outcome.join()).isEqualTo("delivered " + Arrays.hashCode(value));
     }
   }
 
