@@ -1,12 +1,14 @@
 package dev.leasehold.lab.measure;
 
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
- * Times one member's operations. Each thread has a timeline of its own, so that a backend's thread
- * never waits for the load's.
+ * Times one member's operations. The first threads each have a timeline of their own, so that a
+ * backend's thread never waits for the load's. Later ones share those, since there may be a virtual
+ * thread for each call.
  */
 public final class Meter {
   /** An answer that comes later than this after it was due counts as a failure. */
@@ -14,16 +16,14 @@ public final class Meter {
 
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final List<Lane> lanes = new CopyOnWriteArrayList<>();
+  private static final int LANES = 16;
+
+  private final List<Lane> lanes = Stream.generate(Lane::new).limit(LANES).toList();
+  private final AtomicInteger threads = new AtomicInteger();
 
   @SuppressWarnings("ThreadLocalUsage") // A process has one meter.
-  private final ThreadLocal<Lane> lane = ThreadLocal.withInitial(this::newLane);
-
-  private Lane newLane() {
-    Lane fresh = new Lane();
-    lanes.add(fresh);
-    return fresh;
-  }
+  private final ThreadLocal<Lane> lane =
+      ThreadLocal.withInitial(() -> lanes.get(Math.floorMod(threads.getAndIncrement(), LANES)));
 
   /** Records an operation that was due {@code dueNanos} after the traffic began. */
   public void record(Series series, long dueNanos, long tookNanos, boolean answered) {
