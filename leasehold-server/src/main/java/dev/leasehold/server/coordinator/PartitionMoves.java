@@ -33,7 +33,7 @@ final class PartitionMoves implements Leadership {
       Env env, ReplicatedLog<Runnable> log, Layout layout, DirectoryTable table, MapMemory maps) {
     this.log = log;
     this.rpc = new Rpc(env);
-    // Partitions call each other only for moves, and none is made with a group that was removed.
+    // Partitions call each other only for moves, which any answer but a session ends.
     this.handovers =
         new Handovers(
             env,

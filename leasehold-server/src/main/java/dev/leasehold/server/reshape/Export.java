@@ -3,6 +3,7 @@ package dev.leasehold.server.reshape;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.MoveMessages.Abandon;
 import dev.leasehold.server.reshape.MoveMessages.Adopt;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
@@ -186,13 +187,16 @@ final class Export {
 
   private void send(Order order) {
     waiting = true;
-    call = target.call(order, reply -> answered((Session) reply));
+    call = target.call(order, this::answered);
   }
 
-  private void answered(Session answer) {
+  private void answered(Message reply) {
     waiting = false;
     call = null;
-    if (answer.map().version() > move.base()) {
+    if (!(reply instanceof Session answer)) {
+      // The target has been removed. The map that says so also ends any seal, once it is logged.
+      end();
+    } else if (answer.map().version() > move.base()) {
       log(new Learn(answer.map()), this::moved);
     } else if (state == State.OPENING) {
       opened(answer);

@@ -144,7 +144,7 @@ class HoldingsTest {
         .orElseThrow();
   }
 
-  private static final class Records implements Cargo {
+  static final class Records implements Cargo {
     final Set<Key> keys = new HashSet<>();
     boolean blank;
 
