@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>leasehold-compatibility</artifactId>
-  <description>Tests against what users bring: Kotlin, other libraries, generated models, and the last release's API. Not shipped.</description>
+  <description>Tests against what users bring: Kotlin, other libraries, generated models, Prometheus, and the last release's API. Not shipped.</description>
 
   <properties>
     <maven.install.skip>true</maven.install.skip>
@@ -46,6 +46,24 @@
       <groupId>dev.leasehold</groupId>
       <artifactId>leasehold-testkit</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.leasehold</groupId>
+      <artifactId>leasehold-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.leasehold</groupId>
+      <artifactId>leasehold-processes</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+      <version>1.18.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>
