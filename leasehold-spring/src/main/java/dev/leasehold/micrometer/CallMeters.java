@@ -55,6 +55,8 @@ final class CallMeters implements CallListener {
 
   CallMeters(MeterRegistry registry) {
     this.registry = registry;
+    // A first histogram loads classes for about 20 ms, which must not fall to the engine's thread.
+    kinds.computeIfAbsent(new Kind(OTHER, "get", ""), this::register);
   }
 
   @Override

@@ -101,7 +101,8 @@ class CallMetersTest {
     member.table("match-0", Codecs.int64()).put("score", 2L);
 
     assertThat(registry.get("leasehold.calls").timers()).hasSize(CallMeters.MOST_KINDS + 1);
-    assertThat(calls(registry, CallMeters.OTHER)).isEqualTo(20);
+    // One place is taken from the start.
+    assertThat(calls(registry, CallMeters.OTHER)).isEqualTo(21);
     assertThat(calls(registry, "match-0")).isEqualTo(2);
   }
 
@@ -118,6 +119,6 @@ class CallMetersTest {
   }
 
   private static long calls(MeterRegistry registry, String table) {
-    return registry.get("leasehold.calls").tag("table", table).timer().count();
+    return registry.get("leasehold.calls").tags("table", table, "call", "put").timer().count();
   }
 }
