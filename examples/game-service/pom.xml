@@ -37,6 +37,10 @@
       <artifactId>spring-boot-starter-actuator</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.leasehold</groupId>
       <artifactId>leasehold-testkit</artifactId>
       <version>${leasehold.version}</version>

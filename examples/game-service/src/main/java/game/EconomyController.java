@@ -101,7 +101,7 @@ class EconomyController {
         requestId(id));
   }
 
-  private static RequestId requestId(String header) {
+  static RequestId requestId(String header) {
     RequestId id = RequestId.parse(header);
     // One of the library's own ids could stand for another caller's request.
     Assert.isTrue(!id.generated(), ID + " must look like order-17@2027-01-05T12:00:00Z");

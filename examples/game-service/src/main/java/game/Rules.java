@@ -68,7 +68,7 @@ class Rules {
         });
   }
 
-  private static Player existing(Cell<Player> player) {
+  static Player existing(Cell<Player> player) {
     if (player.get() == null) {
       throw new RefusedException("no such player");
     }

@@ -1,14 +1,19 @@
 package game;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.jayway.jsonpath.JsonPath;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.Table;
 import dev.leasehold.testkit.EmbeddedCluster;
 import dev.leasehold.testkit.Fault;
+import game.Rules.Guild;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.test.context.SpringBootTest;
@@ -16,6 +21,7 @@ import org.springframework.boot.test.context.TestConfiguration;
 import org.springframework.boot.webmvc.test.autoconfigure.AutoConfigureMockMvc;
 import org.springframework.context.annotation.Bean;
 import org.springframework.http.MediaType;
+import org.springframework.mock.web.MockHttpServletResponse;
 import org.springframework.test.web.servlet.assertj.MockMvcTester;
 import org.springframework.test.web.servlet.assertj.MvcTestResult;
 
@@ -96,6 +102,72 @@ class GameServiceTest {
     assertThat(checkpoint("{'tick':8,'state':'behind'}")).hasStatus(409);
 
     assertShows("/matches/final", "{'tick':9,'state':'ahead'}");
+  }
+
+  @Test
+  void aBidThatIsRepeatedAfterItWasOutbidGetsItsFirstAnswerAndPaysOnce() {
+    players(member).put("eve", Player.NEW.gain("crown"));
+    signUp("fay");
+    signUp("gus");
+    assertThat(post("/auctions/a", "offer", "{'seller':'eve','item':'crown'}")).hasStatus(200);
+    assertThat(post("/auctions/a/bids", "bid", "{'bidder':'fay','gold':100}")).hasStatus(200);
+    assertThat(post("/auctions/a/bids", "higher", "{'bidder':'gus','gold':150}")).hasStatus(200);
+
+    assertThat(post("/auctions/a/bids", "bid", "{'bidder':'fay','gold':100}")).hasStatus(200);
+    assertThat(post("/auctions/a/bids", "low", "{'bidder':'fay','gold':100}")).hasStatus(409);
+    assertThat(post("/auctions/a/bids", "rash", "{'bidder':'fay','gold':901}")).hasStatus(409);
+    assertThat(post("/auctions/a/bids", "nobody", "{'gold':200}")).hasStatus(400);
+    assertShows("/players/fay", "{'gold':900}");
+    assertShows("/auctions/a", "{'leader':'gus','price':150,'owed':{'fay':100}}");
+
+    collect("early", "gus");
+    assertShows("/players/gus", "{'gold':850,'items':[]}");
+    for (String round : List.of("first", "second")) {
+      assertThat(http.put().uri("/auctions/a/closed")).hasStatus(200);
+      List.of("eve", "fay", "gus").forEach(player -> collect(round, player));
+    }
+    assertThat(post("/auctions/a/bids", "late", "{'bidder':'fay','gold':200}")).hasStatus(409);
+    assertShows("/players/eve", "{'gold':1150,'items':[]}");
+    assertShows("/players/fay", "{'gold':1000,'items':[]}");
+    assertShows("/players/gus", "{'gold':850,'items':['crown']}");
+  }
+
+  @Test
+  void aGuildHearsOfAChangeThatAnotherInstanceMade() {
+    MockHttpServletResponse news =
+        http.get().uri("/guilds/south/news").asyncExchange().getResponse();
+    await().until(news::getContentAsString, text -> text.contains(json("{'gold':0}")));
+
+    cluster.member().table("guild", Codecs.json(Guild.class)).put("south", new Guild(70));
+
+    await().until(news::getContentAsString, text -> text.contains(json("{'gold':70}")));
+  }
+
+  @Test
+  void anExportListsEachPlayerOnce() throws Exception {
+    List<String> added = List.of("x1", "x2", "x3", "x4", "x5");
+    added.forEach(this::signUp);
+
+    List<String> names = new ArrayList<>();
+    String after = null;
+    do {
+      var request = http.get().uri("/export/players").param("limit", "2");
+      String page =
+          (after == null ? request : request.param("after", after))
+              .exchange()
+              .getResponse()
+              .getContentAsString();
+      names.addAll(JsonPath.read(page, "$.items[?(@.player.gold == 1000)].name"));
+      after = JsonPath.read(page, "$.next");
+    } while (after != null);
+
+    assertThat(names).doesNotHaveDuplicates().containsAll(added);
+    assertThat(http.get().uri("/export/players?limit=0")).hasStatus(400);
+  }
+
+  private void collect(String order, String player) {
+    assertThat(post("/auctions/a/collections", player + order, "{'player':'" + player + "'}"))
+        .hasStatus(200);
   }
 
   private static Table<Player> players(Leasehold member) {
