@@ -31,6 +31,11 @@ public final class Peers {
     };
   }
 
+  /** Gives a database the peer's tables unless it has them, and returns the URL for its clients. */
+  public static String preparePostgres(String url) throws IOException {
+    return PostgresProvider.prepare(url);
+  }
+
   /** Returns a script that lies beside these classes. */
   static String script(String name) {
     try (var in = Objects.requireNonNull(Peers.class.getResourceAsStream(name))) {

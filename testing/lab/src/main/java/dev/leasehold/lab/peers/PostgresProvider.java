@@ -6,6 +6,8 @@ import dev.leasehold.lab.process.Processes;
 import dev.leasehold.lab.process.TunedPostgres;
 import dev.leasehold.localpostgres.LocalPostgres;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Objects;
@@ -13,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL, which syncs every commit. */
 final class PostgresProvider implements Backend.Provider {
+  /** Every query goes by primary key, also when it was planned while the table was empty. */
+  private static final String SETTINGS =
+      "-c plan_cache_mode=force_generic_plan -c enable_seqscan=off -c enable_bitmapscan=off -c jit=off";
+
   private final int servers;
   private @Nullable LocalPostgres postgres;
 
@@ -40,23 +46,21 @@ final class PostgresProvider implements Backend.Provider {
 
   /** Starts a server that has the peers' tables, and returns its URL. */
   String start(Processes processes, int connections) throws IOException, InterruptedException {
-    // Every query goes by primary key, also when it was planned while the table was empty.
-    postgres =
-        TunedPostgres.start(
-            processes,
-            servers,
-            connections,
-            "plan_cache_mode = force_generic_plan",
-            "enable_seqscan = off",
-            "enable_bitmapscan = off",
-            "jit = off");
-    String url = postgres.url();
+    postgres = TunedPostgres.start(processes, servers, connections);
+    return prepare(postgres.url());
+  }
+
+  /** Several hosts may come at once, so they take turns. */
+  static String prepare(String url) throws IOException {
     try (var connection = DriverManager.getConnection(url);
         var statement = connection.createStatement()) {
-      statement.execute(Peers.script("schema.sql"));
+      statement.execute("SELECT pg_advisory_lock(1)");
+      if (!connection.getMetaData().getTables(null, null, "item", null).next()) {
+        statement.execute(Peers.script("schema.sql"));
+      }
     } catch (SQLException e) {
       throw new IOException("Cannot create the tables: " + e.getMessage(), e);
     }
-    return url + "&prepareThreshold=-1";
+    return url + (url.contains("?") ? "&" : "?") + "prepareThreshold=-1&options=" + URLEncoder.encode(SETTINGS, StandardCharsets.UTF_8);
   }
 }

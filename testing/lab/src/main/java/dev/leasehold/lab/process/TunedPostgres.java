@@ -25,11 +25,10 @@ public final class TunedPostgres {
 
   /** Starts a primary and, if {@code servers} is 2, a synchronous standby. */
   public static LocalPostgres start(
-      Processes processes, int servers, int connections, String... moreSettings)
+      Processes processes, int servers, int connections)
       throws IOException, InterruptedException {
     List<String> settings = new ArrayList<>(SETTINGS);
     settings.add("max_connections = " + (connections + SPARE_CONNECTIONS));
-    settings.addAll(List.of(moreSettings));
     // Such as checkpoint_timeout=60s, so that a short run has checkpoints in it.
     settings.addAll(
         List.of(System.getenv().getOrDefault("LEASEHOLD_POSTGRES_SETTINGS", "").split(";", -1)));

@@ -74,7 +74,7 @@ public final class HostCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "Several hosts need --clock, such as host0:7501, to compare their clocks");
     }
-    Connector connector = load.connector(reach.access());
+    Connector connector = reach.connector(load::connector);
     Path folder = Files.createDirectories(out.toAbsolutePath()).resolve("host-" + index);
     Path records = Files.createDirectory(Files.createDirectory(folder).resolve("records"));
     Path result = folder.resolve(HostResult.FILE);

@@ -1,21 +1,24 @@
 package dev.leasehold.lab.run;
 
 import dev.leasehold.lab.cluster.Access;
+import dev.leasehold.lab.member.Connector;
+import dev.leasehold.lab.peers.Peers;
 import dev.leasehold.server.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How a host's members reach servers that the lab did not start. */
-@SuppressWarnings("NullAway.Init") // picocli sets the options
 final class HostOptions {
+  private static final String PEER = "postgres";
+
   @Option(
       names = "--config",
-      required = true,
       paramLabel = "FILE",
-      description = "The cluster file.")
-  Path config;
+      description = "The cluster file. Without one, the load goes to PostgreSQL alone.")
+  @Nullable Path config;
 
   @Option(
       names = "--listen",
@@ -27,15 +30,26 @@ final class HostOptions {
   @Option(
       names = "--postgres",
       paramLabel = "URL",
-      description = "The store's JDBC URL, if the cluster has no shards.")
+      description = "The database's JDBC URL, if members connect to it themselves.")
   @Nullable String postgres;
 
-  Access access() throws IOException {
-    ClusterFile file = ClusterFile.read(config);
-    if (file.shards().isEmpty() == (postgres == null)) {
-      throw new IllegalArgumentException(
-          "Give --postgres if, and only if, the cluster has no shards");
+  /** Returns the name of what is measured, as {@code --backend} has it. */
+  String backend() {
+    return config == null ? PEER : LocalOptions.LEASEHOLD;
+  }
+
+  Connector connector(Function<Access, Connector> toLeasehold) throws IOException {
+    if (config == null) {
+      if (postgres == null) {
+        throw new IllegalArgumentException("Give --config, or --postgres for PostgreSQL alone");
+      }
+      return new PeerConnector(PEER, Peers.preparePostgres(postgres));
     }
-    return Access.of(file, listen, postgres);
+    ClusterFile file = ClusterFile.read(config);
+    if ((file.shards().isEmpty() && file.gateways().isEmpty()) == (postgres == null)) {
+      throw new IllegalArgumentException(
+          "Give --postgres if, and only if, the cluster has neither shards nor gateways");
+    }
+    return toLeasehold.apply(Access.of(file, listen, postgres));
   }
 }

@@ -69,7 +69,7 @@ public final class MergeCommand implements Callable<Integer> {
     Folders.delete(own);
     Visit readBack;
     try (Processes processes = new Processes(own, List.of())) {
-      Connector connector = LeaseholdConnector.helper(reach.access(), first.values());
+      Connector connector = reach.connector(access -> LeaseholdConnector.helper(access, first.values()));
       Setup setup = new Setup(connector, Build.OWN, false, false, List.of());
       readBack = new Launcher(processes, world, Host.ONLY, setup, own).readBack();
     }
@@ -88,7 +88,7 @@ public final class MergeCommand implements Callable<Integer> {
     Map<String, Object> fields = new LinkedHashMap<>(figures.map(Figures::fields).orElse(Map.of()));
     fields.put("clock_allowance_ms", allowanceMillis);
     fields.put("clock_offsets", results.stream().map(HostResult::clock).toList());
-    Json.writeResult(json, world, LocalOptions.LEASEHOLD, first.tuned(), findings, fields);
+    Json.writeResult(json, world, reach.backend(), first.tuned(), findings, fields);
     return findings.passed() ? 0 : 1;
   }
 
