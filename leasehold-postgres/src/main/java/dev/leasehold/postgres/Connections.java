@@ -50,7 +50,7 @@ final class Connections {
     }
   }
 
-  private record Start(Turn turn, int mostConnections) {}
+  private record Start(Turn turn, Lane.Room room) {}
 
   /** Adds a lane, before the start. */
   <R extends Request> Lane<R> lane(Lane.Work<R> work, Executor replies, Lane.Kind kind) {
@@ -129,7 +129,7 @@ final class Connections {
       for (Start start = take(); start != null; start = take()) {
         long startedNanos = System.nanoTime();
         try {
-          start.turn.lane.send(session, start.mostConnections);
+          start.turn.lane.send(session, start.room);
         } finally {
           finished(start.turn, session.answeredSince(startedNanos));
         }
@@ -149,6 +149,7 @@ final class Connections {
       while (!closed) {
         Turn turn = next();
         if (turn != null) {
+          Lane.Room room = new Lane.Room(free(turn), limit(turn.lane.kind));
           // It goes to the back, so that lanes which share a connection take turns.
           turns.remove(turn);
           turns.add(turn);
@@ -156,7 +157,7 @@ final class Connections {
           turn.lane.reserve();
           turn.startedNanos = System.nanoTime();
           wakeIfWanted();
-          return new Start(turn, limit(turn.lane.kind));
+          return new Start(turn, room);
         }
         changed.awaitUninterruptibly();
       }
@@ -170,7 +171,7 @@ final class Connections {
     for (Turn turn : turns) {
       int waiting = turn.lane.waiting();
       if (waiting > 0
-          && hasRoom(turn)
+          && free(turn) > 0
           && (turn.out == 0
               || waiting >= Lane.WORTH_A_CALL
               || mayOverlap(turn)
@@ -182,13 +183,15 @@ final class Connections {
   }
 
   /**
-   * Whether a lane can have one more connection now. An eighth stay free for quick reads, which go
+   * Returns how many more connections a lane can have now. An eighth stay free for quick reads, which go
    * on while the disk or the standby stalls.
    */
-  private boolean hasRoom(Turn turn) {
+  private int free(Turn turn) {
     Lane.Kind kind = turn.lane.kind;
-    return (kind.isUrgent ? turn.out : out(each -> !each.isUrgent)) < limit(kind)
-        && (!kind.waitsForDisk() || out(Lane.Kind::waitsForDisk) < connected - connected / 8);
+    int own = limit(kind) - (kind.isUrgent ? turn.out : out(each -> !each.isUrgent));
+    int idle = connected - out(each -> true);
+    int forDisk = connected - connected / 8 - out(Lane.Kind::waitsForDisk);
+    return Math.min(own, kind.waitsForDisk() ? Math.min(idle, forDisk) : idle);
   }
 
   private int out(Predicate<Lane.Kind> kinds) {

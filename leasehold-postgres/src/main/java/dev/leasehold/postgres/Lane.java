@@ -30,6 +30,9 @@ final class Lane<R extends Request> {
    */
   static final int WORTH_A_CALL = 100;
 
+  /** A batch takes up to this many rather than leave some to wait for a connection. */
+  static final int FULL_CALL = 300;
+
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
   /** Classes of error that one request's content can cause: data, constraint, limit, trigger. */
@@ -73,6 +76,21 @@ final class Lane<R extends Request> {
 
     boolean waitsForDisk() {
       return this != QUICK_READS;
+    }
+  }
+
+  /** How many connections a lane can use now, and how many once all its batches are back. */
+  record Room(int free, int most) {
+    /**
+     * Returns the next batch's share of a queue. What it leaves for connections that are busy waits
+     * for a whole call more, so only a long queue counts on those.
+     */
+    int share(int waiting) {
+      return Math.max(Math.min(FULL_CALL, divide(waiting, free)), divide(waiting, most));
+    }
+
+    private static int divide(int waiting, int connections) {
+      return waiting / Math.max(1, Math.min(connections, waiting / WORTH_A_CALL));
     }
   }
 
@@ -127,7 +145,7 @@ final class Lane<R extends Request> {
   }
 
   /** Returns the requests that are next, once it is time for them. */
-  private List<R> take(int mostConnections) {
+  private List<R> take(Room room) {
     long earlyNanos = dueNanos - System.nanoTime();
     if (earlyNanos > 0 && waiting() < WORTH_A_CALL) {
       LockSupport.parkNanos(earlyNanos);
@@ -135,8 +153,7 @@ final class Lane<R extends Request> {
     List<R> requests = new ArrayList<>();
     long bytes = 0;
     synchronized (this) {
-      int batches = Math.max(1, Math.min(mostConnections, queue.size() / WORTH_A_CALL));
-      int share = queue.size() / batches;
+      int share = room.share(queue.size());
       while (requests.size() < share && bytes < BATCH_BYTES && !queue.isEmpty()) {
         R next = queue.remove();
         if (!next.isCancelled()) {
@@ -155,8 +172,8 @@ final class Lane<R extends Request> {
    * Sends a batch, gives out its answers, and puts back whatever has none. Of a long queue it takes
    * only one connection's share.
    */
-  void send(Session session, int mostConnections) throws SQLException {
-    List<R> batch = take(mostConnections);
+  void send(Session session, Room room) throws SQLException {
+    List<R> batch = take(room);
     if (batch.isEmpty()) {
       return;
     }

@@ -42,6 +42,19 @@ class ConnectionsTest {
   }
 
   @Test
+  void theLastFreeConnectionLeavesNothingOfAShortQueueToBusyOnes() throws Exception {
+    start(16);
+    List<Integer> sent = batches.get(Lane.Kind.LOADS);
+    offer(Lane.Kind.LOADS, 7 * Lane.WORTH_A_CALL);
+    TestServer.await(() -> sent.size() == 7);
+
+    offer(Lane.Kind.LOADS, Lane.FULL_CALL);
+
+    TestServer.await(() -> sent.size() == 8);
+    assertThat(sent).endsWith(Lane.FULL_CALL);
+  }
+
+  @Test
   void aLaneWithOneConnectionSendsABurstWhole() throws Exception {
     start(2);
 
