@@ -27,7 +27,7 @@ final class Connections {
   /** A batch that has been out for this long holds up its lane no longer. */
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final int OVERLAPPING_COMMITS = 6;
+  private static final int OVERLAPPING_BATCHES = 6;
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
@@ -207,10 +207,10 @@ final class Connections {
     return Math.max(1, kind.isUrgent ? connected - 1 : connected / 2);
   }
 
-  /** A commit then waits for the gap, and not for the disk's answer to the batch before. */
+  /** A request then waits for the gap, and not for the answer to the batch before. */
   private static boolean mayOverlap(Turn turn) {
-    return turn.lane.kind == Lane.Kind.COMMITS
-        && turn.out < OVERLAPPING_COMMITS
+    return turn.lane.kind != Lane.Kind.CHORES
+        && turn.out < OVERLAPPING_BATCHES
         && turn.lane.isDue()
         && System.nanoTime() - turn.startedNanos > turn.lane.kind.gapNanos;
   }
