@@ -64,7 +64,8 @@ END $$;
 -- snapshot.
 --
 -- Starting a statement costs several times what one more row does, so none is in a loop. A lateral
--- subquery with a limit, and a join on ctid, each leave the planner only one plan.
+-- subquery with a limit, and a join on ctid, each leave the planner only one plan. Arrays are unnested
+-- in a select list, since FROM would first copy each into a table of its own.
 CREATE OR REPLACE PROCEDURE leasehold.commit_2(
   ticket bigint[], known_lineage uuid, declared text,
   commits bigint[], members bigint[], sequences bigint[], show_olds bigint[],
@@ -92,7 +93,8 @@ BEGIN
            AND coalesce(r.bytes, 0) >= greatest(w.head, w.tail)) IS NOT TRUE), '{}'),
          array_agg(w.commit) FILTER (WHERE r.commit_member = w.member AND r.commit_sequence = w.sequence)
     INTO places, unfit, earlier
-    FROM unnest(commits, members, sequences, keys, epochs, versions, heads, tails, claims)
+    FROM (SELECT unnest(commits), unnest(members), unnest(sequences), unnest(keys), unnest(epochs),
+                 unnest(versions), unnest(heads), unnest(tails), unnest(claims))
       AS w(commit, member, sequence, key, epoch, version, head, tail, claims)
     LEFT JOIN LATERAL (
       SELECT ctid, epoch, version, commit_member, commit_sequence, octet_length(value) AS bytes
@@ -110,8 +112,9 @@ BEGIN
     ledger = w.ledger,
     value = CASE WHEN w.head + w.tail = 0 THEN w.value ELSE overlay(r.value PLACING w.value
       FROM w.head::integer + 1 FOR (octet_length(r.value) - w.head - w.tail)::integer) END
-  FROM unnest(places, commits, members, sequences, show_olds, epochs, versions, newest_requests,
-              ledgers, new_values, heads, tails)
+  FROM (SELECT unnest(places), unnest(commits), unnest(members), unnest(sequences), unnest(show_olds),
+               unnest(epochs), unnest(versions), unnest(newest_requests), unnest(ledgers),
+               unnest(new_values), unnest(heads), unnest(tails))
     AS w(place, commit, member, sequence, show_old, epoch, version, newest_request,
          ledger, value, head, tail)
   WHERE r.ctid = w.place AND w.commit <> ALL (unfit);
@@ -125,7 +128,8 @@ BEGIN
   IF cardinality(requests) > 0 THEN
     INSERT INTO leasehold.receipts (issued_millis, key, request, receipt)
       SELECT r.issued, r.key, r.request, r.receipt
-      FROM unnest(receipt_commits, receipt_issues, receipt_keys, requests, new_receipts)
+      FROM (SELECT unnest(receipt_commits), unnest(receipt_issues), unnest(receipt_keys),
+                   unnest(requests), unnest(new_receipts))
         AS r(commit, issued, key, request, receipt)
       WHERE r.commit <> ALL (unfit)
       ON CONFLICT DO NOTHING;

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
@@ -145,9 +146,10 @@ class OpeningTest {
         .hasMessageContaining("only fsync and full_page_writes");
   }
 
-  @Test
-  void aStoredDatabaseOfFormatTwoIsOpened() throws Exception {
-    SERVER.sql(Files.readString(Path.of("src/test/resources/postgres-v2.sql")));
+  @ParameterizedTest
+  @EnumSource(names = {"FORMAT_2", "OPENED_BY_0_4_1"})
+  void aStoredDatabaseOfFormatTwoIsOpened(Past past) throws Exception {
+    past.load(SERVER);
     TestMember member = SERVER.member("member");
     RequestId order = RequestId.of("order", Instant.parse("2100-01-01T00:00:00Z"));
 
@@ -156,5 +158,6 @@ class OpeningTest {
     assertThat(member.client().findReceipt(TestMember.key("ada"), order).receipt().result())
         .containsExactly(9);
     assertThat(member.commit(TestMember.write("ada", 7, 2, "shield")).get()).isTrue();
+    assertThat(SERVER.sql("select leasehold.revision()")).containsExactly("2");
   }
 }

@@ -8,7 +8,8 @@ enum Past {
   NOTHING(""),
   FORMAT_1("postgres-v1.sql"),
   MIGRATED_BY_0_4_0("postgres-v1-migrated.sql"),
-  FORMAT_2("postgres-v2.sql");
+  FORMAT_2("postgres-v2.sql"),
+  OPENED_BY_0_4_1("postgres-v2-revision1.sql");
 
   private final String sample;
 
