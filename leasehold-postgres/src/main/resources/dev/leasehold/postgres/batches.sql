@@ -138,6 +138,24 @@ BEGIN
   COMMIT;
 END $$;
 
+-- Finds a request's receipt. If there is none and by_name is true, it finds the newest of that name.
+CREATE OR REPLACE FUNCTION leasehold.find_receipt(wanted bytea, asked bytea, issued bigint, by_name boolean)
+RETURNS bytea LANGUAGE plpgsql
+AS $$
+DECLARE
+  found_receipt bytea;
+BEGIN
+  SELECT receipt INTO found_receipt FROM leasehold.receipts
+    WHERE issued_millis = issued AND key = wanted AND request = asked;
+  IF found_receipt IS NULL AND by_name THEN
+    SELECT receipt INTO found_receipt FROM leasehold.receipts
+      WHERE substring(request FROM position('\x00'::bytea IN request)) || key
+          = substring(asked FROM position('\x00'::bytea IN asked)) || wanted
+      ORDER BY issued_millis + 0 DESC LIMIT 1;
+  END IF;
+  RETURN found_receipt;
+END $$;
+
 -- Answers claims (with an epoch), look-ups (with a request) and reads (with neither), in the order of
 -- their keys, no key claimed twice. The answer is the horizon, a snapshot and then one part for each,
 -- until it holds max_bytes; the caller asks for the rest again. A read says whether its row is as it
@@ -149,16 +167,13 @@ CREATE OR REPLACE PROCEDURE leasehold.load_2(
   INOUT answer bytea) LANGUAGE plpgsql
 AS $$
 DECLARE
-  finds_names boolean;
-  parts bytea[] := '{}';
-  part bytea;
-  size bigint := 0;
+  finds_names boolean := false;
+  parts bytea;
   seen text;
   earlier pg_snapshot;
   purged leasehold.store;
-  ask record;
-  places tid[] := '{}';
-  epochs bigint[] := '{}';
+  places tid[];
+  epochs bigint[];
 BEGIN
   IF current_setting('transaction_isolation') <> 'read committed' THEN
     COMMIT;
@@ -171,65 +186,55 @@ BEGIN
   -- So no row is purged between reading the floors and finding that row absent.
   PERFORM leasehold.make_rows(keys, numbers, claims);
   SELECT * INTO purged FROM leasehold.store WHERE only_row;
-  FOR ask IN
-    SELECT a.*, r.*, (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint) AS next_id
-    FROM unnest(keys, numbers, requests, claims) AS a(wanted, number, request, is_claim)
-    LEFT JOIN LATERAL (
-      SELECT * FROM (
-        SELECT ctid AS place, xmin AS writer, * FROM leasehold.rows r
-        WHERE a.is_claim AND key = a.wanted ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE) claimed
-      UNION ALL (
-        SELECT ctid, xmin, * FROM leasehold.rows r
-        WHERE NOT a.is_claim AND a.request IS NULL AND key = a.wanted ORDER BY r.era DESC LIMIT 1)
-    ) r ON true
-  LOOP
-    IF ask.request IS NOT NULL THEN
-      SELECT receipt INTO part FROM leasehold.receipts
-        WHERE issued_millis = abs(ask.number) AND key = ask.wanted AND request = ask.request;
-      IF part IS NULL AND ask.number < 0 THEN
-        -- While a migration builds the index, only a small table can be searched.
-        IF finds_names IS NULL THEN
-          finds_names := EXISTS (SELECT FROM pg_index
-              WHERE indexrelid = to_regclass('leasehold.receipts_name') AND indisvalid)
-            OR pg_relation_size('leasehold.receipts') < 1 << 20;
-        END IF;
-        IF finds_names THEN
-          SELECT receipt INTO part FROM leasehold.receipts
-            WHERE substring(request FROM position('\x00'::bytea IN request)) || key
-                = substring(ask.request FROM position('\x00'::bytea IN ask.request)) || ask.wanted
-            ORDER BY issued_millis + 0 DESC LIMIT 1;
-        END IF;
-      END IF;
-      part := leasehold.sized(part);
-    ELSIF ask.is_claim AND (ask.epoch <= ask.number) IS NOT TRUE THEN
-      part := boolsend(false) || int8send(coalesce(ask.epoch, purged.purged_epoch));
-    ELSE
-      part := boolsend(true)
-        || boolsend(NOT ask.is_claim AND leasehold.is_in(earlier, ask.writer, ask.next_id) IS TRUE)
-        || int4send(coalesce(ask.show_old_millis, 0))
-        || int8send(coalesce(ask.version, purged.purged_version))
-        || int8send(coalesce(ask.newest_request_millis, 0))
-        || leasehold.sized(coalesce(ask.ledger, ''))
-        || leasehold.sized(ask.value);
-      IF ask.is_claim AND ask.epoch < ask.number THEN
-        places := array_append(places, ask.place);
-        epochs := array_append(epochs, ask.number);
-      END IF;
-    END IF;
-    parts := array_append(parts, part);
-    size := size + octet_length(part);
-    EXIT WHEN size >= max_bytes;
-  END LOOP;
+  IF 0 > ANY (numbers) THEN
+    -- While a migration builds the index, only a small table can be searched.
+    finds_names := EXISTS (SELECT FROM pg_index
+        WHERE indexrelid = to_regclass('leasehold.receipts_name') AND indisvalid)
+      OR pg_relation_size('leasehold.receipts') < 1 << 20;
+  END IF;
+  SELECT string_agg(CASE
+           WHEN request IS NOT NULL THEN leasehold.sized(receipt)
+           WHEN is_claim AND (epoch <= number) IS NOT TRUE
+             THEN boolsend(false) || int8send(coalesce(epoch, purged.purged_epoch))
+           ELSE boolsend(true)
+             || boolsend(NOT is_claim AND leasehold.is_in(earlier, writer,
+                  (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint)) IS TRUE)
+             || int4send(coalesce(show_old_millis, 0))
+             || int8send(coalesce(version, purged.purged_version))
+             || int8send(coalesce(newest_request_millis, 0))
+             || leasehold.sized(coalesce(ledger, ''))
+             || leasehold.sized(value) END, ''),
+         array_agg(place) FILTER (WHERE is_claim AND epoch < number),
+         array_agg(number) FILTER (WHERE is_claim AND epoch < number)
+    INTO parts, places, epochs
+    FROM (
+      -- A length is known without fetching the value, so what does not fit costs little.
+      SELECT *, sum(coalesce(octet_length(ledger), octet_length(receipt), 0) + coalesce(octet_length(value), 0))
+        OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS bytes_before
+      FROM (
+        SELECT *, CASE WHEN request IS NOT NULL
+          THEN leasehold.find_receipt(wanted, request, abs(number), number < 0 AND finds_names) END AS receipt
+        FROM (SELECT unnest(keys), unnest(numbers), unnest(requests), unnest(claims))
+          AS a(wanted, number, request, is_claim)) a
+      LEFT JOIN LATERAL (
+        SELECT * FROM (
+          SELECT ctid AS place, xmin AS writer, * FROM leasehold.rows r
+          WHERE a.is_claim AND key = a.wanted ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE) claimed
+        UNION ALL (
+          SELECT ctid, xmin, * FROM leasehold.rows r
+          WHERE NOT a.is_claim AND a.request IS NULL AND key = a.wanted ORDER BY r.era DESC LIMIT 1)
+      ) r ON true) asks
+    WHERE coalesce(bytes_before, 0) < max_bytes;
   IF cardinality(places) > 0 THEN
     UPDATE leasehold.rows r SET
       epoch = c.epoch,
       empty_since_millis = CASE WHEN value IS NULL
         THEN greatest(leasehold.now_millis(), empty_since_millis) END
-    FROM unnest(places, epochs) AS c(place, epoch) WHERE r.ctid = c.place;
+    FROM (SELECT unnest(places), unnest(epochs)) AS c(place, epoch) WHERE r.ctid = c.place;
   END IF;
   -- Read last, so that it covers every receipt that was found missing.
   SELECT int8send(leasehold.horizon(horizon_millis, caller_now_millis, retention_millis))
-      || leasehold.sized(seen::bytea) || (SELECT string_agg(p, '') FROM unnest(parts) p) INTO answer
+      || leasehold.sized(seen::bytea) || parts INTO answer
     FROM leasehold.store WHERE only_row;
   COMMIT;
 END $$;
