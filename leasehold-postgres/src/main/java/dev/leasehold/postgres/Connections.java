@@ -183,8 +183,8 @@ final class Connections {
   }
 
   /**
-   * Returns how many more connections a lane can have now. An eighth stay free for quick reads, which go
-   * on while the disk or the standby stalls.
+   * Returns how many more connections a lane can have now. An eighth stay free for quick reads,
+   * which go on while the disk or the standby stalls.
    */
   private int free(Turn turn) {
     Lane.Kind kind = turn.lane.kind;

@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** How lanes share connections, seen with a database that answers nothing. */
 @Timeout(60)
@@ -52,6 +55,20 @@ class ConnectionsTest {
 
     TestServer.await(() -> sent.size() == 8);
     assertThat(sent).endsWith(Lane.FULL_CALL);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMMITS", "QUICK_READS", "LOADS"})
+  void aFewRequestsWaitForTheGapAndNotForTheAnswerToTheBatchBefore(Lane.Kind kind) throws Exception {
+    start(16);
+    offer(kind, 2);
+    TestServer.await(() -> batches.get(kind).size() == 1);
+    TimeUnit.NANOSECONDS.sleep(2 * kind.gapNanos);
+
+    offer(kind, 3);
+
+    TestServer.await(() -> batches.get(kind).size() == 2);
+    assertThat(batches.get(kind)).containsExactly(2, 3);
   }
 
   @Test

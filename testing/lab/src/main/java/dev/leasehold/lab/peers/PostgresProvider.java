@@ -61,6 +61,9 @@ final class PostgresProvider implements Backend.Provider {
     } catch (SQLException e) {
       throw new IOException("Cannot create the tables: " + e.getMessage(), e);
     }
-    return url + (url.contains("?") ? "&" : "?") + "prepareThreshold=-1&options=" + URLEncoder.encode(SETTINGS, StandardCharsets.UTF_8);
+    return url
+        + (url.contains("?") ? "&" : "?")
+        + "prepareThreshold=-1&options="
+        + URLEncoder.encode(SETTINGS, StandardCharsets.UTF_8);
   }
 }

@@ -24,8 +24,7 @@ public final class TunedPostgres {
   private TunedPostgres() {}
 
   /** Starts a primary and, if {@code servers} is 2, a synchronous standby. */
-  public static LocalPostgres start(
-      Processes processes, int servers, int connections)
+  public static LocalPostgres start(Processes processes, int servers, int connections)
       throws IOException, InterruptedException {
     List<String> settings = new ArrayList<>(SETTINGS);
     settings.add("max_connections = " + (connections + SPARE_CONNECTIONS));

@@ -69,7 +69,8 @@ public final class MergeCommand implements Callable<Integer> {
     Folders.delete(own);
     Visit readBack;
     try (Processes processes = new Processes(own, List.of())) {
-      Connector connector = reach.connector(access -> LeaseholdConnector.helper(access, first.values()));
+      Connector connector =
+          reach.connector(access -> LeaseholdConnector.helper(access, first.values()));
       Setup setup = new Setup(connector, Build.OWN, false, false, List.of());
       readBack = new Launcher(processes, world, Host.ONLY, setup, own).readBack();
     }
