@@ -75,54 +75,49 @@ CREATE OR REPLACE PROCEDURE leasehold.commit_2(
   new_receipts bytea[], INOUT answer text) LANGUAGE plpgsql
 AS $$
 DECLARE
-  is_checked boolean := false;
-  unfit bigint[] := '{}';
+  places tid[];
+  unfit bigint[];
   earlier bigint[];
-  written integer;
 BEGIN
-  LOOP
-    IF current_setting('transaction_isolation') <> 'read committed' THEN
-      COMMIT;
-      SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-    END IF;
-    answer := leasehold.enter_2(ticket, known_lineage, declared);
-    IF true = ANY (claims) THEN
-      PERFORM leasehold.make_rows(keys, epochs, claims);
-    END IF;
-    IF is_checked THEN
-      SELECT coalesce(array_agg(w.commit) FILTER (WHERE (
-               r.version = w.version - 1 AND (r.epoch = w.epoch OR w.claims AND r.epoch < w.epoch)
-               AND coalesce(r.bytes, 0) >= greatest(w.head, w.tail)) IS NOT TRUE), '{}'),
-             array_agg(w.commit) FILTER (WHERE r.commit_member = w.member AND r.commit_sequence = w.sequence)
-        INTO unfit, earlier
-        FROM (SELECT unnest(commits) AS "commit", unnest(members) AS "member", unnest(sequences) AS "sequence", unnest(keys) AS "key", unnest(epochs) AS "epoch", unnest(versions) AS "version", unnest(heads) AS "head", unnest(tails) AS "tail", unnest(claims) AS "claims") w
-        LEFT JOIN LATERAL (
-          SELECT epoch, version, commit_member, commit_sequence, octet_length(value) AS bytes
-          FROM leasehold.rows r WHERE key = w.key ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE) r ON true;
-    END IF;
-    UPDATE leasehold.rows r SET
-      epoch = w.epoch,
-      version = w.version,
-      -- The function write_eras sets the era here.
-      newest_request_millis = w.newest_request,
-      commit_member = w.member,
-      commit_sequence = w.sequence,
-      empty_since_millis = CASE WHEN w.value IS NULL
-        THEN greatest(leasehold.now_millis(), w.newest_request) END,
-      show_old_millis = w.show_old,
-      ledger = w.ledger,
-      value = CASE WHEN w.head + w.tail = 0 THEN w.value ELSE overlay(r.value PLACING w.value
-        FROM w.head::integer + 1 FOR (octet_length(r.value) - w.head - w.tail)::integer) END
-    FROM (SELECT unnest(keys) AS "key", unnest(commits) AS "commit", unnest(members) AS "member", unnest(sequences) AS "sequence", unnest(show_olds) AS "show_old", unnest(epochs) AS "epoch", unnest(versions) AS "version", unnest(newest_requests) AS "newest_request", unnest(ledgers) AS "ledger", unnest(new_values) AS "value", unnest(heads) AS "head", unnest(tails) AS "tail", unnest(claims) AS "claims") w
-    WHERE r.ctid = (SELECT ctid FROM leasehold.rows r WHERE key = w.key ORDER BY r.era DESC LIMIT 1)
-      AND w.commit <> ALL (unfit)
-      AND (r.version = w.version - 1 AND (r.epoch = w.epoch OR w.claims AND r.epoch < w.epoch)
-               AND coalesce(octet_length(r.value), 0) >= greatest(w.head, w.tail)) IS TRUE;
-    GET DIAGNOSTICS written = ROW_COUNT;
-    EXIT WHEN is_checked OR written = cardinality(keys);
-    ROLLBACK;
-    is_checked := true;
-  END LOOP;
+  IF current_setting('transaction_isolation') <> 'read committed' THEN
+    COMMIT;
+    SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  END IF;
+  answer := leasehold.enter_2(ticket, known_lineage, declared);
+  IF true = ANY (claims) THEN
+    PERFORM leasehold.make_rows(keys, epochs, claims);
+  END IF;
+  SELECT array_agg(r.ctid),
+         coalesce(array_agg(w.commit) FILTER (WHERE (
+           r.version = w.version - 1 AND (r.epoch = w.epoch OR w.claims AND r.epoch < w.epoch)
+           AND coalesce(r.bytes, 0) >= greatest(w.head, w.tail)) IS NOT TRUE), '{}'),
+         array_agg(w.commit) FILTER (WHERE r.commit_member = w.member AND r.commit_sequence = w.sequence)
+    INTO places, unfit, earlier
+    FROM (SELECT unnest(commits), unnest(members), unnest(sequences), unnest(keys), unnest(epochs),
+                 unnest(versions), unnest(heads), unnest(tails), unnest(claims))
+      AS w(commit, member, sequence, key, epoch, version, head, tail, claims)
+    LEFT JOIN LATERAL (
+      SELECT ctid, epoch, version, commit_member, commit_sequence, octet_length(value) AS bytes
+      FROM leasehold.rows r WHERE key = w.key ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE) r ON true;
+  UPDATE leasehold.rows r SET
+    epoch = w.epoch,
+    version = w.version,
+    -- The function write_eras sets the era here.
+    newest_request_millis = w.newest_request,
+    commit_member = w.member,
+    commit_sequence = w.sequence,
+    empty_since_millis = CASE WHEN w.value IS NULL
+      THEN greatest(leasehold.now_millis(), w.newest_request) END,
+    show_old_millis = w.show_old,
+    ledger = w.ledger,
+    value = CASE WHEN w.head + w.tail = 0 THEN w.value ELSE overlay(r.value PLACING w.value
+      FROM w.head::integer + 1 FOR (octet_length(r.value) - w.head - w.tail)::integer) END
+  FROM (SELECT unnest(places), unnest(commits), unnest(members), unnest(sequences), unnest(show_olds),
+               unnest(epochs), unnest(versions), unnest(newest_requests), unnest(ledgers),
+               unnest(new_values), unnest(heads), unnest(tails))
+    AS w(place, commit, member, sequence, show_old, epoch, version, newest_request,
+         ledger, value, head, tail)
+  WHERE r.ctid = w.place AND w.commit <> ALL (unfit);
   IF true = ANY (erases) THEN
     FOR i IN 1 .. cardinality(keys) LOOP
       CONTINUE WHEN NOT erases[i] OR commits[i] = ANY (unfit);
@@ -133,14 +128,15 @@ BEGIN
   IF cardinality(requests) > 0 THEN
     INSERT INTO leasehold.receipts (issued_millis, key, request, receipt)
       SELECT r.issued, r.key, r.request, r.receipt
-      FROM (SELECT unnest(receipt_commits) AS "commit", unnest(receipt_issues) AS "issued", unnest(receipt_keys) AS "key", unnest(requests) AS "request", unnest(new_receipts) AS "receipt") r
+      FROM (SELECT unnest(receipt_commits), unnest(receipt_issues), unnest(receipt_keys),
+                   unnest(requests), unnest(new_receipts))
+        AS r(commit, issued, key, request, receipt)
       WHERE r.commit <> ALL (unfit)
       ON CONFLICT DO NOTHING;
   END IF;
   answer := concat(array_to_string(unfit, ','), ';', array_to_string(earlier, ','), ';', answer);
   COMMIT;
 END $$;
-
 
 -- Finds a request's receipt. If there is none and by_name is true, it finds the newest of that name.
 CREATE OR REPLACE FUNCTION leasehold.find_receipt(wanted bytea, asked bytea, issued bigint, by_name boolean)
