@@ -103,6 +103,11 @@ public final class LocalPostgres implements AutoCloseable {
     return standby().port;
   }
 
+  /** Returns the size of the database {@code postgres}. */
+  public long bytes() throws IOException {
+    return primary().databaseBytes();
+  }
+
   /**
    * Vacuums, and makes the files for that many more bytes of log. A server in long use reuses its
    * old ones, but a new one must fill and sync each while all commits wait.

@@ -105,6 +105,15 @@ final class Server {
     }
   }
 
+  long databaseBytes() throws IOException {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      return Long.parseLong(text(statement, "select pg_database_size(current_database())"));
+    } catch (SQLException e) {
+      throw new IOException("Could not measure " + data, e);
+    }
+  }
+
   List<String> vacuumAndNameNextSegments(long logBytes) throws IOException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {

@@ -59,7 +59,8 @@ class ConnectionsTest {
 
   @ParameterizedTest
   @EnumSource(names = {"COMMITS", "QUICK_READS", "LOADS"})
-  void aFewRequestsWaitForTheGapAndNotForTheAnswerToTheBatchBefore(Lane.Kind kind) throws Exception {
+  void aFewRequestsWaitForTheGapAndNotForTheAnswerToTheBatchBefore(Lane.Kind kind)
+      throws Exception {
     start(16);
     offer(kind, 2);
     TestServer.await(() -> batches.get(kind).size() == 1);

@@ -18,8 +18,11 @@ public final class TunedPostgres {
   private static final int SPARE_CONNECTIONS = 50;
   private static final long LOG_BYTES_PER_OPERATION = 200;
 
+  /** The load, and each checkpoint, is followed by a copy of every page that changes. */
+  private static final long LOGGED_COPIES = 3;
+
   /** A server reuses its own files only once a checkpoint has ended, which may take longer. */
-  private static final long MAX_LOG_BYTES = 6L << 30;
+  private static final long MAX_LOG_BYTES = 10L << 30;
 
   private TunedPostgres() {}
 
@@ -40,6 +43,7 @@ public final class TunedPostgres {
 
   /** Brings a database that has just been loaded to the state of one that has long been running. */
   public static void settle(LocalPostgres postgres, long comingOperations) throws IOException {
-    postgres.settle(Math.min(MAX_LOG_BYTES, comingOperations * LOG_BYTES_PER_OPERATION));
+    long logBytes = comingOperations * LOG_BYTES_PER_OPERATION + LOGGED_COPIES * postgres.bytes();
+    postgres.settle(Math.min(MAX_LOG_BYTES, logBytes));
   }
 }
