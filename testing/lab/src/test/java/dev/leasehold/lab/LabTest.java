@@ -5,12 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.lab.process.Processes;
+import dev.leasehold.localpostgres.Launcher;
+import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.processes.Commands;
 import dev.leasehold.processes.Ports;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -118,7 +126,7 @@ class LabTest {
   @Test
   void twoHostsAreCheckedTogetherAndAKilledLabLeavesNoProcess() throws Exception {
     try (Processes processes = new Processes(folder.resolve("test"), List.of())) {
-      Process up = startCluster(processes);
+      Process up = startCluster(processes, "");
       List<ProcessHandle> started = up.descendants().toList();
       String config = " --config ~/cluster/data/cluster.properties";
       String host =
@@ -151,7 +159,7 @@ class LabTest {
   @Test
   void aClusterThatIsToldToStopHasNoServerLeftWhenItEnds() throws Exception {
     try (Processes processes = new Processes(folder.resolve("test"), List.of())) {
-      Process up = startCluster(processes);
+      Process up = startCluster(processes, "");
       List<ProcessHandle> started = up.descendants().toList();
       up.toHandle().destroy();
       up.waitFor();
@@ -159,12 +167,42 @@ class LabTest {
     }
   }
 
+  @Test
+  void aTrialOnPostgresHoldsAtMost32ConnectionsAndIsComparedWithItAlone() throws Exception {
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Path data = folder.resolve("database");
+    try (LocalPostgres postgres =
+            LocalPostgres.start(data, 1, List.of(), Launcher.loggingTo(data));
+        Processes processes = new Processes(folder.resolve("test"), List.of())) {
+      String database = " --postgres " + postgres.url();
+      startCluster(processes, database);
+
+      passesOnOneHost("gateways", " --config ~/cluster/data/cluster.properties");
+      try (Connection operator = DriverManager.getConnection(postgres.url());
+          Statement statement = operator.createStatement();
+          ResultSet others =
+              statement.executeQuery(
+                  "select count(*) - 1 from pg_stat_activity where backend_type = 'client backend'")) {
+        others.next();
+        assertThat(others.getInt(1)).isBetween(2, 32);
+      }
+      assertThat(passesOnOneHost("alone", database).get("backend").asText()).isEqualTo("postgres");
+    }
+  }
+
+  private JsonNode passesOnOneHost(String out, String reach) throws IOException {
+    assertThat(execute("lab host trades --seconds 3 --out ~/" + out + SMALL + reach))
+        .as(errors.toString())
+        .isZero();
+    return passes("lab merge ~/" + out + reach);
+  }
+
   private CompletableFuture<Integer> inThread(String line) {
     return CompletableFuture.supplyAsync(() -> execute(line), task -> new Thread(task).start());
   }
 
-  private Process startCluster(Processes processes) throws IOException {
-    List<String> arguments = List.of(arguments("cluster up --port 0 --folder ~/cluster"));
+  private Process startCluster(Processes processes, String options) throws IOException {
+    List<String> arguments = List.of(arguments("cluster up --port 0 --folder ~/cluster" + options));
     ProcessBuilder command = new ProcessBuilder(Commands.java(List.of(), Main.class, arguments));
     Process up = processes.start("cluster", "up", command).process();
     assertThat(up.inputReader().readLine()).startsWith("The cluster is up");

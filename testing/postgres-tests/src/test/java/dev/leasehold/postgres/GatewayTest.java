@@ -147,6 +147,10 @@ class GatewayTest {
     try {
       TestServer.await(() -> !gateway.isServing());
       assertThat(servers.operate("status")).contains("is down", "no-database");
+      assertThat(gateway.figures())
+          .filteredOn(figure -> figure.name().equals("gateway_ready"))
+          .extracting(figure -> figure.value())
+          .containsExactly(0L);
     } finally {
       SERVER.postgres.startStandby();
     }
