@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -38,7 +37,7 @@ public final class CallsInFlight implements Callers {
   private final AtomicInteger weight = new AtomicInteger();
   private final AtomicLong carriedBytes = new AtomicLong();
   private final AtomicLong answerBytes = new AtomicLong();
-  private final AtomicBoolean open = new AtomicBoolean(true);
+  private volatile boolean open = true;
 
   /** Those that came while room was limited, and that the engine has yet to see. */
   final AtomicInteger onTheirWay = new AtomicInteger();
@@ -68,7 +67,7 @@ public final class CallsInFlight implements Callers {
     if (refusal == null) {
       // A member that closes now either sees this call, or is seen by it.
       unanswered.add(call);
-      refusal = open.get() || !unanswered.remove(call) ? null : "This member is closed";
+      refusal = open || !unanswered.remove(call) ? null : "This member is closed";
     }
     if (refusal != null) {
       leave(call, 0);
@@ -162,13 +161,13 @@ public final class CallsInFlight implements Callers {
     return answerBytes.get() < mostBytes;
   }
 
-  /** Refuses further calls, and returns whether they were allowed. */
-  public boolean shut() {
-    return open.getAndSet(false);
+  /** Refuses further calls. */
+  public void shut() {
+    open = false;
   }
 
   public boolean isOpen() {
-    return open.get();
+    return open;
   }
 
   public boolean areAllAnswered() {

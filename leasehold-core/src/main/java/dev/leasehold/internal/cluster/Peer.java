@@ -10,7 +10,7 @@ import java.util.List;
 /** What this member knows of the process at one address. Its timer pings that process. */
 public final class Peer extends Timer {
   public final Address address;
-  final List<PeerMessage> riders = new ArrayList<>(0);
+  final List<PeerMessage> deferred = new ArrayList<>(0);
   long heardNanos;
   long nextPingNanos;
 

@@ -37,8 +37,8 @@ public final class Peers {
   private final Context context;
   private final Consumer<Peer> onSilence;
   private final Map<Address, Peer> peers = new HashMap<>();
-  private final List<Peer> withRiders = new ArrayList<>();
-  private final Timer ridersTimer = Timer.of(unused -> sendAllRiders());
+  private final List<Peer> withDeferred = new ArrayList<>();
+  private final Timer deferredTimer = Timer.of(unused -> sendAllDeferred());
   private long sequences;
   private long forgetNanos;
 
@@ -104,8 +104,8 @@ public final class Peers {
       peer.quietLooks = 0;
       context.timers.setBy(peer, nowNanos + Tuning.PING_NANOS);
     }
-    if (!peer.riders.isEmpty()) {
-      sendRiders(peer);
+    if (!peer.deferred.isEmpty()) {
+      sendDeferred(peer);
     }
     // A peer that was forgotten goes on above its old numbers.
     peer.sequence = (peer.sequence == 0 ? sequences : peer.sequence) + 1;
@@ -230,24 +230,24 @@ public final class Peers {
       return;
     }
     Peer peer = at(to);
-    if (peer.riders.isEmpty()) {
-      withRiders.add(peer);
-      if (!ridersTimer.isSet()) {
-        context.timers.set(ridersTimer, context.now() + Tuning.RIDER_NANOS);
+    if (peer.deferred.isEmpty()) {
+      withDeferred.add(peer);
+      if (!deferredTimer.isSet()) {
+        context.timers.set(deferredTimer, context.now() + Tuning.DEFERRED_NANOS);
       }
     }
-    peer.riders.add(message);
+    peer.deferred.add(message);
   }
 
-  private void sendAllRiders() {
-    withRiders.forEach(this::sendRiders);
-    withRiders.clear();
+  private void sendAllDeferred() {
+    withDeferred.forEach(this::sendDeferred);
+    withDeferred.clear();
   }
 
-  private void sendRiders(Peer peer) {
-    for (PeerMessage rider : peer.riders) {
-      context.env.send(peer.address, rider);
+  private void sendDeferred(Peer peer) {
+    for (PeerMessage message : peer.deferred) {
+      context.env.send(peer.address, message);
     }
-    peer.riders.clear();
+    peer.deferred.clear();
   }
 }

@@ -26,7 +26,7 @@ public final class Tuning {
   public static final long RESEND_NANOS = 1000 * MS;
 
   /** How long a message that only tidies up waits for a call to travel with. */
-  public static final long RIDER_NANOS = 1000 * MS;
+  public static final long DEFERRED_NANOS = 1000 * MS;
 
   // Calls.
 
