@@ -120,7 +120,7 @@ An earlier attempt, on a machine that had other work, had missed the gain from r
 | At least 250 µs between the engine's turns (814362b) | Members' CPU 13.7 → 12.9 cores at 900,000/s, with the same p99. At 750,000/s the quietest stretch's read p99 stepped from 1.2 to 2 ms, apparently as it came on; that run's phases were not logged | no |
 | RocksDB's, the compiler's and the collector's threads at idle priority | No difference in p99 | no |
 | Replication rounds 0 or 1 ms apart, joining the next for 1, 2 or 4 ms | Write p99 8.6 to 11.4 ms, but read p99 varied as much, which it cannot affect | no |
-| `Settled` rides with the next call (90dfb93) | One message in three fewer for a remote write. Members' CPU 3.32 → 3.28 cores, the mean of four alternating runs each: within the noise | yes |
+| `Settled` rides with the next call (90dfb93) | One message in three fewer for a remote write. Members' CPU 3.32 → 3.28 cores, the mean of four alternating runs each: within the noise. At low rates it [saves a tenth](core-size.md#what-was-measured-and-stays) | yes |
 
 At 250 µs most turns were already that long, so few rested.
 
