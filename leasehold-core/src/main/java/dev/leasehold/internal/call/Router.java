@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,18 +101,12 @@ public final class Router {
   }
 
   /**
-   * Takes over from the router of an engine that has failed. Its calls have all ended, but a write
-   * that an owner may yet start still comes before its thread's next one.
+   * Ends the router of an engine that has failed. A write that an owner may yet start still comes
+   * before its thread's next one, so the next router must be given to what this returns.
    */
-  public void takeOver(Router failed) {
-    for (WriteCall write : failed.order.writes()) {
-      if (write.hasLostCopy || (write.step() == Step.SENT && write.peer() != null)) {
-        write.hasLostCopy = true;
-        write.end();
-        order.add(write, writes);
-        leaveOrder(write);
-      }
-    }
+  public Consumer<Router> abandon() {
+    Iterable<WriteOrder.Place> places = order.abandon();
+    return next -> next.order.inherit(places, next.context);
   }
 
   /** Frees an ended write's place, once no owner would start a copy of it. */

@@ -134,11 +134,11 @@ public final class WriteCall extends PendingCall {
       key = keys.stream().filter(router.host.keys::serves).findFirst().orElse(key);
       runsHere = !router.host.keys.serves(key);
     }
-    WriteCall earlier = router.order.earlier(this);
+    WriteOrder.Place earlier = router.order.earlier(this);
     if (!router.context.joined()) {
       router.backOff(this);
     } else if (earlier != null
-        && (runsHere || earlier.step() != Step.SENT || !keys.contains(earlier.key))) {
+        && (runsHere || !earlier.isAt(Step.SENT) || !keys.contains(earlier.runsAt()))) {
       block();
     } else if (borrowsAll()) {
       router.send(this, router.context.self(), true);
@@ -381,9 +381,9 @@ public final class WriteCall extends PendingCall {
 
   @Override
   String awaited() {
-    WriteCall earlier = step() == Step.BLOCKED ? router.order.earlier(this) : null;
+    WriteOrder.Place earlier = step() == Step.BLOCKED ? router.order.earlier(this) : null;
     if (earlier != null) {
-      return "an earlier write of its thread, on " + earlier.key;
+      return "an earlier write of its thread, on " + earlier.runsAt();
     }
     for (Key other : keys) {
       String held = other.equals(key) ? null : Waits.atKey(router, other);

@@ -1,16 +1,16 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.call.PendingCall.Step;
+import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Lines;
+import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,10 +43,29 @@ final class WriteOrder implements Lines.Line {
     private @Nullable Lane lane;
     private boolean counted;
 
-    private Place(Key key, WriteCall write) {
+    /** For a place that a failed engine left: until when an owner may start its write. */
+    private long startByNanos;
+
+    private Place(Key key, long thread, @Nullable WriteCall write) {
       this.key = key;
+      this.thread = thread;
       this.write = write;
-      thread = write.thread;
+    }
+
+    /** Returns the key at which its write runs. */
+    Key runsAt() {
+      return write == null ? key : write.key;
+    }
+
+    boolean isAt(Step step) {
+      return write != null && write.step() == step;
+    }
+
+    private void empty() {
+      write = null;
+      earlier = null;
+      later = null;
+      lane = null;
     }
 
     boolean isFirst() {
@@ -78,15 +97,14 @@ final class WriteOrder implements Lines.Line {
   Admission add(WriteCall write, Admission usual) {
     Admission admission = usual;
     for (int i = 0; i < write.places.length; i++) {
-      Place place = new Place(write.keys.get(i), write);
+      Place place = new Place(write.keys.get(i), write.thread, write);
       write.places[i] = place;
       place.earlier = lanes.put(place, place);
       if (place.earlier != null) {
         place.earlier.later = place;
         place.lane = place.earlier.lane != null ? place.earlier.lane : new Lane();
-        WriteCall earlier = write(place.earlier);
-        if (earlier.step() == Step.HELD) {
-          admission = Objects.requireNonNull(earlier.admission);
+        if (place.earlier.isAt(Step.HELD)) {
+          admission = Objects.requireNonNull(write(place.earlier).admission);
         }
       }
     }
@@ -94,25 +112,42 @@ final class WriteOrder implements Lines.Line {
   }
 
   /**
-   * Returns every write that has a place. It relies on nothing that a failed turn may have broken.
+   * Ends this order after a failed turn, and returns the last place of each lane. They no longer
+   * refer to the engine. It takes next to no memory, and can be repeated.
    */
-  Set<WriteCall> writes() {
-    Set<WriteCall> writes = new LinkedHashSet<>();
-    for (Place last : lanes.values()) {
+  Iterable<Place> abandon() {
+    for (Map.Entry<Place, Place> lane : lanes.entrySet()) {
+      Place last = lane.getValue();
       for (Place place = last; place != null; place = place.earlier) {
-        if (place.write != null) {
-          writes.add(place.write);
-        }
+        WriteCall write = place.write;
+        boolean lost =
+            write != null && (write.hasLostCopy || (place.isAt(Step.SENT) && write.peer() != null));
+        long nanos = write != null && lost ? Router.startByNanos(write) : place.startByNanos;
+        last.startByNanos = Math.max(last.startByNanos, nanos);
       }
+      last.empty();
+      lane.getKey().empty();
     }
-    return writes;
+    return lanes.values();
   }
 
-  /** Returns any write that comes just before this one on one of its keys. */
-  @Nullable WriteCall earlier(WriteCall write) {
+  /** Keeps an abandoned order's places, for as long as an owner may start their writes. */
+  void inherit(Iterable<Place> abandoned, Context context) {
+    for (Place old : abandoned) {
+      if (context.now() < old.startByNanos) {
+        Place place = new Place(old.key, old.thread, null);
+        place.startByNanos = old.startByNanos;
+        lanes.put(place, place);
+        context.timers.set(Timer.of(unused -> remove(place)), place.startByNanos);
+      }
+    }
+  }
+
+  /** Returns the place of any write that comes just before this one on one of its keys. */
+  @Nullable Place earlier(WriteCall write) {
     for (Place place : write.places) {
       if (place.earlier != null) {
-        return write(place.earlier);
+        return place.earlier;
       }
     }
     return null;
@@ -134,8 +169,9 @@ final class WriteOrder implements Lines.Line {
       if (place.earlier == null) {
         continue;
       }
-      WriteCall earlier = write(place.earlier);
-      if (earlier.step() != Step.SENT
+      WriteCall earlier = place.earlier.write;
+      if (earlier == null
+          || earlier.step() != Step.SENT
           || earlier.number() == write.missedNumber
           || !earlier.key.equals(write.key)
           || !owner.equals(earlier.callee())
@@ -169,23 +205,25 @@ final class WriteOrder implements Lines.Line {
 
   void remove(WriteCall write) {
     for (Place place : write.places) {
-      leaveLane(place);
-      if (place.earlier != null) {
-        place.earlier.later = place.later;
-      }
-      if (place.later != null) {
-        place.later.earlier = place.earlier;
-        unblock(place.later);
-      } else if (place.earlier != null) {
-        lanes.put(place, place.earlier);
-      } else {
-        lanes.remove(place);
-      }
-      // The map may keep this place as its key.
-      place.write = null;
-      place.earlier = null;
-      place.later = null;
+      remove(place);
     }
+  }
+
+  private void remove(Place place) {
+    leaveLane(place);
+    if (place.earlier != null) {
+      place.earlier.later = place.later;
+    }
+    if (place.later != null) {
+      place.later.earlier = place.earlier;
+      unblock(place.later);
+    } else if (place.earlier != null) {
+      lanes.put(place, place.earlier);
+    } else {
+      lanes.remove(place);
+    }
+    // The map may keep this place as its key.
+    place.empty();
   }
 
   private void leaveLane(Place place) {

@@ -201,7 +201,7 @@ public final class Stower {
     readOften.clear();
     asked.clear();
     untidy.clear();
-
+    wakeEngine = () -> {};
     leewayBytes = 0;
   }
 }

@@ -351,8 +351,12 @@ final class ActorLoop implements Executor {
         LOG.error("Node {} failed in a turn", settings.name, failure);
       }
     } catch (Throwable second) {
-      // The first failure may be one whose message throws, so only the class is named.
-      LOG.error("Node {} could not report a failure: {}", settings.name, second.getClass());
+      try {
+        // The first failure may be one whose message throws, so only the class is named.
+        LOG.error("Node {} could not report a failure: {}", settings.name, second.getClass());
+      } catch (Throwable ignored) {
+        // With a full heap nothing can be logged, and the thread must live to free it.
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.api.CallsInFlight;
 import dev.leasehold.internal.api.OpenWatches;
+import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.member.Context;
@@ -15,7 +16,9 @@ import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Store;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +32,25 @@ final class Supervisor implements Actor {
   /** One step of closing: what it waits for, for how long at most, and what comes next. */
   private record Drain(BooleanSupplier drained, long limitNanos, Runnable then) {}
 
+  /** Enough that freeing it frees a whole region of the heap, under any collector. */
+  private static final int RESERVE_BYTES =
+      (int) Math.min(32 << 20, Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 1024));
+
+  /** Given up when an engine fails, since even letting go of one takes a little memory. */
+  private static volatile byte @Nullable [] reserve;
+
   private final Env env;
   private final MemberSettings settings;
   private final Counters counters;
   private final OwnedKeys keys;
   private final CallsInFlight calls;
   private final OpenWatches watches;
-  private volatile Engine engine;
+
+  /** Null between letting go of one that has failed and building the next. */
+  private volatile @Nullable Engine engine;
+
+  private volatile long failedNanos;
+  private Consumer<Router> bequest = next -> {};
   private volatile @Nullable Joined joined;
   private @Nullable Supplier<Store> store;
   private @Nullable Runnable closed;
@@ -59,43 +74,64 @@ final class Supervisor implements Actor {
   }
 
   private Engine newEngine() {
-    return new Engine(new Context(env, settings, counters), keys, calls);
+    if (reserve == null) {
+      reserve = new byte[RESERVE_BYTES];
+    }
+    Engine next = new Engine(new Context(env, settings, counters), keys, calls);
+    bequest.accept(next.router);
+    return next;
   }
 
   /** Hears that a turn has thrown. It allocates nothing, since memory may be what was lacking. */
   void failed() {
     broken = true;
-    engine.context.abandon();
+    reserve = null;
+    Engine failed = engine;
+    if (failed != null) {
+      failed.context.abandon();
+    }
   }
 
   /** Returns the engine, after replacing one that has failed. If that throws, it is tried again. */
   Engine engine() {
     if (broken) {
-      keys.clear();
+      letGo();
       calls.abandon(Long.MAX_VALUE, "An internal error ended the call");
       Engine next = newEngine();
-      next.router.takeOver(engine.router);
       engine = next;
       if (store != null) {
-        engine.context.use(store.get());
+        next.context.use(store.get());
       }
-      watches.all().forEach(engine.watches::changed);
+      watches.all().forEach(next.watches::changed);
       broken = false;
       if (closed != null) {
         close(closed);
       }
       enter();
     }
-    return engine;
+    return Objects.requireNonNull(engine);
+  }
+
+  /** Drops every reference to the failed engine, which may hold the heap that the next needs. */
+  private void letGo() {
+    Engine failed = engine;
+    if (failed != null) {
+      bequest = failed.router.abandon();
+      failedNanos = failed.context.stepDueNanos();
+      engine = null;
+      drain = null;
+    }
+    keys.clear();
   }
 
   /** Any thread may ask. */
   int room(boolean writes) {
-    return engine.router.room(writes);
+    Engine current = engine;
+    return current == null ? 0 : current.router.room(writes);
   }
 
   Store bundledStore(Layout layout) {
-    return engine.bundledStore(layout);
+    return Objects.requireNonNull(engine).bundledStore(layout);
   }
 
   void use(Supplier<Store> opened) {
@@ -117,7 +153,8 @@ final class Supervisor implements Actor {
 
   private void enter() {
     Joined current = joined;
-    Context context = engine().context;
+    Engine engine = engine();
+    Context context = engine.context;
     if (current == null || current.lease.ended() || !context.hasStore()) {
       engine.left();
     } else if (!context.joined() || context.incarnation().lease() != current.lease) {
@@ -137,7 +174,8 @@ final class Supervisor implements Actor {
 
   @Override
   public long endTurn() {
-    long nextNanos = engine().endTurn();
+    Engine engine = engine();
+    long nextNanos = engine.endTurn();
     if (drain == null) {
       return nextNanos;
     }
@@ -164,7 +202,8 @@ final class Supervisor implements Actor {
    */
   private void close(Runnable done) {
     closed = done;
-    Host host = engine().router.host;
+    Engine engine = engine();
+    Host host = engine.router.host;
     Runnable dropKeys =
         () -> {
           engine.left();
@@ -183,7 +222,7 @@ final class Supervisor implements Actor {
   }
 
   private void drain(BooleanSupplier drained, long limitNanos, Runnable then) {
-    drain = new Drain(drained, engine.context.now() + limitNanos, then);
+    drain = new Drain(drained, engine().context.now() + limitNanos, then);
   }
 
   /**
@@ -191,6 +230,11 @@ final class Supervisor implements Actor {
    */
   @Nullable String hang() {
     Engine current = engine;
+    if (current == null) {
+      return env.clock().nanos() - failedNanos < Tuning.HUNG_NANOS
+          ? null
+          : "its engine has failed, and another cannot be built; the heap may be full";
+    }
     if (current.router.sideThread.isExhausted()) {
       return "too many of its functions have never returned";
     }

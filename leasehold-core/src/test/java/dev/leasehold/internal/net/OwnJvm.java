@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs a test's {@code main} in a JVM of its own, for what a JVM settles once. */
-final class OwnJvm {
+public final class OwnJvm {
   private OwnJvm() {}
 
-  static void assertPasses(Class<?> main, Path folder, String... options) throws Exception {
+  public static void assertPasses(Class<?> main, Path folder, String... options) throws Exception {
     Path output = folder.resolve("output");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
