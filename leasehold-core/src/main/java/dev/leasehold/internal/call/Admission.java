@@ -11,8 +11,9 @@ import java.util.function.Consumer;
 
 /**
  * A member's one answer to overload: it limits the calls and the bytes that are under way, and the
- * other calls wait in a line. If the line stands for a second, it is kept to half as many calls as
- * can be under way, and the rest are refused. So those which are answered have not waited long.
+ * other calls wait in a line. If the line stands for a second, it is kept to an eighth as many
+ * calls as can be under way, and the rest are refused. So those which are answered have not waited
+ * long.
  *
  * <p>The window on calls closes while even the quickest of them is slow. A dead owner or shard
  * slows only some; a queue that stands, wherever it is, slows them all. A queue also builds up call
@@ -31,6 +32,12 @@ final class Admission implements Lines.Line {
 
   /** A shorter overload is waited out. */
   private static final int SHEDDING_ROUNDS = 4;
+
+  /**
+   * A few calls are quick by luck in any queue, and would widen the window without end. So while
+   * calls are refused, this many slow ones take back what a quick one gave.
+   */
+  private static final int SLOW_PER_QUICK = 32;
 
   private final Context context;
   private final Consumer<PendingCall> start;
@@ -60,7 +67,8 @@ final class Admission implements Lines.Line {
   private boolean leapt;
 
   /**
-   * Whether the window or the bytes have held a call in this round, and for how many rounds before.
+   * Whether the window, the bytes or the gate have held a call in this round, and for how many
+   * rounds before.
    */
   private boolean held;
 
@@ -98,6 +106,8 @@ final class Admission implements Lines.Line {
     int left = room;
     if (left != Router.UNLIMITED) {
       room = left - 1;
+      // After a long turn so many have ended that all which the gate let in can start at once.
+      held |= left <= 1;
     }
     if (line.isEmpty() && hasRoom() && nowNanos < lastStartNanos(call)) {
       start(call, nowNanos);
@@ -134,7 +144,7 @@ final class Admission implements Lines.Line {
     int left =
         heldRounds < SHEDDING_ROUNDS
             ? Router.UNLIMITED
-            : capacity + capacity / 2 - young - old - line.size();
+            : capacity + Math.max(LEAST_WINDOW / 2, capacity / 8) - young - old - line.size();
     room = left;
     if (!line.isEmpty() || left <= 0) {
       context.timers.setBy(recheck, nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS);
@@ -183,6 +193,10 @@ final class Admission implements Lines.Line {
     quickestNanos = Math.min(quickestNanos, tookNanos);
     if (window < NO_WINDOW && tookNanos < usualNanos + Tuning.STANDING_QUEUE_NANOS / 2) {
       window++;
+    } else if (heldRounds >= SHEDDING_ROUNDS
+        && tookNanos > usualNanos + Tuning.STANDING_QUEUE_NANOS
+        && ends % SLOW_PER_QUICK == 0) {
+      window = Math.max(LEAST_WINDOW, window - 1);
     }
   }
 

@@ -13,8 +13,8 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,11 +41,13 @@ class AdmissionTest {
   private final Context context = env.newContext();
   private final Router router =
       new Router(context, new OwnedKeys(context.counters, Observer.NONE), FEW_CALLERS);
-  private final Queue<Sent> server = new ArrayDeque<>();
+  private final Deque<Sent> server = new ArrayDeque<>();
   private final List<Sent> lost = new ArrayList<>();
   private final Admission admission = new Admission(context, this::send, FEW_CALLERS);
   private long delayNanos;
   private long callBytes;
+  private int luckyEvery;
+  private long sentCalls;
   private long answeredInTime;
   private long refused;
   private long longestAnswerNanos;
@@ -84,7 +86,11 @@ class AdmissionTest {
   private void send(PendingCall call) {
     Sent sent = (Sent) call;
     longestWaitNanos = Math.max(longestWaitNanos, env.nanos - sent.startNanos);
-    (sent.reachesServer ? server : lost).add(sent);
+    if (luckyEvery > 0 && ++sentCalls % luckyEvery == 0) {
+      server.addFirst(sent);
+    } else {
+      (sent.reachesServer ? server : lost).add(sent);
+    }
   }
 
   /** Returns the calls a millisecond that were answered in time. */
@@ -151,6 +157,33 @@ class AdmissionTest {
     run(15_000, 100, 0, 10);
     assertThat(run(5_000, 5_000, 0, 10)).isGreaterThan(9);
     assertThat(longestAnswerNanos).isLessThan(250 * MILLISECOND);
+  }
+
+  @Test
+  void soAreTheyIfAFewCallsPassTheQueue() {
+    run(5_000, 100, 0, 10);
+    luckyEvery = 100;
+    run(60_000, 100, 0, 10);
+    assertThat(run(5_000, 100, 0, 10)).isGreaterThan(9);
+    assertThat(longestAnswerNanos).isLessThan(250 * MILLISECOND);
+  }
+
+  /** All that the gate lets in can then start at once, and the line is always empty. */
+  @Test
+  void theGateStaysNarrowIfEachTurnEndsManyCallsBeforeItTakesAny() {
+    run(5_000, 1000, 0, 100);
+    for (int turn = 0; turn < 200; turn++) {
+      int room = admission.room();
+      assertThat(room).isLessThan(10_000);
+      env.nanos += 25 * MILLISECOND;
+      for (int i = 0; i < 2500 && !server.isEmpty(); i++) {
+        admission.ended(server.remove());
+      }
+      for (int i = 0; i < room; i++) {
+        admission.offer(new Sent(0, true));
+      }
+      admission.startWaiting();
+    }
   }
 
   @ParameterizedTest
