@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Timing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,8 @@ final class Applier<T> extends StateMachineAdapter {
   private final Executor background;
   private final Consumer<Throwable> onFailure;
   private final Room backlog = new Room();
+  private final Pace pace;
+  private volatile boolean pausing;
 
   /** The bytes that may yet be passed to the role's thread. */
   private static final class Room extends Semaphore {
@@ -73,14 +77,15 @@ final class Applier<T> extends StateMachineAdapter {
     this.snapshots = snapshots;
     this.background = background;
     this.onFailure = onFailure;
+    this.pace = new Pace(host::bytesPerSecond, host.env.clock()::nanos);
   }
 
   boolean isBacklogged() {
-    return backlog.hasQueuedThreads();
+    return pausing || backlog.hasQueuedThreads();
   }
 
   boolean hasRoom() {
-    return backlog.availablePermits() >= BACKLOG_BYTES / 2;
+    return backlog.availablePermits() >= BACKLOG_BYTES / 2 && !pace.isAhead();
   }
 
   void caughtUp() {
@@ -98,6 +103,7 @@ final class Applier<T> extends StateMachineAdapter {
         bytes += entry.length + ENTRY_OVERHEAD_BYTES;
       }
       int permits = Math.min(bytes, BACKLOG_BYTES);
+      keepPace(bytes);
       backlog.take(permits);
       host.env.execute(
           () -> {
@@ -108,6 +114,16 @@ final class Applier<T> extends StateMachineAdapter {
         background.execute(() -> raft.snapshot(null));
       }
     }
+  }
+
+  /** Waits here, so that the role's thread goes on answering reads. A step leaves it for later. */
+  private void keepPace(int bytes) {
+    while (!Pipeline.isInStep() && pace.isAhead()) {
+      pausing = true;
+      LockSupport.parkNanos(Timing.MILLISECOND_NANOS);
+    }
+    pausing = false;
+    pace.spend(bytes);
   }
 
   private static byte[] bytesOf(ByteBuffer data) {

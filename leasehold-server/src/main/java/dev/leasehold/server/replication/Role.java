@@ -14,12 +14,22 @@ import org.jspecify.annotations.Nullable;
  * the entries after it. It gets no message until its replica has caught up.
  */
 public interface Role<T> extends Actor, AutoCloseable {
+  long ANY_RATE = Long.MAX_VALUE;
+
   /**
    * Applies a committed entry, with the same effect on every replica.
    *
    * @param attachment what this replica attached, if it proposed the entry and has led since
    */
   void apply(long index, byte[] entry, @Nullable T attachment);
+
+  /**
+   * Returns how many bytes of entries a second this role can take for now. It is given no more, and
+   * its group's writes slow down to match. Unlike the other calls, this comes on any thread.
+   */
+  default long bytesPerSecond() {
+    return ANY_RATE;
+  }
 
   /** Returns the numbers to show to monitoring. It must be quick. */
   default List<Figure> figures() {

@@ -79,6 +79,11 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     return Objects.requireNonNull(role);
   }
 
+  /** Any thread may ask, since the role is made before the threads start. */
+  long bytesPerSecond() {
+    return role == null ? Role.ANY_RATE : role.bytesPerSecond();
+  }
+
   /** Runs a step, and says whether it ended well. A role that has thrown is never called again. */
   boolean guard(Step step) {
     try {

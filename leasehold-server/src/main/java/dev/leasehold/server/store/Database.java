@@ -32,9 +32,6 @@ import org.rocksdb.WriteOptions;
 final class Database implements AutoCloseable {
   private static final long MEGABYTE = 1 << 20;
 
-  /** Flushes and compactions trickle out, since a burst would stall the log's syncs. */
-  private static final long DISK_BYTES_PER_SECOND = 150 * MEGABYTE;
-
   private static final long PACE_MICROS = 5000;
   private static final int FILES_BEFORE_COMPACTION = 8;
 
@@ -47,7 +44,8 @@ final class Database implements AutoCloseable {
   private final ArrayDeque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final WriteOptions unlogged = own(new WriteOptions().setDisableWAL(true));
   private final FlushOptions waiting = own(new FlushOptions().setWaitForFlush(true));
-
+  private final RateLimiter limiter =
+      own(new RateLimiter(Backlog.LEAST_DISK_BYTES_PER_SECOND, PACE_MICROS));
   private final RocksDB rocks;
 
   /** Opens a database that is given about {@code bufferBytes} between flushes. */
@@ -68,7 +66,7 @@ final class Database implements AutoCloseable {
                 own(new CompactionOptionsUniversal())
                     .setMaxSizeAmplificationPercent(MOST_NEW_PERCENT)
                     .setSizeRatio(LIKE_SIZE_PERCENT))
-            .setRateLimiter(own(new RateLimiter(DISK_BYTES_PER_SECOND, PACE_MICROS)))
+            .setRateLimiter(limiter)
             // One flush and two compactions, so that new files are merged during a merge of all.
             .setMaxBackgroundJobs(3)
             .setBytesPerSync(MEGABYTE)
@@ -116,6 +114,11 @@ final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       throw failure(e);
     }
+  }
+
+  /** Sets how fast flushes and compactions may write, together. Any thread may call it. */
+  void limit(long bytesPerSecond) {
+    limiter.setBytesPerSecond(bytesPerSecond);
   }
 
   void flush() {

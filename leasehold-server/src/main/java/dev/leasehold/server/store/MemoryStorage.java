@@ -78,11 +78,6 @@ public final class MemoryStorage implements Storage {
   }
 
   @Override
-  public boolean canRead() {
-    return true;
-  }
-
-  @Override
   public View view() {
     TreeMap<byte[], byte[]> copy = new TreeMap<>(records);
     return new View() {

@@ -1,15 +1,18 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,22 +29,26 @@ import org.rocksdb.Snapshot;
  * Storage in RocksDB, behind a large write buffer. The role's thread writes only to the buffer,
  * where a row that is written again replaces itself. A full buffer is frozen, and one worker thread
  * moves it to the database. That thread also takes checkpoints and views, in the order in which
- * they were asked for, so each holds exactly what had been written by then.
+ * they were asked for, so each holds exactly what had been written by then. Asking never waits for
+ * the worker. Only a write does, if the {@link Backlog} is full despite its rate.
  */
 public final class RocksStorage implements Storage {
   private static final byte[] DELETED = {};
-  private static final int MOST_FROZEN = 2;
 
   private final Path folder;
   private final long bufferBytes;
   private final ResidentRows resident;
   private final SlowDeleter deleter;
+  private final Backlog backlog;
   private final Prefetcher prefetcher = new Prefetcher();
   private final ExecutorService worker =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "leasehold-store-writer"));
 
   /** The buffers that may not be in the database yet, newest first. */
   private final List<RecordTable> frozen = new CopyOnWriteArrayList<>();
+
+  /** For each of those, oldest first: completes when its memory is free. */
+  private final Queue<CompletableFuture<?>> freed = new ArrayDeque<>();
 
   /** Each drain follows the one before, so after a failure none runs and all fail. */
   private CompletableFuture<?> lastDrain = CompletableFuture.completedFuture(null);
@@ -50,6 +57,9 @@ public final class RocksStorage implements Storage {
   private final List<Database.Range> expired = new ArrayList<>();
   private Database database;
   private long checkpoints;
+
+  /** How much of the buffer the backlog has been told of. */
+  private long countedBytes;
 
   /**
    * Starts empty, and deletes what the folder held. It must be on the file system of the snapshots,
@@ -62,6 +72,7 @@ public final class RocksStorage implements Storage {
   RocksStorage(Path folder, long bufferBytes, long rowsBytes) throws IOException {
     this.folder = folder;
     this.bufferBytes = bufferBytes;
+    this.backlog = new Backlog(bufferBytes, Clock.SYSTEM::nanos);
     this.resident = new ResidentRows(ThreadLocalRandom.current().nextLong(), rowsBytes);
     Folders.delete(folder);
     NativeLibrary.load(Files.createDirectories(folder));
@@ -115,9 +126,21 @@ public final class RocksStorage implements Storage {
   public void put(byte[] key, byte[] value) {
     resident.put(key, value);
     buffer.put(key, value);
-    if (buffer.bytes() >= bufferBytes) {
-      freeze(true);
+    if (buffer.bytes() != countedBytes) {
+      count();
+      database.limit(backlog.diskBytesPerSecond());
+      if (countedBytes >= bufferBytes) {
+        freeze(true);
+      }
+      while (backlog.isFull() && !freed.isEmpty()) {
+        freed.remove().join();
+      }
     }
+  }
+
+  private void count() {
+    backlog.add(buffer.bytes() - countedBytes);
+    countedBytes = buffer.bytes();
   }
 
   @Override
@@ -133,39 +156,70 @@ public final class RocksStorage implements Storage {
 
   @Override
   public boolean congested() {
-    return frozen.size() >= MOST_FROZEN && buffer.bytes() >= bufferBytes / 2;
+    return backlog.isNearlyFull();
+  }
+
+  @Override
+  public long bytesPerSecond() {
+    return backlog.writeBytesPerSecond();
   }
 
   /** Hands the buffer to the worker. Unless it is to flush, RocksDB keeps the records in memory. */
   private void freeze(boolean flush) {
-    if (frozen.size() >= MOST_FROZEN || lastDrain.isDone()) {
+    if (lastDrain.isDone()) {
       lastDrain.join();
     }
+    freed.removeIf(CompletableFuture::isDone);
     prefetcher.outdate();
     RecordTable full = buffer;
     List<Database.Range> ranges = List.copyOf(expired);
+    count();
     frozen.add(0, full);
     buffer = full.successor();
+    countedBytes = 0;
     expired.clear();
-    lastDrain =
-        lastDrain.thenRunAsync(
+    freed.add(
+        drain(
+            full.bytes(),
             () -> {
               database.write(full.entries().iterator(), ranges);
-              frozen.remove(full);
-              if (flush) {
+              return frozen.remove(full);
+            }));
+    if (flush) {
+      lastDrain =
+          drain(
+              0,
+              () -> {
                 database.flush();
                 deleter.watch(databaseFolder());
+                return true;
+              });
+    }
+  }
+
+  /** Gives the worker its next task, which frees so many bytes of buffers. */
+  private <T> CompletableFuture<T> drain(long freedBytes, Supplier<T> task) {
+    CompletableFuture<T> result =
+        lastDrain.thenApplyAsync(
+            unused -> {
+              backlog.began(freedBytes);
+              try {
+                database.limit(backlog.diskBytesPerSecond());
+                return task.get();
+              } finally {
+                backlog.ended();
+                database.limit(backlog.diskBytesPerSecond());
               }
             },
             worker);
+    lastDrain = result;
+    return result;
   }
 
   /** Runs work on the database when it holds all that has been written, and nothing later. */
   private <T> CompletableFuture<T> whenDrained(boolean flush, Supplier<T> work) {
     freeze(flush);
-    CompletableFuture<T> result = lastDrain.thenApplyAsync(unused -> work.get(), worker);
-    lastDrain = result;
-    return result;
+    return drain(0, work);
   }
 
   @Override
@@ -177,11 +231,6 @@ public final class RocksStorage implements Storage {
   @Override
   public <T> CompletableFuture<T> read(Function<Cursor, T> reader) {
     return whenDrained(false, () -> database.read(reader));
-  }
-
-  @Override
-  public boolean canRead() {
-    return frozen.size() < MOST_FROZEN;
   }
 
   @Override
@@ -228,6 +277,7 @@ public final class RocksStorage implements Storage {
     lastDrain.join();
     resident.clear();
     buffer = buffer.successor();
+    count();
     expired.clear();
     // On the worker, since a scan may still be using the old database.
     CompletableFuture<?> replaced = CompletableFuture.runAsync(() -> replace(directory), worker);

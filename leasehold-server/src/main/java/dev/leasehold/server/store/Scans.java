@@ -72,7 +72,7 @@ final class Scans {
   }
 
   void endTurn() {
-    if (reading || waiting.isEmpty() || state.holdings.isSealed() || !state.storage.canRead()) {
+    if (reading || waiting.isEmpty() || state.holdings.isSealed()) {
       return;
     }
     int shard = state.holdings.group();

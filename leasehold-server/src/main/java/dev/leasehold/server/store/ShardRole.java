@@ -141,6 +141,11 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   }
 
   @Override
+  public long bytesPerSecond() {
+    return storage.bytesPerSecond();
+  }
+
+  @Override
   public List<Figure> figures() {
     return leader == null ? List.of() : leader.figures();
   }

@@ -56,11 +56,13 @@ public interface Storage extends AutoCloseable {
   /** Runs {@code reader} in the background, on all the records as they are now. */
   <T> CompletableFuture<T> read(Function<Cursor, T> reader);
 
-  /** Whether {@link #read} would return without waiting for the disk. */
-  boolean canRead();
-
   /** Returns all the records as they are now. */
   View view();
+
+  /** Does the work of {@link Role#bytesPerSecond}, on any thread. */
+  default long bytesPerSecond() {
+    return Role.ANY_RATE;
+  }
 
   /** Whether writes come faster than the disk takes them, so that more would soon block. */
   boolean congested();

@@ -74,8 +74,8 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
-  public boolean canRead() {
-    return storage.canRead();
+  public long bytesPerSecond() {
+    return storage.bytesPerSecond();
   }
 
   @Override

@@ -27,6 +27,7 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
   private List<Long> numbers = new ArrayList<>();
   volatile boolean leading;
   volatile boolean restored;
+  volatile long bytesPerSecond = ANY_RATE;
   volatile Runnable onLeading = () -> {};
 
   NumbersRole(Env env, ReplicatedLog<CompletableFuture<Boolean>> log) {
@@ -86,6 +87,11 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
     if (done != null) {
       finish(done);
     }
+  }
+
+  @Override
+  public long bytesPerSecond() {
+    return bytesPerSecond;
   }
 
   @Override

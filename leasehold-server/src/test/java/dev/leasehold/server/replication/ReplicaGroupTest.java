@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -52,6 +53,33 @@ class ReplicaGroupTest {
 
   private void assertNothingLost() throws Exception {
     group.assertAllHold(LongStream.rangeClosed(1, added).boxed().toList());
+  }
+
+  /** At one byte a second, nothing but what is already on its way can pass. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRoleThatCanTakeLittleHoldsUpWritesAndStaysResponsive(boolean leads) throws Exception {
+    group = new TestGroup(root, 3);
+    add(1, SMALL);
+    Address leader = group.leader();
+    List<Address> slow = leads ? List.of(leader) : group.followers();
+    slow.forEach(address -> group.role(address).bytesPerSecond = 1);
+    CompletableFuture<Boolean> held;
+    try {
+      do {
+        assertThat(added).isLessThan(500);
+        held = group.role(leader).add(++added, LARGE);
+      } while (held.copy().completeOnTimeout(false, 1, TimeUnit.SECONDS).get());
+
+      for (Address address : slow) {
+        assertThat(group.role(address).numbers().get()).doesNotContain(added);
+      }
+    } finally {
+      slow.forEach(address -> group.role(address).bytesPerSecond = Role.ANY_RATE);
+    }
+    assertThat(held.get()).isTrue();
+    assertThat(group.leader()).isEqualTo(leader);
+    assertNothingLost();
   }
 
   @ParameterizedTest

@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,51 @@ class RocksStorageTest {
           copy.view().close();
         }
       }
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void whileTheWorkerIsStuckNothingWaitsForItUntilTheMemoryIsFull() throws Exception {
+    try (Storage rocks = new RocksStorage(folder.resolve("live"), 64 << 20, 1 << 20)) {
+      CompletableFuture<Boolean> stuck = new CompletableFuture<>();
+      CompletableFuture<Boolean> unstuck = new CompletableFuture<>();
+      var unused = rocks.read(cursor -> stuck.complete(true) && unstuck.join());
+      stuck.join();
+      List<Role.Snapshot> snapshots = new ArrayList<>();
+      for (byte value = 0; value < 5; value++) {
+        rocks.put(FIRST, new byte[] {value});
+        snapshots.add(rocks.snapshot());
+        rocks.view().close();
+      }
+      long rate = rocks.bytesPerSecond();
+      byte[] large = new byte[1 << 20];
+      int written = 0;
+      for (; !rocks.congested(); written++) {
+        rocks.put(new byte[] {1, (byte) written}, large);
+      }
+      assertThat(written).isGreaterThan(120);
+      assertThat(rocks.bytesPerSecond()).isLessThan(rate / 8);
+
+      Thread writer =
+          new Thread(
+              () -> {
+                for (int i = 0; i < 32; i++) {
+                  rocks.put(new byte[] {2, (byte) i}, large);
+                }
+              });
+      writer.start();
+      while (writer.isAlive() && writer.getState() != Thread.State.WAITING) {
+        Thread.sleep(1);
+      }
+      assertThat(writer.isAlive()).isTrue();
+      unstuck.complete(true);
+      writer.join();
+
+      Path third = Files.createDirectory(folder.resolve("snapshot"));
+      snapshots.get(3).writeTo(third);
+      rocks.restore(third);
+      assertThat(all(rocks.view())).containsExactly("00=03");
     }
   }
 
