@@ -3,7 +3,7 @@
 On 32 cores, 0.4.0 held 300,000 a second through gateways. At 500,000 its write p99 was 118 ms, with the database at 3.8 cores and half the machine idle.
 In the fleet shape the median write was 3.4 times PostgreSQL's own, and read p99 2.4 times.
 
-**None of this was measured again at that size.** Every figure here is from 8 cores of a busy 32-core machine, with PostgreSQL 18 and a synchronous standby on
+[gateways-at-size.md](gateways-at-size.md) has the later runs at such rates, and changes how a queue is divided. Every figure here is from 8 cores of a busy 32-core machine, with PostgreSQL 18 and a synchronous standby on
 a disk that others used. Eight cores have none idle at such rates, so they cannot show a gain in the sustained rate.
 
 ## Method
