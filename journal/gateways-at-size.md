@@ -85,7 +85,7 @@ One call, in µs. Each group ran side by side.
 The single `UPDATE` runs a batch twice if one commit does not fit. That was hardly any batch of a calm run, but up to a quarter of them under overload, which is the worst time to pay it.
 
 The binaries that the lab takes from Maven Central are built with `-Os`, and a profile shows small functions that were not inlined. I took that for the cause of the costly call.
-A build with `-O2` was only 1 to 6% cheaper.
+A build with `-O2` was only 1 to 6% cheaper, in a run some minutes later.
 
 ## Checkpoints
 
