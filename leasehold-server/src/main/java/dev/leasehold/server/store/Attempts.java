@@ -8,9 +8,12 @@ import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.Handovers;
 import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.server.store.SpanMessages.FirmVote;
+import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.Steps.Decide;
 import dev.leasehold.server.store.Steps.Forget;
+import dev.leasehold.server.store.Steps.Stage;
 import dev.leasehold.server.store.Steps.Tick;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
@@ -27,12 +30,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The commits that span shards and have their home here. The other shards prepare their parts; then
- * one step writes the home's part and records the decision; then the caller is answered, and the
- * others are told.
+ * The commits that span shards and have their home here. The home stages its part while the other
+ * shards prepare theirs. Once all have, the caller is answered, after one round. Then the home logs
+ * the outcome, and tells the others.
  *
- * <p>Only commits are recorded. An undecided attempt exists in its leader's memory alone, and no
- * other leader can decide it, so to forget one is to abort it for good.
+ * <p>The leader that began an attempt may abort it until it has answered. A later one cannot know
+ * whether it has, so it polls the others, and commits if all have prepared. A shard that has been
+ * polled gives the earlier leader no firm vote, and without firm votes that leader answers only
+ * once the outcome is logged. So no clock is involved.
+ *
+ * <p>Until a shard has shown, by a firm vote, that it can be polled, attempts with it take two
+ * rounds: it prepares, and then one step writes the home's part and records the decision. Such an
+ * attempt is in its leader's memory alone until then, so to forget it is to abort it for good.
  */
 final class Attempts {
   /** How long an attempt may wait for other shards. It outlasts an election in one of them. */
@@ -52,6 +61,7 @@ final class Attempts {
   private final Clock clock;
   private final Map<Attempt, Open> open = new LinkedHashMap<>();
   private final Map<CommitId, Open> byCommit = new HashMap<>();
+  private final Set<Integer> pollable = new HashSet<>();
   private long openBytes;
   private long reign;
 
@@ -68,10 +78,23 @@ final class Attempts {
     this.lastNumber = env.random().nextLong(1L << 41);
   }
 
-  /** Takes over the decisions of earlier leaders, when this one's first entry is applied. */
+  /**
+   * Takes over the decided and staged attempts of earlier leaders, when this one's first entry is
+   * applied.
+   */
   void beginReign(long index) {
     reign = index;
     state.summary.decided.forEach(this::announce);
+    state.summary.staged.forEach(this::inherit);
+  }
+
+  private void inherit(Attempt attempt, List<Integer> others) {
+    Commit own = Objects.requireNonNull(state.summary.prepared.get(attempt));
+    Open inherited = add(new Open(attempt, own, others, true, bytesIn(own), clock.nanos()));
+    inherited.mayBeSentAgain = true;
+    inherited.firm = false;
+    inherited.votesLeft = others.size();
+    others.forEach(shard -> ask(inherited, shard, new Poll(attempt)));
   }
 
   /** Whether every attempt that has its home here is aborted, or finished on all its shards. */
@@ -80,8 +103,7 @@ final class Attempts {
   }
 
   void begin(Caller caller, Commit commit) {
-    CommitId id = new CommitId(commit.member(), commit.sequence());
-    Open earlier = byCommit.get(id);
+    Open earlier = byCommit.get(CommitId.of(commit));
     if (earlier != null) {
       await(earlier, caller);
       return;
@@ -97,16 +119,29 @@ final class Attempts {
       return;
     }
     Attempt attempt = new Attempt(home, reign, ++lastNumber);
-    Decide decide = new Decide(attempt, proposals.claimFor(own), List.copyOf(parts.keySet()));
-    Open begun = new Open(id, decide, bytesIn(commit), clock.nanos());
+    List<Integer> others = List.copyOf(parts.keySet());
+    boolean staged = proposals.canStage() && pollable.containsAll(others);
+    Open begun =
+        add(
+            new Open(
+                attempt, proposals.claimFor(own), others, staged, bytesIn(commit), clock.nanos()));
     begun.askers.add(caller);
-    open.put(attempt, begun);
-    byCommit.put(id, begun);
-    openBytes += begun.bytes;
-    parts.forEach(
-        (shard, part) ->
-            begun.prepares.add(
-                shards.peer(shard).call(new Prepare(attempt, part), vote -> voted(begun, vote))));
+    begun.votesLeft = others.size() + (staged ? 1 : 0);
+    if (staged) {
+      stage(begun);
+    }
+    parts.forEach((shard, part) -> ask(begun, shard, new Prepare(attempt, part)));
+  }
+
+  private Open add(Open attempt) {
+    open.put(attempt.name, attempt);
+    byCommit.put(CommitId.of(attempt.own), attempt);
+    openBytes += attempt.bytes;
+    return attempt;
+  }
+
+  private void ask(Open attempt, int shard, Message question) {
+    attempt.questions.add(shards.peer(shard).call(question, vote -> voted(attempt, shard, vote)));
   }
 
   private Map<Integer, Commit> split(Commit commit) {
@@ -137,54 +172,104 @@ final class Attempts {
     return bytes;
   }
 
-  private void voted(Open attempt, Message vote) {
-    if (vote instanceof MapIs redirect) {
+  private void stage(Open attempt) {
+    if (!attempt.unwanted) {
+      proposals.propose(
+          new Stage(attempt.name, attempt.own, attempt.others),
+          outcome -> {
+            if (attempt.unwanted) {
+              return;
+            } else if (outcome.accepted()) {
+              prepared(attempt);
+            } else {
+              didNotFit(attempt, outcome, () -> stage(attempt));
+            }
+          });
+    }
+  }
+
+  private void voted(Open attempt, int shard, Message vote) {
+    if (vote instanceof FirmVote) {
+      pollable.add(shard);
+      prepared(attempt);
+    } else if (vote instanceof MapIs redirect) {
       shards.learn(redirect.map());
       startOver(attempt);
-    } else if (!((Verdict) vote).accepted()) {
-      end(attempt, false);
-    } else if (++attempt.votes == attempt.prepares.size()) {
-      decide(attempt);
+    } else if (((Verdict) vote).accepted()) {
+      attempt.firm = false;
+      prepared(attempt);
+    } else {
+      abort(attempt);
     }
+  }
+
+  /** Hears that one more part is prepared. */
+  private void prepared(Open attempt) {
+    if (--attempt.votesLeft > 0) {
+      return;
+    } else if (!attempt.staged) {
+      decide(attempt);
+      return;
+    }
+    if (attempt.firm) {
+      state.audit.acknowledged(attempt.own);
+      attempt.askers.forEach(asker -> asker.verdict(true));
+      attempt.askers.clear();
+    }
+    logOutcome(attempt, true);
+  }
+
+  /** Nobody is told of an abort before it is logged, since the next leader's polls might commit. */
+  private void logOutcome(Open attempt, boolean commits) {
+    attempt.inLog = true;
+    attempt.questions.forEach(Call::cancel);
+    lockWaits.finish(new Finish(attempt.name, commits), () -> end(attempt, commits));
   }
 
   private void decide(Open attempt) {
-    if (open.containsKey(attempt.decide.attempt())) {
+    if (!attempt.unwanted) {
       attempt.inLog = true;
-      proposals.propose(attempt.decide, outcome -> applied(attempt, outcome));
+      proposals.propose(
+          new Decide(attempt.name, attempt.own, attempt.others),
+          outcome -> {
+            attempt.inLog = false;
+            if (outcome.accepted()) {
+              end(attempt, true);
+            } else {
+              didNotFit(attempt, outcome, () -> decide(attempt));
+            }
+          });
     }
   }
 
-  private void applied(Open attempt, Outcome outcome) {
-    attempt.inLog = false;
+  private void didNotFit(Open attempt, Outcome outcome, Runnable retry) {
+    Attempt blocker = outcome.blocker();
     if (outcome.elsewhere()) {
       startOver(attempt);
-      return;
-    }
-    Attempt blocker = outcome.blocker();
-    if (blocker != null && !attempt.unwanted && lockWaits.park(blocker, 0, () -> decide(attempt))) {
-      lockWaits.resolve(blocker);
-      return;
-    }
-    end(attempt, outcome.accepted());
-    if (outcome.accepted()) {
-      announce(attempt.decide.attempt(), attempt.decide.others());
+    } else if (blocker == null || attempt.unwanted || !lockWaits.parkStep(blocker, 0, retry)) {
+      abort(attempt);
     }
   }
 
   /** Aborts an attempt one of whose keys has moved. Its member sends the same commit again. */
   private void startOver(Open attempt) {
-    attempt.askers.forEach(Caller::busy);
-    attempt.askers.clear();
-    end(attempt, false);
+    attempt.mayBeSentAgain = true;
+    abort(attempt);
   }
 
   private void end(Open attempt, boolean committed) {
-    open.remove(attempt.decide.attempt());
-    byCommit.remove(attempt.id);
+    open.remove(attempt.name);
+    byCommit.remove(CommitId.of(attempt.own));
     openBytes -= attempt.bytes;
-    attempt.prepares.forEach(Call::cancel);
-    attempt.askers.forEach(asker -> asker.verdict(committed));
+    attempt.questions.forEach(Call::cancel);
+    if (!committed && attempt.mayBeSentAgain) {
+      attempt.askers.forEach(Caller::busy);
+    } else {
+      attempt.askers.forEach(asker -> asker.verdict(committed));
+    }
+    if (committed) {
+      announce(attempt.name, attempt.others);
+    }
   }
 
   private void announce(Attempt attempt, List<Integer> others) {
@@ -225,7 +310,7 @@ final class Attempts {
       caller.verdict(state.summary.decided.containsKey(attempt));
     } else {
       await(undecided, caller);
-      abort(undecided);
+      giveUp(undecided);
     }
   }
 
@@ -233,12 +318,23 @@ final class Attempts {
     open.values().stream()
         .takeWhile(attempt -> now - attempt.sinceNanos >= PATIENCE_NANOS)
         .toList()
-        .forEach(this::abort);
+        .forEach(this::giveUp);
+  }
+
+  /** An inherited attempt may have been acknowledged, so only its polls can abort it. */
+  private void giveUp(Open attempt) {
+    if (attempt.name.reign() == reign) {
+      abort(attempt);
+    }
   }
 
   private void abort(Open attempt) {
     attempt.unwanted = true;
-    if (!attempt.inLog) {
+    if (attempt.inLog) {
+      return;
+    } else if (attempt.staged) {
+      logOutcome(attempt, false);
+    } else {
       end(attempt, false);
     }
   }
@@ -251,27 +347,49 @@ final class Attempts {
     }
   }
 
-  private record CommitId(long member, long sequence) {}
+  private record CommitId(long member, long sequence) {
+    static CommitId of(Commit commit) {
+      return new CommitId(commit.member(), commit.sequence());
+    }
+  }
 
-  /** An attempt that is neither committed nor aborted. */
+  /** An attempt whose outcome has not been applied here. */
   private static final class Open {
-    final CommitId id;
-    final Decide decide;
+    final Attempt name;
+    final Commit own;
+    final List<Integer> others;
+    final boolean staged;
     final long bytes;
     final long sinceNanos;
-    final List<Call> prepares = new ArrayList<>();
+    final List<Call> questions = new ArrayList<>();
     final List<Caller> askers = new ArrayList<>();
-    int votes;
+    int votesLeft;
 
-    /** Whether its decision is proposed and not yet applied, so that it cannot be aborted now. */
+    /** Whether every vote so far was firm. */
+    boolean firm = true;
+
+    /** Whether its outcome is proposed and not yet applied, so that it cannot be aborted now. */
     boolean inLog;
 
     /** Whether someone has asked to abort it, so that it may wait for no lock. */
     boolean unwanted;
 
-    Open(CommitId id, Decide decide, long bytes, long sinceNanos) {
-      this.id = id;
-      this.decide = decide;
+    /**
+     * Whether its abort would say nothing against the commit, so that a new attempt may succeed.
+     */
+    boolean mayBeSentAgain;
+
+    Open(
+        Attempt name,
+        Commit own,
+        List<Integer> others,
+        boolean staged,
+        long bytes,
+        long sinceNanos) {
+      this.name = name;
+      this.own = own;
+      this.others = others;
+      this.staged = staged;
       this.bytes = bytes;
       this.sinceNanos = sinceNanos;
     }

@@ -18,6 +18,11 @@ public interface Audit extends AutoCloseable {
   /** A commit landed or, if it spans shards, this shard's part of it did. */
   default void committed(long index, Commit part) {}
 
+  /**
+   * The leader is about to acknowledge a commit that all shards have prepared, and none written.
+   */
+  default void acknowledged(Commit part) {}
+
   /** Ends a turn. The replies to what was accepted in it are sent only after this call. */
   default void flush() {}
 

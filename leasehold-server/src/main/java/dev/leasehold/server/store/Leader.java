@@ -23,6 +23,8 @@ import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.server.store.BackupMessages.Load;
 import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.server.store.SpanMessages.FirmVote;
+import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.SpanMessages.Resolve;
 import dev.leasehold.store.Commit;
@@ -153,9 +155,14 @@ final class Leader implements Leadership {
       } else if (!waitingClaims.add(caller, claim, env.clock().nanos())) {
         turnAway(caller);
       }
+    } else if (request instanceof Poll poll) {
+      if (!proposals.canStage()) {
+        caller.busy();
+      } else if (hasKnownHome(poll.attempt())) {
+        proposals.propose(poll, outcome -> caller.verdict(outcome.accepted()));
+      }
     } else if (request instanceof Prepare prepare) {
-      int home = prepare.attempt().home();
-      if (home >= 0 && home < state.holdings.map().groups().size()) {
+      if (hasKnownHome(prepare.attempt())) {
         Commit part = proposals.claimFor(prepare.part());
         write(caller, new Prepare(prepare.attempt(), part), part);
       }
@@ -164,6 +171,10 @@ final class Leader implements Leadership {
     } else {
       backups.handle(caller, request);
     }
+  }
+
+  private boolean hasKnownHome(Attempt attempt) {
+    return attempt.home() >= 0 && attempt.home() < state.holdings.map().groups().size();
   }
 
   private void reshape(Caller caller, Reshaping request) {
@@ -263,6 +274,11 @@ final class Leader implements Leadership {
             redirect(caller, request);
           } else if (blocker != null) {
             retryAfter(blocker, caller, request, bytes);
+          } else if (outcome.accepted()
+              && request instanceof Prepare prepare
+              && proposals.canStage()
+              && !state.mayHaveBeenPolled(prepare.attempt())) {
+            caller.reply(new FirmVote());
           } else {
             caller.verdict(outcome.accepted());
           }
@@ -270,8 +286,7 @@ final class Leader implements Leadership {
   }
 
   private void retryAfter(Attempt blocker, Caller caller, Message request, long bytes) {
-    lockWaits.resolve(blocker);
-    if (!lockWaits.park(blocker, bytes, () -> handle(caller, request))) {
+    if (!lockWaits.parkStep(blocker, bytes, () -> handle(caller, request))) {
       caller.busy();
     }
   }
@@ -293,7 +308,7 @@ final class Leader implements Leadership {
       handovers.redirect(caller.address(), caller.call(), () -> query(caller, key, answer));
     } else if (blocker == null) {
       caller.reply(answer.get());
-    } else if (!lockWaits.park(blocker, 0, () -> answerUnlocked(caller, key, answer))) {
+    } else if (!lockWaits.park(blocker, () -> answerUnlocked(caller, key, answer))) {
       caller.busy();
     }
   }

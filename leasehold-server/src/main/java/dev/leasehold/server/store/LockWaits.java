@@ -8,10 +8,10 @@ import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.Resolve;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,16 +48,31 @@ final class LockWaits {
   }
 
   /** Runs {@code retry} when the blocker is finished, or returns false if there is no room. */
-  boolean park(Attempt blocker, long bytes, Runnable retry) {
+  boolean park(Attempt blocker, Runnable retry) {
+    return park(waitFor(blocker).reads, new Parked(retry, 0));
+  }
+
+  /**
+   * As {@link #park}, for a step that conflicts with the blocker. It need only come behind the
+   * blocker's outcome in the log, and so can share that round.
+   */
+  boolean parkStep(Attempt blocker, long bytes, Runnable retry) {
+    Wait wait = waitFor(blocker);
+    if (wait.finishing) {
+      retry.run();
+      return true;
+    }
+    resolve(blocker);
+    return park(wait.steps, new Parked(retry, bytes));
+  }
+
+  private boolean park(Queue<Parked> line, Parked next) {
     if (parked >= MOST_PARKED || parkedBytes >= MOST_PARKED_BYTES) {
       return false;
     }
-    Wait wait = waitFor(blocker);
-    wait.retries.add(retry);
-    wait.bytes += bytes;
     parked++;
-    parkedBytes += bytes;
-    return true;
+    parkedBytes += next.bytes;
+    return line.add(next);
   }
 
   void resolve(Attempt attempt) {
@@ -94,18 +109,27 @@ final class LockWaits {
             if (wait.question != null) {
               wait.question.cancel();
             }
-            parked -= wait.retries.size();
-            parkedBytes -= wait.bytes;
-            wait.retries.forEach(Runnable::run);
+            retryAll(wait.reads);
           }
         });
+    Wait wait = waitFor(finish.attempt());
+    wait.finishing = true;
+    retryAll(wait.steps);
+  }
+
+  private void retryAll(Queue<Parked> line) {
+    for (Parked next = line.poll(); next != null; next = line.poll()) {
+      parked--;
+      parkedBytes -= next.bytes;
+      next.retry.run();
+    }
   }
 
   /** Asks about each attempt that has lasted too long. Nobody is told of an abort unasked. */
   void resolveOverdue(long now) {
     for (Attempt attempt : state.summary.prepared.keySet()) {
       Wait wait = waitFor(attempt);
-      long patience = wait.retries.isEmpty() ? Attempts.PATIENCE_NANOS : READER_PATIENCE_NANOS;
+      long patience = wait.reads.isEmpty() ? Attempts.PATIENCE_NANOS : READER_PATIENCE_NANOS;
       if (now - wait.sinceNanos >= patience) {
         resolve(attempt);
       }
@@ -116,11 +140,16 @@ final class LockWaits {
     return waits.computeIfAbsent(attempt, unused -> new Wait(clock.nanos()));
   }
 
+  private record Parked(Runnable retry, long bytes) {}
+
   private static final class Wait {
     final long sinceNanos;
-    final List<Runnable> retries = new ArrayList<>();
-    long bytes;
+    final Queue<Parked> reads = new ArrayDeque<>(0);
+    final Queue<Parked> steps = new ArrayDeque<>(0);
     @Nullable Call question;
+
+    /** Whether the outcome has been proposed. */
+    boolean finishing;
 
     Wait(long sinceNanos) {
       this.sinceNanos = sinceNanos;

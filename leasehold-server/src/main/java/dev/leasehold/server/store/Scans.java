@@ -65,7 +65,7 @@ final class Scans {
     }
     if (blockers.isEmpty()) {
       waiting.add(next);
-    } else if (!lockWaits.park(blockers.remove(), 0, () -> queueAfter(blockers, next))) {
+    } else if (!lockWaits.park(blockers.remove(), () -> queueAfter(blockers, next))) {
       callers.remove(next.caller);
       next.caller.busy();
     }

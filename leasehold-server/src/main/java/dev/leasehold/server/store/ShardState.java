@@ -10,10 +10,12 @@ import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.store.BackupMessages.Load;
 import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.Steps.Decide;
 import dev.leasehold.server.store.Steps.Forget;
 import dev.leasehold.server.store.Steps.Purge;
+import dev.leasehold.server.store.Steps.Stage;
 import dev.leasehold.server.store.Steps.Tick;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -33,6 +35,7 @@ final class ShardState {
   final Heads heads;
   final NameIndex names;
   final Holdings holdings;
+  final Audit audit;
   final ShardCargo cargo;
   private final Map<Key, Attempt> locks = new HashMap<>();
 
@@ -51,6 +54,7 @@ final class ShardState {
     WatchedStorage storage = new WatchedStorage(unwatched);
     byte[] stored = storage.get(Records.SUMMARY);
     this.storage = storage;
+    this.audit = audit;
     this.summary = stored == null ? new Summary() : Summary.of(stored);
     this.heads = new Heads(storage, env, headBytes);
     this.names = new NameIndex(unwatched, summary, env);
@@ -68,6 +72,11 @@ final class ShardState {
 
   @Nullable Attempt lockOn(Key key) {
     return locks.isEmpty() ? null : locks.get(key);
+  }
+
+  /** Whether a later leader of its home may have been told that an attempt is not prepared here. */
+  boolean mayHaveBeenPolled(Attempt attempt) {
+    return attempt.reign() <= summary.polledReigns.getOrDefault(attempt.home(), 0L);
   }
 
   /** Returns the attempts that have locked any of these keys. */
@@ -89,6 +98,15 @@ final class ShardState {
       return claim(index, claim.key(), claim.epoch());
     } else if (step instanceof Prepare prepare) {
       return prepare(prepare.attempt(), prepare.part());
+    } else if (step instanceof Stage stage) {
+      Outcome outcome = prepare(stage.attempt(), stage.part());
+      if (outcome.accepted()) {
+        summary.staged.put(stage.attempt(), stage.others());
+      }
+      return outcome;
+    } else if (step instanceof Poll poll) {
+      summary.polledReigns.merge(poll.attempt().home(), poll.attempt().reign(), Math::max);
+      return summary.prepared.containsKey(poll.attempt()) ? Outcome.ACCEPTED : Outcome.REFUSED;
     } else if (step instanceof Decide decide) {
       return decide(index, decide);
     } else if (step instanceof Load load) {
@@ -162,8 +180,12 @@ final class ShardState {
       return;
     }
     part.writes().forEach(write -> locks.remove(write.key()));
+    List<Integer> others = summary.staged.remove(finish.attempt());
     if (finish.committed()) {
       rows.write(index, part, Objects.requireNonNull(rows.fit(part), "A locked key has changed"));
+      if (others != null) {
+        summary.decided.put(finish.attempt(), others);
+      }
     }
   }
 

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log carries batches of steps, in {@link Pieces}. A step is either a request as it arrived (a
- * claim, commit, prepare, finish or load) or one of these, which only a shard's own leader makes.
+ * claim, commit, prepare, poll, finish or load) or one of these, which only a shard's own leader
+ * makes.
  */
 final class Steps {
   private static final int DECIDE_FLAGGED = 106;
@@ -21,6 +22,7 @@ final class Steps {
   private static final int FORGET = 109;
   private static final int TICK = 110;
   private static final int PURGE = 111;
+  private static final int STAGE = 204;
 
   static final Message.Reader READER = ShardRole.READER.or(Steps::read);
 
@@ -31,6 +33,7 @@ final class Steps {
       case DECIDE -> getDecide(in, CommitForm.WHOLE);
       case DECIDE_PATCHES -> getDecide(in, CommitForm.PATCHES);
       case DECIDE_FLAGGED -> getDecide(in, CommitForm.FLAGGED);
+      case STAGE -> new Stage(Attempt.read(in), getPart(in), getShards(in));
       case FORGET -> new Forget(Attempt.read(in));
       case TICK -> new Tick(in.readLong(), in.readLong());
       case PURGE -> new Purge(Encodings.getKey(in), Wire.getNumber(in));
@@ -40,6 +43,14 @@ final class Steps {
 
   private static Decide getDecide(Buffer in, CommitForm form) {
     return new Decide(Attempt.read(in), form.get(in), getShards(in));
+  }
+
+  static void putPart(Buffer out, Commit part) {
+    CommitForm.put(out.writeByte(CommitForm.of(part).ordinal()), part);
+  }
+
+  static Commit getPart(Buffer in) {
+    return Wire.getEnum(in, List.of(CommitForm.values())).get(in);
   }
 
   static void putShards(Buffer out, List<Integer> shards) {
@@ -61,6 +72,21 @@ final class Steps {
     public void write(Buffer out) {
       attempt.write(out);
       CommitForm.put(out, part);
+      putShards(out, others);
+    }
+  }
+
+  /** Prepares the home's own part, and records which shards have the others. */
+  record Stage(Attempt attempt, Commit part, List<Integer> others) implements Message {
+    @Override
+    public int tag() {
+      return STAGE;
+    }
+
+    @Override
+    public void write(Buffer out) {
+      attempt.write(out);
+      putPart(out, part);
       putShards(out, others);
     }
   }

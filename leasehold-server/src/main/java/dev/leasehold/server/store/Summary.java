@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -43,6 +44,12 @@ final class Summary {
 
   /** This shard's parts of attempts whose outcome it has not applied. */
   final Map<Attempt, Commit> prepared = new LinkedHashMap<>();
+
+  /** Those of them that have their home here, with the other shards. */
+  final Map<Attempt, List<Integer>> staged = new LinkedHashMap<>();
+
+  /** For each home, the latest reign of which an attempt has been polled here. */
+  final Map<Integer, Long> polledReigns = new TreeMap<>();
 
   /** Attempts that committed here, with the other shards, until all of those have finished. */
   final Map<Attempt, List<Integer>> decided = new LinkedHashMap<>();
@@ -86,14 +93,18 @@ final class Summary {
           out.writeLong(timeMillis).writeLong(horizonMillis);
           out.writeLong(epochFloor).writeLong(versionFloor);
           out.writeByte(use.ordinal()).writeLong(backup).writeBoolean(loading);
-          putMap(
-              out,
-              prepared,
-              (to, part) -> CommitForm.put(to.writeByte(CommitForm.of(part).ordinal()), part));
+          putMap(out, prepared, Steps::putPart);
           putMap(out, decided, Steps::putShards);
           Wire.putList(out, pieces, Wire::putBytes);
           Wire.putBytes(out, holdings);
           Wire.putList(out.writeBoolean(namesIndexed), List.copyOf(namePeriods), Wire::putNumber);
+          putMap(out, staged, Steps::putShards);
+          Wire.putNumber(out, polledReigns.size());
+          polledReigns.forEach(
+              (home, reign) -> {
+                Wire.putNumber(out, home);
+                Wire.putNumber(out, reign);
+              });
         });
   }
 
@@ -113,12 +124,7 @@ final class Summary {
     summary.use = Use.values()[in.readUnsignedByte()];
     summary.backup = in.readLong();
     summary.loading = in.readBoolean();
-    getMap(
-        in,
-        summary.prepared,
-        from ->
-            (version == 1 ? CommitForm.WHOLE : Wire.getEnum(from, List.of(CommitForm.values())))
-                .get(from));
+    getMap(in, summary.prepared, version == 1 ? CommitForm.WHOLE::get : Steps::getPart);
     getMap(in, summary.decided, Steps::getShards);
     summary.pieces.addAll(Wire.getList(in, Wire::getBytes));
     if (in.isReadable()) {
@@ -128,6 +134,12 @@ final class Summary {
     if (in.isReadable()) {
       summary.namesIndexed = in.readBoolean();
       summary.namePeriods.addAll(Wire.getList(in, Wire::getNumber));
+    }
+    if (in.isReadable()) {
+      getMap(in, summary.staged, Steps::getShards);
+      for (int left = Wire.getCount(in); left > 0; left--) {
+        summary.polledReigns.put(Math.toIntExact(Wire.getNumber(in)), Wire.getNumber(in));
+      }
     }
     return summary;
   }

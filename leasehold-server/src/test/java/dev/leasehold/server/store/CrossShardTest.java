@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.server.store.SpanMessages.FirmVote;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.SpanMessages.Resolve;
 import dev.leasehold.store.Commit;
@@ -27,12 +29,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The races of a commit that spans shards. Keys a, b and c are on shards 0, 1 and 2. */
 class CrossShardTest {
-  private final TestShards cluster = new TestShards(3);
-  private final TestShards.Shard home = cluster.shards.get(0);
-  private final TestShards.Shard other = cluster.shards.get(1);
-  private final Key a = cluster.claimed(0, "a");
-  private final Key b = cluster.claimed(1, "b");
-  private final Key c = cluster.claimed(2, "c");
+  final TestShards cluster = new TestShards(3);
+  final TestShards.Shard home = cluster.shards.get(0);
+  final TestShards.Shard other = cluster.shards.get(1);
+  final Key a = cluster.claimed(0, "a");
+  final Key b = cluster.claimed(1, "b");
+  final Key c = cluster.claimed(2, "c");
 
   @AfterEach
   void noLockOrDecisionIsLeft() {
@@ -40,6 +42,7 @@ class CrossShardTest {
     cluster.pass(3000);
     for (TestShards.Shard shard : cluster.shards) {
       assertThat(shard.summary().prepared).isEmpty();
+      assertThat(shard.summary().staged).isEmpty();
       assertThat(shard.summary().decided).isEmpty();
     }
   }
@@ -181,7 +184,7 @@ class CrossShardTest {
 
   @Test
   void norDoTheyWhenEachWasAskedAboutWhileItsDecisionWasInTheLog() {
-    cluster.stop(Verdict.class::isInstance);
+    cluster.stop(CrossShardTest::isVerdict);
     var one = cluster.commit(1, a, b);
     var two = cluster.commit(1, b, a);
     cluster.read(a);
@@ -190,15 +193,19 @@ class CrossShardTest {
     other.pause();
     cluster.resume();
     cluster.pass(500);
-    cluster.stop(body -> body instanceof Verdict || body instanceof Resolve);
+    cluster.stop(body -> isVerdict(body) || body instanceof Resolve);
     home.resume();
     other.resume();
     cluster.stop(Resolve.class::isInstance);
     List.copyOf(cluster.stopped).stream()
-        .filter(packet -> packet.body() instanceof Verdict)
+        .filter(packet -> isVerdict(packet.body()))
         .forEach(cluster::deliver);
     cluster.settle();
     assertThat(Arrays.asList(one.reply, two.reply)).containsOnly(false);
+  }
+
+  private static boolean isVerdict(Message body) {
+    return body instanceof Verdict || body instanceof FirmVote;
   }
 
   @ParameterizedTest

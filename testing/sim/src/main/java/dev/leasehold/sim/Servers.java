@@ -253,6 +253,11 @@ final class Servers implements AutoCloseable {
     }
 
     @Override
+    public void acknowledged(Commit part) {
+      durable.decided(part);
+    }
+
+    @Override
     public void committed(long index, Commit part) {
       if (first.getAsBoolean()) {
         durable.landed(part);

@@ -47,15 +47,17 @@ public final class Durable {
     undecided.putIfAbsent(List.of(commit.member(), commit.sequence()), Optional.of(commit));
   }
 
-  /**
-   * The first part that lands decides the whole commit. Until another follows, its keys must stand
-   * still.
-   */
-  public void landed(Commit part) {
+  /** A commit is decided, whole, when it is first acknowledged or its first part lands. */
+  public void decided(Commit part) {
     Optional<Commit> whole =
         Objects.requireNonNull(
             undecided.put(List.of(part.member(), part.sequence()), Optional.empty()));
     whole.ifPresent(commit -> commit.writes().forEach(write -> committed(write)));
+  }
+
+  /** From a commit's decision until a part lands, that part's keys must stand still. */
+  public void landed(Commit part) {
+    decided(part);
     for (Commit.Write write : part.writes()) {
       Past past = past(write.key());
       world.require(
