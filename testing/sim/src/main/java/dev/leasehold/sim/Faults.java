@@ -3,6 +3,7 @@ package dev.leasehold.sim;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.log.Group;
 import dev.leasehold.sim.log.Replica;
 import dev.leasehold.sim.world.Machine;
@@ -164,6 +165,7 @@ final class Faults {
   }
 
   private void restart(Replica<?> server, long afterNanos) {
+    server.machine().install(Level.CURRENT);
     server.crash();
     world.after(afterNanos, server::start);
   }

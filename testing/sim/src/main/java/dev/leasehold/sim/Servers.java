@@ -6,6 +6,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.DirectoryMemory;
 import dev.leasehold.server.coordinator.DirectoryRole;
@@ -150,6 +151,10 @@ final class Servers implements AutoCloseable {
 
   private void startShard(int shard, List<Machine> machines) {
     storeMachines.addAll(machines);
+    if (world.chance(mix.oldReleases())) {
+      // Each is upgraded when a fault restarts it.
+      machines.forEach(machine -> machine.install(Level.V0_4_1));
+    }
     shardGroups.put(
         shard,
         this.<ShardRole.Batch>add(
