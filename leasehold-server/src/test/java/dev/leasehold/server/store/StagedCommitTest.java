@@ -7,6 +7,7 @@ import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.FirmVote;
 import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
+import dev.leasehold.server.store.SpanMessages.Resolve;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import java.io.IOException;
@@ -105,6 +106,22 @@ class StagedCommitTest extends CrossShardTest {
   }
 
   @Test
+  void anAttemptThatWasAbortedWhileItWaitedForALockIsNeverStaged() {
+    cluster.stop(body -> body instanceof FirmVote || body instanceof Resolve);
+    cluster.commit(1, b, a);
+    var waiting = cluster.commit(1, a, c);
+    cluster.pass(1000);
+    Attempt attempt = List.copyOf(cluster.shards.get(2).summary().prepared.keySet()).get(0);
+    Attempt blocker = List.copyOf(home.summary().prepared.keySet()).get(0);
+    cluster.stop(FirmVote.class::isInstance);
+    assertThat(cluster.call(0, new Resolve(attempt)).reply).isEqualTo(new Verdict(false));
+    cluster.call(0, new Finish(blocker, false));
+    assertThat(waiting.reply).isFalse();
+    assertThat(home.summary().staged).isEmpty();
+    cluster.call(1, new Resolve(blocker));
+  }
+
+  @Test
   void aCommitThatAPollOvertookIsTriedAgain() {
     cluster.stop(Prepare.class::isInstance);
     var commit = cluster.commit(1, a, b);
@@ -134,7 +151,7 @@ class StagedCommitTest extends CrossShardTest {
 
   @Test
   void theNextCommitOnALockedKeySharesTheRoundOfTheOutcome() {
-    cluster.stop(body -> body instanceof Finish || body instanceof SpanMessages.Resolve);
+    cluster.stop(body -> body instanceof Finish || body instanceof Resolve);
     cluster.commit(1, a, b);
     var next = cluster.commit(2, b);
     other.pause();
