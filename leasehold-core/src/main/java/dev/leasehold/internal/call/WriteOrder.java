@@ -27,6 +27,12 @@ final class WriteOrder implements Lines.Line {
   /** An owner that turns a write away turns away all that follow it, and all are sent again. */
   private static final int MOST_OUT_IN_A_LANE = 1024;
 
+  /**
+   * Each transaction that is out keeps a key lent. If many queue at one owner, their threads' next
+   * ones find those keys away, and every such wait stops its whole lane.
+   */
+  private static final int MOST_OUT_BEFORE_A_TRANSACTION = 256;
+
   /** What the places of a lane share, once it has had more than one. */
   private static final class Lane {
     int out;
@@ -181,7 +187,8 @@ final class WriteOrder implements Lines.Line {
         write.block();
         return WAIT;
       }
-      if (place.lane != null && !place.counted && place.lane.out >= MOST_OUT_IN_A_LANE) {
+      int mostOut = write.places.length > 1 ? MOST_OUT_BEFORE_A_TRANSACTION : MOST_OUT_IN_A_LANE;
+      if (place.lane != null && !place.counted && place.lane.out >= mostOut) {
         place.lane.waitingForRoom = place;
         write.block();
         return WAIT;
