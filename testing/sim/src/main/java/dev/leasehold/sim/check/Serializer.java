@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +34,11 @@ public final class Serializer {
   private final Set<Position> visited = new HashSet<>();
   private final Map<Integer, Integer> indexes = new HashMap<>();
   private final Map<Integer, List<Step>> followers = new HashMap<>();
-  private final Width width;
+  private final Predicate<Step> triedAnywhere;
   private Position farthest;
 
-  private Serializer(List<Step> steps, int keys, Width width) {
-    this.width = width;
+  private Serializer(List<Step> steps, int keys, Predicate<Step> triedAnywhere) {
+    this.triedAnywhere = triedAnywhere;
     certain =
         steps.stream().filter(Step::certain).sorted(Comparator.comparingLong(Step::start)).toList();
     uncertain = steps.stream().filter(step -> !step.certain()).toList();
@@ -65,23 +66,27 @@ public final class Serializer {
 
   /** Searches, with all keys absent at the start. */
   public static Verdict judge(List<Step> steps, int keys) {
-    Verdict verdict = new Serializer(steps, keys, Width.HELPFUL).search();
-    for (Width width : List.of(Width.SEVERAL_KEYS, Width.ALL)) {
+    Verdict verdict = new Serializer(steps, keys, step -> false).search();
+    for (Predicate<Step> anywhere : widenings(steps)) {
       if (verdict.objection != null) {
-        Verdict wider = new Serializer(steps, keys, width).search();
+        Verdict wider = new Serializer(steps, keys, anywhere).search();
         verdict = wider.finished ? wider : verdict;
       }
     }
     return verdict;
   }
 
-  /** Which uncertain steps a search tries at each position. */
-  private enum Width {
-    /** Those that let a part of a certain step fit. */
-    HELPFUL,
-    /** Also those with several keys. */
-    SEVERAL_KEYS,
-    ALL
+  /**
+   * Returns which uncertain steps each wider search tries at every position. Those with several
+   * keys come one at a time first, since all together can have too many orders to try.
+   */
+  private static List<Predicate<Step>> widenings(List<Step> steps) {
+    Predicate<Step> severalKeys = step -> !step.certain() && step.accesses().size() > 1;
+    List<Predicate<Step>> widenings = new ArrayList<>();
+    steps.stream().filter(severalKeys).forEach(step -> widenings.add(step::equals));
+    widenings.add(severalKeys);
+    widenings.add(step -> true);
+    return widenings;
   }
 
   private Verdict search() {
@@ -144,8 +149,7 @@ public final class Serializer {
           && !isOvertaken(step, position)
           && tried.add(List.of(step.accesses(), followers(step)))) {
         int[] next = step.after(position.states);
-        if (width == Width.ALL
-            || (width == Width.SEVERAL_KEYS && step.accesses().size() > 1)
+        if (triedAnywhere.test(step)
             || ready.stream()
                 .flatMap(index -> certain.get(index).accesses().stream())
                 .anyMatch(access -> !access.fits(position.states) && access.fits(next))) {

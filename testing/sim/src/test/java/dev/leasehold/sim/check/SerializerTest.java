@@ -4,6 +4,7 @@ import static dev.leasehold.sim.check.Step.ABSENT;
 import static dev.leasehold.sim.check.Step.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -81,13 +82,31 @@ class SerializerTest {
 
   @Test
   void anUnansweredDeleteOfTwoKeysMayBeNoticedOnlyAfterOneIsWrittenAgain() {
-    List<Step.Access> both =
-        List.of(new Step.Access(0, NONE, NONE, ABSENT), new Step.Access(1, NONE, NONE, ABSENT));
-    Step delete = new Step(9, 3, NEVER, false, both, List.of());
+    Step delete = unansweredOnBoth(9, 3, ABSENT);
     Step rewrite = step(2, 4, 5, new Step.Access(1, NONE, NONE, 2));
     Step readBoth =
         step(0, 6, 7, new Step.Access(0, ABSENT, NONE, NONE), new Step.Access(1, 2, NONE, NONE));
     assertThat(objection(put(1, 1, 2), delete, rewrite, readBoth)).isEmpty();
+  }
+
+  @Test
+  void thatOrderIsFoundAmongManyUnansweredTransfersThatLeftNoTrace() {
+    List<Step> steps = new ArrayList<>();
+    steps.add(put(1, 1, 2));
+    steps.add(unansweredOnBoth(9, 3, ABSENT));
+    for (int request = 10; request < 40; request++) {
+      steps.add(unansweredOnBoth(request, 6, request));
+    }
+    steps.add(step(2, 4, 5, new Step.Access(1, NONE, NONE, 2)));
+    steps.add(
+        step(0, 6, 7, new Step.Access(0, ABSENT, NONE, NONE), new Step.Access(1, 2, NONE, NONE)));
+    assertThat(objection(steps.toArray(Step[]::new))).isEmpty();
+  }
+
+  private static Step unansweredOnBoth(int request, long start, int wrote) {
+    List<Step.Access> both =
+        List.of(new Step.Access(0, NONE, NONE, wrote), new Step.Access(1, NONE, NONE, wrote));
+    return new Step(request, start, NEVER, false, both, List.of());
   }
 
   @Test
