@@ -22,9 +22,9 @@ public final class Job extends Timer {
     WAITING,
     /** It has run and only waits for its commit, so it can no longer expire. */
     RAN,
-    /** Its caller has been told a durable outcome. */
+    /** Its caller has been told a durable outcome, as for all the writes before it. */
     ENDED,
-    /** It has been answered with no outcome, and its caller may send it again. */
+    /** It has been answered, but no write may count on following it. */
     TURNED_AWAY
   }
 
@@ -142,6 +142,13 @@ public final class Job extends Timer {
   /** Whether the write that it must follow has yet to run. */
   public boolean waitsForEarlier() {
     return earlier != null && earlier.stage == Stage.WAITING;
+  }
+
+  /** Whether it follows no write, or one that has ended. */
+  boolean earlierHasEnded() {
+    return forward.after() == 0
+        || followsEnded
+        || (earlier != null && earlier.stage == Stage.ENDED);
   }
 
   public boolean holdsItsKey() {

@@ -132,7 +132,7 @@ public final class Jobs {
    */
   public boolean isInOrder(Job job) {
     Job earlier = job.earlier;
-    if (job.forward.after() == 0 || job.followsEnded) {
+    if (job.earlierHasEnded()) {
       return true;
     } else if (earlier == null || earlier.stage() == Stage.TURNED_AWAY || !earlier.leavesReceipt) {
       answer(job, Result.Plain.OUT_OF_ORDER);
@@ -208,7 +208,10 @@ public final class Jobs {
     if (job.isAnswered()) {
       return;
     }
-    leaveWaiting(job, result.isOutcome() && job.leavesReceipt ? Stage.ENDED : Stage.TURNED_AWAY);
+    // A repeat is told its first try's outcome, which may be durable while the write before is not.
+    boolean mayBeFollowed = result.isOutcome() && job.leavesReceipt && job.earlierHasEnded();
+    leaveWaiting(job, mayBeFollowed ? Stage.ENDED : Stage.TURNED_AWAY);
+    job.earlier = null;
     if (job.onAnswer != null) {
       job.onAnswer.run();
     }
@@ -230,7 +233,6 @@ public final class Jobs {
     roomForKeys.giveBack(job.keysBytes);
     job.keysBytes = 0;
     job.forgetRun();
-    job.earlier = null;
     stopWaitingOutside(job);
     context.timers.cancel(job);
     giveBackKeys(job);

@@ -39,6 +39,30 @@ class JobsTest {
     assertThat(jobs.isInOrder(second)).isTrue();
   }
 
+  /** The first write's commit may yet fail, and it would then run again after the last. */
+  @Test
+  void aRepeatThatIsAnsweredBeforeTheWriteAheadOfItLetsNoWritePassThatOne() {
+    Job first = admit(1, 0);
+    Job repeat = admit(2, 1);
+    Job last = admit(3, 2);
+    first.enter(Job.Stage.RAN);
+    assertThat(jobs.isInOrder(repeat)).isTrue();
+
+    jobs.answer(repeat, Result.Plain.OK);
+
+    assertThat(jobs.isInOrder(last)).isFalse();
+    assertThat(last.isAnswered()).isTrue();
+  }
+
+  @Test
+  void suchARepeatLetsNoWritePassThatComesAfterItsAnswer() {
+    admit(1, 0).enter(Job.Stage.RAN);
+
+    jobs.answer(admit(2, 1), Result.Plain.OK);
+
+    assertThat(jobs.isInOrder(admit(3, 2))).isFalse();
+  }
+
   private static WeakReference<Value> runAside(Job job) {
     Value value = Value.of(new byte[1 << 20]);
     job.ranAside(List.of(value), Effect.failed("", List.of(value)));
