@@ -208,3 +208,19 @@ writes that succeeded, in single runs of 10 s a step on a busy machine:
 | `hotkey`, 500 a second, no window | 99% | 69% | 33% | 21% |
 
 The first bar was 99% at 600 ms for every workload, and `trades` missed it. The lower bars for contended workloads were set after these runs, and only guard against a collapse.
+
+## 300,000 fresh seeds on 0.5.0
+
+Four failed, among 100,000 from 31,000,000 and 200,000 from 32,000,000. One was a wrong answer.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 32017352 | **P9.** A thread made a transfer, repeated a request that had finished, and made another transfer. The repeat was answered from its receipt while the first was still committing. The last one names only the write just before it, so it counted as in order, and waited in its key's queue. The commit was aborted, the first came back behind it, and they swapped | The system. A job counts as ended only if the one that it follows has. Otherwise its followers are turned away, and are sent again behind the right write |
+| 31069382 | A shard's leader slept through the addition and removal of its move's target. It woke deposed, and took the removed group's standing answer for a session, which threw | The system. Any other answer ends the move |
+| 32039297 | A false alarm. An unanswered transfer had deleted two keys, and only one of them showed it. The narrow search cannot find that order, and the wide one ran out of positions, so the objection stood | The check. It first tries each such transfer alone. An objection still stands unless an order is found |
+| 32037129 | A transfer ended as not applied with no fault. Its member had not registered the procedure, so each of its thread's transfers borrowed both keys and had a commit to itself. Rounds took 14 ms, two other members used the same two keys, and the line outlasted 3 s | **None.** Such transfers could share commits on a key that their caller serves, as those that an owner sent back do. That needs a job which carries its code and does not borrow its own key |
+
+Our first reading of 32039297 was a key lost in a change of shape, since the read that did not fit followed three moves. The store's record showed the delete.
+
+Holding the repeat's answer until the write before it is durable would also mend P9. We did not, since a repeat on a busy key would then wait for ever later commits, which is why it is answered early.
+The fix changes the seed's course before the race, so the seed proves nothing about it. A trace of the old code's jobs confirmed the cause, and `JobsTest` has both forms of it.

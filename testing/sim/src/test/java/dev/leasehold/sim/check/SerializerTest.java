@@ -82,7 +82,7 @@ class SerializerTest {
 
   @Test
   void anUnansweredDeleteOfTwoKeysMayBeNoticedOnlyAfterOneIsWrittenAgain() {
-    Step delete = unansweredOnBoth(9, 3, ABSENT);
+    Step delete = unansweredOnBoth(9, 3, ABSENT, ABSENT);
     Step rewrite = step(2, 4, 5, new Step.Access(1, NONE, NONE, 2));
     Step readBoth =
         step(0, 6, 7, new Step.Access(0, ABSENT, NONE, NONE), new Step.Access(1, 2, NONE, NONE));
@@ -93,9 +93,9 @@ class SerializerTest {
   void thatOrderIsFoundAmongManyUnansweredTransfersThatLeftNoTrace() {
     List<Step> steps = new ArrayList<>();
     steps.add(put(1, 1, 2));
-    steps.add(unansweredOnBoth(9, 3, ABSENT));
+    steps.add(unansweredOnBoth(9, 3, ABSENT, ABSENT));
     for (int request = 10; request < 40; request++) {
-      steps.add(unansweredOnBoth(request, 6, request));
+      steps.add(unansweredOnBoth(request, 6, request, NONE));
     }
     steps.add(step(2, 4, 5, new Step.Access(1, NONE, NONE, 2)));
     steps.add(
@@ -103,9 +103,9 @@ class SerializerTest {
     assertThat(objection(steps.toArray(Step[]::new))).isEmpty();
   }
 
-  private static Step unansweredOnBoth(int request, long start, int wrote) {
+  private static Step unansweredOnBoth(int request, long start, int first, int second) {
     List<Step.Access> both =
-        List.of(new Step.Access(0, NONE, NONE, wrote), new Step.Access(1, NONE, NONE, wrote));
+        List.of(new Step.Access(0, NONE, NONE, first), new Step.Access(1, NONE, NONE, second));
     return new Step(request, start, NEVER, false, both, List.of());
   }
 
