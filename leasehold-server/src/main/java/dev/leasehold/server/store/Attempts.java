@@ -99,7 +99,8 @@ final class Attempts {
 
   /** Whether every attempt that has its home here is aborted, or finished on all its shards. */
   boolean isSettled() {
-    return open.isEmpty() && state.summary.decided.isEmpty();
+    // A staged attempt of an earlier leader is open only once the reign has begun.
+    return open.isEmpty() && state.summary.staged.isEmpty() && state.summary.decided.isEmpty();
   }
 
   void begin(Caller caller, Commit commit) {

@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.server.store.BackupMessages.Hold;
 import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.FirmVote;
 import dev.leasehold.server.store.SpanMessages.Poll;
@@ -60,6 +61,22 @@ class StagedCommitTest extends CrossShardTest {
     acknowledged();
     home.changeLeader(false);
     assertThat(cluster.versions(a, b, c)).containsOnly(1L);
+  }
+
+  /** The backup could otherwise hold the home's part of a transfer, and not the others. */
+  @Test
+  void aNewLeaderDoesNotHoldStillForABackupBeforeItHasFinishedWhatIsStaged() {
+    acknowledged();
+    cluster.stop(Finish.class::isInstance);
+    home.changeLeader(false, true);
+
+    var hold = cluster.call(0, new Hold(5));
+    cluster.pass(300);
+    home.resume();
+    cluster.pass(50);
+
+    assertThat(home.summary().decided).hasSize(1);
+    assertThat(hold.reply).isNull();
   }
 
   @Test

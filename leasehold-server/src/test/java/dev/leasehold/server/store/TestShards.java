@@ -281,6 +281,11 @@ final class TestShards implements AutoCloseable {
 
     /** Makes the other replica lead, with or without the old leader's uncommitted entries. */
     void changeLeader(boolean keepUncommitted) {
+      changeLeader(keepUncommitted, false);
+    }
+
+    /** With {@code thenPause} the log stands still, so that the new leader's reign cannot begin. */
+    void changeLeader(boolean keepUncommitted, boolean thenPause) {
       roles.get(leader).stoppedLeading();
       for (var entry : keepUncommitted ? uncommitted : uncommitted.subList(0, 0)) {
         index++;
@@ -288,7 +293,7 @@ final class TestShards implements AutoCloseable {
       }
       uncommitted.clear();
       unconfirmed.clear();
-      paused = false;
+      paused = thenPause;
       leader = 1 - leader;
       roles.get(leader).startedLeading();
       settle();
