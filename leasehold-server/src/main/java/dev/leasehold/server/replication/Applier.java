@@ -42,27 +42,7 @@ final class Applier<T> extends StateMachineAdapter {
   private final RoleHost<T> host;
   private final Executor background;
   private final Consumer<Throwable> onFailure;
-  private final Room backlog = new Room();
-  private final Pace pace;
-  private volatile boolean pausing;
-
-  /** The bytes that may yet be passed to the role's thread. */
-  private static final class Room extends Semaphore {
-    private static final long serialVersionUID = 1;
-
-    Room() {
-      super(BACKLOG_BYTES);
-    }
-
-    /** A step must not wait, and its entries are in memory anyway, so it may overdraw. */
-    void take(int bytes) {
-      if (Pipeline.isInStep()) {
-        reducePermits(bytes);
-      } else {
-        acquireUninterruptibly(bytes);
-      }
-    }
-  }
+  private final Semaphore backlog = new Semaphore(BACKLOG_BYTES);
 
   private record Committed(long index, byte[] entry, @Nullable Closure proposal) {}
 
@@ -84,10 +64,6 @@ final class Applier<T> extends StateMachineAdapter {
     return pausing || backlog.hasQueuedThreads();
   }
 
-  boolean hasRoom() {
-    return backlog.availablePermits() >= BACKLOG_BYTES / 2 && !pace.isAhead();
-  }
-
   void caughtUp() {
     onRoleThread(host::caughtUp);
   }
@@ -103,8 +79,7 @@ final class Applier<T> extends StateMachineAdapter {
         bytes += entry.length + ENTRY_OVERHEAD_BYTES;
       }
       int permits = Math.min(bytes, BACKLOG_BYTES);
-      keepPace(bytes);
-      backlog.take(permits);
+      backlog.acquireUninterruptibly(permits);
       host.env.execute(
           () -> {
             host.guard(() -> batch.forEach(c -> host.apply(c.index, c.entry, c.proposal)));

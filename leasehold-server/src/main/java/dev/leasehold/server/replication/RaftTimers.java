@@ -25,13 +25,11 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
   /** A timer this late means that this replica was stalled, not its peers. */
   private static final long STALLED_MILLIS = 100;
 
-  private static final ThreadLocal<Owner> STARTING = new ThreadLocal<>();
-
-  private record Owner(LoopTimers timers, BooleanSupplier mayStepDown) {}
+  private static final ThreadLocal<LoopTimers> STARTING = new ThreadLocal<>();
 
   /** Starts a node, which does not say who it is when it asks for its timers. */
-  static boolean start(LoopTimers timers, BooleanSupplier mayStepDown, BooleanSupplier init) {
-    STARTING.set(new Owner(timers, mayStepDown));
+  static boolean start(LoopTimers timers, BooleanSupplier init) {
+    STARTING.set(timers);
     try {
       return init.getAsBoolean();
     } finally {
@@ -46,33 +44,31 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
   @Override
   public Scheduler getRaftScheduler(boolean shared, int threads, String name) {
-    return Objects.requireNonNull(STARTING.get()).timers;
+    return Objects.requireNonNull(STARTING.get());
   }
 
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return new Watch(50, 150, () -> true);
+    return new Watch(50, 150);
   }
 
   @Override
   public Timer getVoteTimer(boolean shared, String name) {
-    return new Watch(300, 500, () -> true);
+    return new Watch(300, 500);
   }
 
   @Override
   public Timer getStepDownTimer(boolean shared, String name) {
-    return new Watch(250, 350, Objects.requireNonNull(STARTING.get()).mayStepDown);
+    return new Watch(250, 350);
   }
 
   /** Fires after a random time, and after a stall first lets the waiting messages be read. */
   private static final class Watch implements Timer {
-    private final LoopTimers timers = Objects.requireNonNull(STARTING.get()).timers;
+    private final LoopTimers timers = Objects.requireNonNull(STARTING.get());
     private final long leastMillis;
     private final long mostMillis;
-    private final BooleanSupplier mayRing;
 
-    Watch(long leastMillis, long mostMillis, BooleanSupplier mayRing) {
-      this.mayRing = mayRing;
+    Watch(long leastMillis, long mostMillis) {
       this.leastMillis = leastMillis;
       this.mostMillis = mostMillis;
     }
@@ -92,19 +88,11 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
           delayMillis,
           () -> {
             if (Clock.SYSTEM.nanos() > lateNanos) {
-              after(2 * STALLED_MILLIS, () -> ring(alarm));
+              after(2 * STALLED_MILLIS, alarm::ring);
             } else {
-              ring(alarm);
+              alarm.ring();
             }
           });
-    }
-
-    private void ring(Alarm alarm) {
-      if (alarm.isCancelled() || mayRing.getAsBoolean()) {
-        alarm.ring();
-      } else {
-        set(alarm);
-      }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // An alarm is cancelled by its own flag.

@@ -37,6 +37,10 @@ class LeaderTermTest {
       new LeaderTerm<>(
           7,
           new NodeImpl() {
+            @Override
+            public void apply(Task task) {
+              proposed.add(task);
+            }
 
             @Override
             public Configuration getCurrentConf() {
@@ -54,7 +58,6 @@ class LeaderTermTest {
               rounds.add(done);
             }
           },
-          proposed::addAll,
           () -> now,
           Runnable::run);
 
