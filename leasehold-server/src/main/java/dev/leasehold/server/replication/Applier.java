@@ -42,7 +42,27 @@ final class Applier<T> extends StateMachineAdapter {
   private final RoleHost<T> host;
   private final Executor background;
   private final Consumer<Throwable> onFailure;
-  private final Semaphore backlog = new Semaphore(BACKLOG_BYTES);
+  private final Room backlog = new Room();
+  private final Pace pace;
+  private volatile boolean pausing;
+
+  /** The bytes that may yet be passed to the role's thread. */
+  private static final class Room extends Semaphore {
+    private static final long serialVersionUID = 1;
+
+    Room() {
+      super(BACKLOG_BYTES);
+    }
+
+    /** A step must not wait, and its entries are in memory anyway, so it may overdraw. */
+    void take(int bytes) {
+      if (Pipeline.isInStep()) {
+        reducePermits(bytes);
+      } else {
+        acquireUninterruptibly(bytes);
+      }
+    }
+  }
 
   private record Committed(long index, byte[] entry, @Nullable Closure proposal) {}
 
@@ -64,6 +84,10 @@ final class Applier<T> extends StateMachineAdapter {
     return pausing || backlog.hasQueuedThreads();
   }
 
+  boolean hasRoom() {
+    return backlog.availablePermits() >= BACKLOG_BYTES / 2 && !pace.isAhead();
+  }
+
   void caughtUp() {
     onRoleThread(host::caughtUp);
   }
@@ -79,7 +103,8 @@ final class Applier<T> extends StateMachineAdapter {
         bytes += entry.length + ENTRY_OVERHEAD_BYTES;
       }
       int permits = Math.min(bytes, BACKLOG_BYTES);
-      backlog.acquireUninterruptibly(permits);
+      keepPace(bytes);
+      backlog.take(permits);
       host.env.execute(
           () -> {
             host.guard(() -> batch.forEach(c -> host.apply(c.index, c.entry, c.proposal)));

@@ -67,6 +67,10 @@ public final class LeaderLease {
     }
   }
 
+  boolean wasRenewedSince(long nanos) {
+    return start.term != 0 && start.nanos >= nanos;
+  }
+
   /**
    * Either clock can end the lease, since the monotonic one stands still in a suspended machine. A
    * wall clock that is set back could hide that, so it ends the lease too.

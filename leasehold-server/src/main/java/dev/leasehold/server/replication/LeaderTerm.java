@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ final class LeaderTerm<T> {
 
   final long term;
   private final NodeImpl raft;
-
+  private final Consumer<List<Task>> propose;
   private final LongSupplier nanos;
   private final Executor whileLeading;
   private final ArrayDeque<Task> held = new ArrayDeque<>();
@@ -67,11 +68,15 @@ final class LeaderTerm<T> {
   }
 
   /** Takes an executor that runs a task on the role's thread unless the term has ended. */
-  LeaderTerm(long term, NodeImpl raft, LongSupplier nanos, Executor whileLeading) {
-
+  LeaderTerm(
+      long term,
+      NodeImpl raft,
+      Consumer<List<Task>> propose,
+      LongSupplier nanos,
+      Executor whileLeading) {
     this.term = term;
     this.raft = raft;
-
+    this.propose = propose;
     this.nanos = nanos;
     this.whileLeading = whileLeading;
   }
@@ -176,7 +181,7 @@ final class LeaderTerm<T> {
       round.add(held.remove());
     }
     if (!round.isEmpty()) {
-      round.forEach(raft::apply);
+      propose.accept(round);
       crowded = queued;
       queued = false;
       proposedNanos = now;

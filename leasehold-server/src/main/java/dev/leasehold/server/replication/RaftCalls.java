@@ -54,7 +54,7 @@ final class RaftCalls {
     /** Appends go on at once, which saves a wake-up for each. The others may wait for a disk. */
     void end(@Nullable Message answer, @Nullable Throwable failure) {
       if (sent.body() instanceof AppendEntriesRequest) {
-        callback.complete(answer, failure);
+        Pipeline.step(() -> callback.complete(answer, failure));
       } else {
         callback.executor().execute(() -> callback.complete(answer, failure));
       }

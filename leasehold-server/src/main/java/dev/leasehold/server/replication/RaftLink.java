@@ -1,6 +1,7 @@
 package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.RpcContext;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftLink implements Actor {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLink.class);
+  private static final long SYNC_PATIENCE_NANOS = 2000 * Timing.MILLISECOND_NANOS;
   private static final long APPLY_GAP_NANOS = 10 * Timing.MILLISECOND_NANOS;
 
   final RaftCalls calls;
@@ -61,7 +63,7 @@ final class RaftLink implements Actor {
   /** The calls to install a snapshot that are not answered yet. The leader repeats them. */
   private final Set<Long> installs = new HashSet<>();
 
-  private boolean started;
+  private @Nullable Pipeline pipeline;
   private long applyNanos;
 
   RaftLink(
@@ -93,8 +95,23 @@ final class RaftLink implements Actor {
   }
 
   /** The JRaft node has loaded its disk. */
-  void start() {
-    started = true;
+  void start(Pipeline started) {
+    pipeline = started;
+  }
+
+  /**
+   * A busy group's followers answer nothing while they sync. So their leader waits longer for them
+   * than JRaft would, and a stall that their disks share does not cost an election as well.
+   */
+  boolean mayStepDown() {
+    long sinceNanos = env.clock().nanos() - SYNC_PATIENCE_NANOS;
+    return pipeline == null
+        || !pipeline.wasBusySince(sinceNanos)
+        || !calls.lease.wasRenewedSince(sinceNanos);
+  }
+
+  void propose(List<Task> entries) {
+    Objects.requireNonNull(pipeline).propose(entries);
   }
 
   void trustDisk() {
@@ -116,7 +133,7 @@ final class RaftLink implements Actor {
       handle(call.body(), new Answerer(from, call.id(), rule.caughtUp()));
     } else if (message instanceof RaftMessages.Report report) {
       rule.reported(Peers.replicaAt(from), report);
-    } else if (message instanceof RaftMessages.Poll poll && started) {
+    } else if (message instanceof RaftMessages.Poll poll && pipeline != null) {
       if (!Objects.equals(pollNonces.put(from, poll.nonce()), poll.nonce()) && rule.caughtUp()) {
         onRestart.accept(Peers.replicaAt(from));
       }
@@ -145,10 +162,10 @@ final class RaftLink implements Actor {
   private void handle(com.google.protobuf.Message request, Answerer answerer) {
     RpcRequestClosure done = new RpcRequestClosure(answerer);
     com.google.protobuf.Message answer = null;
-    if (!started || !rule.polled()) {
+    if (pipeline == null || !rule.polled()) {
       answer = busy("starting");
     } else if (request instanceof AppendEntriesRequest append) {
-      append(append, done);
+      pipeline.follow(append.getData().size(), () -> append(append, done));
     } else if (request instanceof RequestVoteRequest vote) {
       answer = vote(vote);
     } else if (request instanceof GetFileRequest file) {
@@ -258,11 +275,17 @@ final class RaftLink implements Actor {
   public long endTurn() {
     long now = env.clock().nanos();
     role.turn(now);
-    if (!started) {
+    if (pipeline == null) {
       return calls.endTurn();
     }
-    timers.run(now);
-    return Math.min(Math.min(catchUp.endTurn(), calls.endTurn()), timers.nextNanos());
+    // A turn that the role takes, to send a round, must not wait for an election's syncs.
+    if (!env.inline()) {
+      timers.run(now);
+    }
+    long nextNanos = Math.min(catchUp.endTurn(), calls.endTurn());
+    boolean more = pipeline.endTurn();
+    // The round has made calls, which have deadlines.
+    return more ? now : Math.min(Math.min(nextNanos, calls.endTurn()), timers.nextNanos());
   }
 
   /** Sends the answer to one call, from any thread. */

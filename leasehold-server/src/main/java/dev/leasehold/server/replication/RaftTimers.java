@@ -25,11 +25,13 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
   /** A timer this late means that this replica was stalled, not its peers. */
   private static final long STALLED_MILLIS = 100;
 
-  private static final ThreadLocal<LoopTimers> STARTING = new ThreadLocal<>();
+  private static final ThreadLocal<Owner> STARTING = new ThreadLocal<>();
+
+  private record Owner(LoopTimers timers, BooleanSupplier mayStepDown) {}
 
   /** Starts a node, which does not say who it is when it asks for its timers. */
-  static boolean start(LoopTimers timers, BooleanSupplier init) {
-    STARTING.set(timers);
+  static boolean start(LoopTimers timers, BooleanSupplier mayStepDown, BooleanSupplier init) {
+    STARTING.set(new Owner(timers, mayStepDown));
     try {
       return init.getAsBoolean();
     } finally {
@@ -44,31 +46,33 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
   @Override
   public Scheduler getRaftScheduler(boolean shared, int threads, String name) {
-    return Objects.requireNonNull(STARTING.get());
+    return Objects.requireNonNull(STARTING.get()).timers;
   }
 
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return new Watch(50, 150);
+    return new Watch(50, 150, () -> true);
   }
 
   @Override
   public Timer getVoteTimer(boolean shared, String name) {
-    return new Watch(300, 500);
+    return new Watch(300, 500, () -> true);
   }
 
   @Override
   public Timer getStepDownTimer(boolean shared, String name) {
-    return new Watch(250, 350);
+    return new Watch(250, 350, Objects.requireNonNull(STARTING.get()).mayStepDown);
   }
 
   /** Fires after a random time, and after a stall first lets the waiting messages be read. */
   private static final class Watch implements Timer {
-    private final LoopTimers timers = Objects.requireNonNull(STARTING.get());
+    private final LoopTimers timers = Objects.requireNonNull(STARTING.get()).timers;
     private final long leastMillis;
     private final long mostMillis;
+    private final BooleanSupplier mayRing;
 
-    Watch(long leastMillis, long mostMillis) {
+    Watch(long leastMillis, long mostMillis, BooleanSupplier mayRing) {
+      this.mayRing = mayRing;
       this.leastMillis = leastMillis;
       this.mostMillis = mostMillis;
     }
@@ -88,11 +92,19 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
           delayMillis,
           () -> {
             if (Clock.SYSTEM.nanos() > lateNanos) {
-              after(2 * STALLED_MILLIS, alarm::ring);
+              after(2 * STALLED_MILLIS, () -> ring(alarm));
             } else {
-              alarm.ring();
+              ring(alarm);
             }
           });
+    }
+
+    private void ring(Alarm alarm) {
+      if (alarm.isCancelled() || mayRing.getAsBoolean()) {
+        alarm.ring();
+      } else {
+        set(alarm);
+      }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // An alarm is cancelled by its own flag.

@@ -2,6 +2,7 @@ package dev.leasehold.server.replication;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.net.Node;
@@ -11,6 +12,7 @@ import dev.leasehold.server.replication.log.FileLog;
 import dev.leasehold.server.replication.log.VoteFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -118,6 +120,7 @@ public final class Replica<T> implements AutoCloseable {
             roleNode.env(),
             settings,
             raft,
+            this::propose,
             this::holdsLease,
             disk,
             raftNode::requireLevel,
@@ -147,7 +150,7 @@ public final class Replica<T> implements AutoCloseable {
     raftNode.start(link);
 
     NodeManager.getInstance().addAddress(raft.getServerId().getEndpoint());
-    running = RaftTimers.start(link.timers, () -> raft.init(options));
+    running = RaftTimers.start(link.timers, link::mayStepDown, () -> raft.init(options));
     Throwable cause = failure.get();
     if (cause != null) {
       throw cause instanceof IOException io ? io : new IOException(cause.toString(), cause);
@@ -156,8 +159,18 @@ public final class Replica<T> implements AutoCloseable {
       throw new DamagedDiskException(
           "The log and the snapshot in " + settings.folder() + " cannot be used together");
     }
-    pool.sendEntriesOn(raftNode.env());
-    raftNode.env().execute(link::start);
+    Pipeline pipeline;
+    try {
+      pipeline = new Pipeline(raftNode.env(), raft, pool, applier::hasRoom, this::fail);
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("This is not the version of JRaft that Leasehold was built for", e);
+    }
+    pool.sendEntriesOn(send -> onRaftThread(() -> pipeline.sendSoon(send)));
+    raftNode.env().execute(() -> link.start(pipeline));
+  }
+
+  private void propose(List<Task> entries) {
+    raftNode.env().runOrExecute(() -> link.propose(entries));
   }
 
   private boolean holdsLease(long term) {

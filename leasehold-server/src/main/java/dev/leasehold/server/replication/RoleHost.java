@@ -3,6 +3,7 @@ package dev.leasehold.server.replication;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -29,7 +30,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   private final ReplicaSettings settings;
   private final NodeImpl raft;
-
+  private final Consumer<List<Task>> propose;
   private final LongPredicate lease;
   private final GroupFolder disk;
   private final Consumer<Throwable> onFailure;
@@ -53,6 +54,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
       Env env,
       ReplicaSettings settings,
       NodeImpl raft,
+      Consumer<List<Task>> propose,
       LongPredicate lease,
       GroupFolder disk,
       Consumer<Level> levelRaised,
@@ -61,7 +63,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     this.env = env;
     this.settings = settings;
     this.raft = raft;
-
+    this.propose = propose;
     this.lease = lease;
     this.disk = disk;
     this.onFailure = onFailure;
@@ -125,7 +127,8 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     }
     LOG.info("{} leads in term {}", settings.name(), Terms.elections(term));
     leader = settings.self();
-    leading = new LeaderTerm<>(term, raft, env.clock()::nanos, task -> whileLeading(term, task));
+    leading =
+        new LeaderTerm<>(term, raft, propose, env.clock()::nanos, task -> whileLeading(term, task));
     succession.startedLeading(term);
     groupLevel.startedLeading(entry -> append(entry, null));
     role().startedLeading();

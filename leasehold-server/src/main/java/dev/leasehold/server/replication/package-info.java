@@ -8,8 +8,8 @@
  * <ul>
  *   <li>The role's. {@code Reception} takes calls, {@code RoleHost} runs the role, {@code
  *       LeaderTerm} gathers its entries into rounds, and {@code Succession} hands leadership over.
- *   <li>Raft's. {@code RaftLink} and {@code RaftCalls} stand between JRaft and its peers. {@code
- *       Applier} passes commits back to the role.
+ *   <li>Raft's. {@code RaftLink} and {@code RaftCalls} stand between JRaft and its peers, and
+ *       {@code Pipeline} works off JRaft's queues. {@code Applier} passes commits back to the role.
  * </ul>
  *
  * <p>Two rules are added to Raft, both by withholding messages from JRaft. The {@code RestartRule}

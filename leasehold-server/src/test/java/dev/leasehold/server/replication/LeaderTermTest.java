@@ -37,10 +37,6 @@ class LeaderTermTest {
       new LeaderTerm<>(
           7,
           new NodeImpl() {
-            @Override
-            public void apply(Task task) {
-              proposed.add(task);
-            }
 
             @Override
             public Configuration getCurrentConf() {
@@ -58,6 +54,7 @@ class LeaderTermTest {
               rounds.add(done);
             }
           },
+          proposed::addAll,
           () -> now,
           Runnable::run);
 
