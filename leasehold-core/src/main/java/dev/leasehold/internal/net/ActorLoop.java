@@ -42,7 +42,7 @@ final class ActorLoop implements Executor {
 
   private static final long WATCHFUL_NANOS = 4 * WATCHFUL_SLEEP_NANOS;
 
-  /** Three calls that come this close together are a burst, which is better off sharing a turn. */
+  /** Calls that come closer together than this are a burst, which is better off sharing a turn. */
   private static final long BURST_NANOS = 20_000;
 
   /** The next call may begin another burst, all of which would wait for the turn that it took. */
@@ -78,7 +78,6 @@ final class ActorLoop implements Executor {
   private boolean inline;
   private volatile long inlineNanos = -WATCHFUL_NANOS;
   private volatile long calledNanos = -BURST_NANOS;
-  private volatile boolean lastCameClose;
   private volatile long burstNanos = -AFTER_BURST_NANOS;
 
   /** When the thread must wake at the latest. It is written under the lock. */
@@ -162,11 +161,9 @@ final class ActorLoop implements Executor {
   /** Counts a call. Threads that race may miss a burst, which costs only time. */
   private boolean comesInBursts() {
     long now = Clock.SYSTEM.nanos();
-    boolean close = now - calledNanos < BURST_NANOS;
-    if (close && lastCameClose) {
+    if (now - calledNanos < BURST_NANOS) {
       burstNanos = now;
     }
-    lastCameClose = close;
     calledNanos = now;
     return now - burstNanos < AFTER_BURST_NANOS;
   }
