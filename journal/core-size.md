@@ -74,8 +74,4 @@ That is little beside a message's system calls, but it is a loss on every call.
 | `LinkFilter`, which only fault tests set | It must sit under every node of a process, servers' included |
 | One class for the calls that `Routes` and `GatewayStore` send again | The base class would be as long as the two copies |
 
-A core of 30,000 lines would have to lose features, or speed.
-
-## Left to measure
-
-`Stage`, which reaches into JRaft's private fields, has still not been [timed alone](raft-rounds.md) on a whole workload.
+The servers' `Stage` was timed alone too, and [stays](raft-rounds.md#the-joined-stages-alone). A core of 30,000 lines would have to lose features, or speed.

@@ -101,3 +101,19 @@ Two shards of three replicas under 14,400 commits a second from 64 clients, on 8
 | That, with a gap of 0.7 ms | 2.22 | 1.27, 2.14 |
 
 Holding rounds back from the spare follower is worth a sixth of the shard's CPU, but it had no test under faults, so it is not in the code. Mapped reads saved about 13% of a cold read's CPU, and a restart interval of 16 for the index 8%. Neither was kept.
+
+## The joined stages, alone
+
+`Stage` reaches into JRaft's private fields, and was to go unless it alone gained a tenth on some figure. The build without it is 445 lines shorter. It is c519c53, which was timed before the shard's pacing of writes and
+does not compile with it: `Applier` there lacks the field `pace`. Three alternating runs of `tidewater` on 32 quiet cores; the first run with the stages had a host that withheld CPU.
+
+| | With | Without |
+|---|---|---|
+| Fleet shape: median write, ms | 2.51, 2.13, 2.13 | 2.54, 2.58, 2.46 |
+| Its write p99 | 5.9, 4.1, 4.3 | 5.4, 5.5, 5.2 |
+| Its cores | 18.1, 16.2, 16.3 | 17.4, 17.7, 17.0 |
+| 16 members at 750,000 a second: median write | 2.80, 2.83, 2.73 | 3.23, 3.38, 3.17 |
+| Their read p99 | 2.48, 2.70, 2.33 | 2.32, 2.32, 2.24 |
+
+It takes about 15% off the median write and a core off the fleet, so it stays. We had reckoned on a quarter of a core. Reads were slightly better without it, perhaps since the role's thread then does not send the round itself.
+The build without it also had [the other rule for bursts](short-path.md#the-fleet-shape-on-32-cores), which is in the members and changed no CPU.

@@ -45,3 +45,19 @@ They had never been measured alone. With the pool always used, 6.1% of reads too
 Nine tenths of the slow reads fall in stalls of a few milliseconds that reach three to eight members at once, so one owner or shard stands still. They thin out over the first minute and a half, as the compilers finish and fewer keys are taken:
 at 600,000 the p99 of successive 5 s fell from 4.1 to 1.7 ms. The load's own thread, which does nothing but sleep and call, is over 2 ms late for 0.3 to 0.5% of the reads, and waits 70 µs for a core after each wake-up while a third of the cores are idle.
 That points at where a virtual machine's scheduler puts a woken thread, which we did not confirm. Fewer busy cores make it rarer, so the next gain is a [shorter path](short-path.md).
+
+## Where the limits lie
+
+At 750,000 a second each engine is 70% busy, and at 2,000,000 it is 94% busy, with the two shards' leaders about as full. So both limits are set by single threads, while 13 and 7 of the 32 cores idle.
+One run each, on afb8584:
+
+| Shards | Read, write p99 at 750,000 | At 2,000,000 |
+|---|---|---|
+| 1 | 4.0, 14 ms | Failed. It made 131,000 commits a second |
+| **2** | 2.5, 8.5 | 7.8, 34 |
+| 4 | 3.8, 25 | 51, 165 |
+
+Four shards' median write at 2,000,000 was hardly better, 5.6 ms against 6.1, so the engines come first. We did not find why their tails were worse.
+
+A shard's leader spends 27% of its time in `RecordTable.find`, missing the cache in three tables for each commit. Touching a whole log entry's slots first could overlap those misses. It was not built, for that reason.
+A busy engine's largest parts are its sockets, at a quarter, and waking and stowing idle keys, at a sixth.

@@ -73,16 +73,37 @@ and halved the share of reads over 2 ms at 750,000, from 6.1% to 3.0%. So they s
 
 ## Other ways to call
 
-4 members at 8,000 calls a second, with `--calls`. There is one run of each, beside a run with futures on JDK 17, which the ratios are to.
+4 members at 20,000 calls a second on 200,000 keys, with one shard. The six variants ran at the same time, each on 5 cores of a quiet machine, three times.
 
-| | Members' cores | Median read | Median write |
+| | Members' cores | Median read, ms | Median write |
 |---|---|---|---|
-| Futures on JDK 25 | 1.07 | 0.98 | 1.02 |
-| Blocking calls from platform threads | 1.6 | 2.1 | 1.2 |
-| Blocking calls from virtual threads, on JDK 25 | 3.3 | 1.9 | 1.6 |
+| Futures on JDK 17 | 1.14, 1.11, 1.12 | 0.18 | 2.2 to 2.5 |
+| With TLS | 1.10, 1.14, 1.16 | 0.17 to 0.18 | 2.0 to 2.2 |
+| With JSON records | 1.15, 1.21, 1.17 | 0.18 to 0.19 | 2.2 to 2.5 |
+| On JDK 25 | 1.10, 1.22, 1.14 | 0.18 to 0.19 | 2.2 to 2.5 |
+| Blocking calls from platform threads | 1.93, 1.99, 1.95 | 0.32 to 0.35 | 2.5 to 2.8 |
+| Blocking calls from virtual threads, on JDK 25 | 2.07, 2.12, 2.09 | 0.27 to 0.28 | 2.5 to 2.8 |
 
-These mostly time the lab. It hands each blocking call to another thread, which accounts for most of the extra switches. And its meter keeps a lane for each thread, so with a new virtual thread for each call the lab allocated 49 KB a call,
-against the library's 1.3 KB. That must be mended before the last row means anything. TLS has no figure: the machine ran out of memory during both tries.
+The last two include the lab's handing of every call to another thread, local reads too, which a service pays for each request and not for each call. We did not separate that from the wake-up that a blocked caller needs.
+Virtual threads had first seemed to cost 3.3 times as much. That was the lab's meter, which made a timeline for each thread and so allocated 49 KB a call.
+
+## The fleet shape on 32 cores
+
+128 members used 16.3, 15.8 and 16.0 cores, against PostgreSQL's 22.8, 23.2 and 23.4 in alternating runs (afb8584). That is 0.69, where the aim was 0.5, and no better than 0.4.0's single run.
+
+| | Cores | Switches a second | µs for each |
+|---|---|---|---|
+| Engines | 6.4 | 76,000 | 85 |
+| The callers' threads, with the turns that they take | 5.5 | 78,000 | 71 |
+| The same threads of PostgreSQL's clients | 2.8 | 71,000 | 40 |
+| Shards | 2.4 | 26,000 | |
+| The standby threads of the callbacks, which only look at a clock | 0.22 | 5,000 | 44 |
+
+So merely waking a thread costs about 40 µs here, and those wake-ups alone are 6 of the 11.6 cores that the aim allows. With 10 such members, the engines woke within 6% of once for each message that single ownership needs.
+In their profile the kernel had 42%, and no class of the library outside its loop and sockets over 1.7%. What remains is code and data that have left the caches between two calls.
+
+A caller's two close calls count as a burst, after which its calls wake the engine for 2 ms. In a fleet that happens by chance, so we tried three (9a0ffdd). The engines woke 71,000 to 74,000 times a second instead of 77,000,
+but they and the callers took 11.9 to 12.4 cores against 11.9. It was taken back.
 
 ## What is left
 
