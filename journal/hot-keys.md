@@ -106,3 +106,31 @@ In the lab, with 4 members and one shard on 8 cores, sweeps of 6 s a rate achiev
 
 **What could reach the target** is to take the payer's row off that thread altogether. The owner would reserve the bank for each caller in turn, as it does for lambdas. The caller would run all of its waiting deposits on its own players, seal their rows, and send them
 with the bank's new value, and the owner would only add them to its commit. That leaves the user's code and a round trip for each caller in a row. It needs a new message, look-ups of the bank's receipts by the caller, and a new argument for P9, and was not built.
+
+## `hotbank` with many members
+
+With 16 members on 32 cores it answered 46,000 to 50,000 of 75,000 a second, below its own peak of 62,000. A trace of 12 members under overload showed why.
+A thread could have 1,024 transfers out, each with its player lent, so what queued at the bank grew with the fleet. With 12,000 of 200,000 players away, 7% of transfers had to borrow
+theirs, and each of those stopped all that its thread had sent behind it. Some lanes stood for a second, were sent again, and were turned away whole: 6,300 of 340,000 answers.
+
+A thread now has at most 256 transactions out on a key (4551071). In the same trace 1% then borrowed, and one write was turned away. The table has the thousands answered a second,
+in alternating sweeps with 12 members and two shards, on 10 cores of a machine that was very busy. The first pair had commits of two rounds.
+
+    ./leasehold lab sweep hotbank --members 12 --keys 200000 --shards 2 --rate 12000 --warm-up 30 --seconds 6 --rates 35000,60000,80000
+
+| Most out | Of 60,000 | Of 80,000 |
+|---|---|---|
+| 1,024 | 39, 27, 29 | 35, 25 |
+| 256 | 55, 39, 49 | 32, 53 |
+| 96, one run | 47 | |
+
+The best run with 256 answered all of 60,000, at a p50 of 7.5 ms, and then 50,000 of 80,000. So the fall past the peak is smaller, but these runs do not show it gone. With 4 members, one pair showed no loss.
+The bound is per thread, so a fleet of hundreds would need the owner to set it.
+
+**The ceiling is unchanged in kind, and 150,000 was not reached.** Under overload the owner's thread was under 60% busy, since a key has one commit out at a time: a batch of 1,400 took 28 ms at the store, and then 14 to be answered.
+
+| Design | Its roofline on a quiet machine | Why it was not built |
+|---|---|---|
+| Several commits out at once | The owner's 10 µs, or 100,000 a second | Large batches nearly always share a player. The later one's prepare would meet the earlier one's lock, and abort it |
+| Lenders seal their own rows | A quarter of the owner's time, at most | The store's time for each row stays in the cycle |
+| Callers run and seal their own deposits | The shards' 5 µs for each row, or about 200,000 | Only with several commits out, so it needs the first design too |
