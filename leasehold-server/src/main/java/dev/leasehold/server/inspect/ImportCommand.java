@@ -119,7 +119,7 @@ public final class ImportCommand extends MemberCommand {
     int count =
         listen != null && !listen.strip().endsWith(":0")
             ? 1
-            : Math.max(1, Math.min(MOST_MEMBERS, Runtime.getRuntime().availableProcessors() / 4));
+            : Math.max(1, Math.min(MOST_MEMBERS, Runtime.getRuntime().availableProcessors() / 3));
     List<Leasehold> members = new ArrayList<>();
     try (ImportFile source = new ImportFile(file)) {
       while (members.size() < count) {
