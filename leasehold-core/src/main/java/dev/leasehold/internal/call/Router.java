@@ -205,6 +205,7 @@ public final class Router {
       after = order.after(write, to, peer == null || peer.keepsOrder(to.id()));
       if (after == WriteOrder.WAIT) {
         setTimer(call);
+        write.endAttempt();
         return;
       }
       // This thread too may stall before it takes the call, and a budget would then start anew.

@@ -267,9 +267,6 @@ public final class WriteCall extends PendingCall {
             change.stamp(), name, endsReservation, effect.outcome(), after, effect.result());
     cause = effect.cause();
     router.send(this, owner, false);
-    if (step() == Step.BLOCKED) {
-      endAttempt();
-    }
   }
 
   @Override
@@ -371,7 +368,10 @@ public final class WriteCall extends PendingCall {
     router.leaveOrder(this);
   }
 
-  private void endAttempt() {
+  /**
+   * Lets a reservation that waits for this try go ahead. An earlier write may be waiting for it.
+   */
+  void endAttempt() {
     Runnable then = afterAttempt;
     afterAttempt = null;
     if (then != null) {

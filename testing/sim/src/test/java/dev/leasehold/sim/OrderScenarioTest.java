@@ -4,6 +4,7 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
@@ -11,6 +12,7 @@ import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.Mishaps;
+import dev.leasehold.sim.world.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -106,6 +108,33 @@ class OrderScenarioTest extends Stage {
     world.runFor(SECOND);
 
     assertThat(stored()).containsExactly(first, warm, slow.number(), next);
+  }
+
+  /** The retry runs aside, and no new reservation is made until that try of it is over. */
+  @Test
+  void aLambdaThatMustRunAgainDoesNotWaitForTheRetryBehindIt() {
+    write(b);
+    world.runFor(2 * SECOND);
+    int[] swaps = {0};
+    cluster.network.watch(p -> swaps[0] += isSwap(p) ? 1 : 0, SECOND);
+    cluster.network.delay(p -> isSwap(p) && swaps[0] == 1, 50 * MILLISECOND, SECOND);
+    cluster.network.delay(p -> isSwap(p) && swaps[0] == 2, 90 * MILLISECOND, SECOND);
+    List<Answer> fresh = start(b, extending(Kind.LAMBDA), null);
+    List<Answer> retry = start(b, extending(Kind.LAMBDA), order("old"));
+    world.runFor(5 * MILLISECOND);
+    start(a, purchase(), null);
+    world.runFor(55 * MILLISECOND);
+    start(c, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+
+    world.runFor(SECOND);
+
+    assertThat(List.of(fresh, retry))
+        .allMatch(each -> each.size() == 1 && each.get(0).outcome() == Outcome.APPLIED);
+  }
+
+  private static boolean isSwap(Network.Packet packet) {
+    return packet.body() instanceof PeerMessage.Forward forward
+        && forward.ask() instanceof Ask.Swap;
   }
 
   @Test
