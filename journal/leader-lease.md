@@ -61,4 +61,7 @@ Three seeds in 55,000 (5031430, 5050834, 5055043) read a stale row from a depose
 old leader's lease only if that leader voted, and one that is still bound by a promise to its own predecessor does not. `RaftCalls` ends the lease when it sends the urging, and the simulated log now does the same.
 
 Seed 5061470 was real. A leader was suspended for 6.6 s while its wall clock was set back by 54 s, so neither clock ended its lease. A wall clock that has gone back now ends it too, and a member's lease
-likewise, until the next renewal. A step that cancels the suspension to within 0.5 s at a leader, or about 3 s at a member, is not seen, and is left to the assumption on clocks.
+likewise, until the next renewal. A step that cancels the suspension to within 0.5 s at a leader, or about 3 s at a member, was not seen, and was left to the assumption on clocks.
+
+Seed 33296942 fell into that gap: a leader was suspended for 634 ms, its wall clock was set back by 1,042, and it answered two reads with "absent". Its lease now also ends when its two clocks
+disagree by over 10 ms, which costs one round of confirmation. A member keeps the wider gap. Its lease is renewed only twice a second, so every small step of a wall clock would hold up its reads for that long.

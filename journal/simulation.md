@@ -224,3 +224,12 @@ Our first reading of 32039297 was a key lost in a change of shape, since the rea
 
 Holding the repeat's answer until the write before it is durable would also mend P9. We did not, since a repeat on a busy key would then wait for ever later commits, which is why it is answered early.
 The fix changes the seed's course before the race, so the seed proves nothing about it. A trace of the old code's jobs confirmed the cause, and `JobsTest` has both forms of it.
+
+Another 300,000, from 33,000,000, ran on those fixes and the one-round commit. Two failed.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 33250601 | A lambda waited until its deadline with no fault. The retry behind it in its thread had run aside, which holds back the key's next reservation until that try is over. The retry was redirected and blocked behind the first, which had met a conflict and needed that reservation | The system. A try is over whenever its write is blocked, not only at its first send. `OrderScenarioTest` has the scene |
+| 33296942 | A stale read, from a suspended leader whose wall clock was set back by about as long. That breaks the stated assumption on clocks | The system. [The gap](leader-lease.md) at a leader is now 10 ms, not 490 |
+
+So about one seed in 100,000 still finds something, and a single run of 100,000 that passes says little.

@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 public final class LeaderLease {
   private static final long NANOS = Timing.surelyWithin(VotePromise.NANOS);
   private static final long RENEW_NANOS = 20 * Timing.MILLISECOND_NANOS;
+  private static final long DISAGREEMENT_MILLIS = 10;
   private static final Sent NEVER = new Sent(0, 0, 0);
 
   private final Clock clock;
@@ -72,13 +73,16 @@ public final class LeaderLease {
   }
 
   /**
-   * Either clock can end the lease, since the monotonic one stands still in a suspended machine. A
-   * wall clock that is set back could hide that, so it ends the lease too.
+   * The monotonic clock stands still in a suspended machine, so the lease also ends if the wall
+   * clock disagrees with it. Only a step back by just the length of the suspension can hide that.
    */
   public boolean holds(long term) {
     Sent since = start;
+    long nanos = clock.nanos() - since.nanos;
+    long wallMillis = clock.wallMillis() - since.wallMillis;
     return since.term == term
-        && clock.nanos() - since.nanos < NANOS
-        && Math.abs(clock.wallMillis() - since.wallMillis) < NANOS / Timing.MILLISECOND_NANOS;
+        && nanos < NANOS
+        && wallMillis < NANOS / Timing.MILLISECOND_NANOS
+        && Math.abs(wallMillis - nanos / Timing.MILLISECOND_NANOS) <= DISAGREEMENT_MILLIS;
   }
 }

@@ -16,7 +16,7 @@ class LeaderLeaseTest implements Clock {
   private static final Address E = new Address("e", 1);
 
   private long nanos = Timing.SECOND_NANOS;
-  private long wallMillis = 1000;
+  private long wallAheadMillis;
   private List<Address> followers = List.of(B, C);
   private final LeaderLease lease = new LeaderLease(this, () -> followers);
 
@@ -27,7 +27,7 @@ class LeaderLeaseTest implements Clock {
 
   @Override
   public long wallMillis() {
-    return wallMillis;
+    return nanos / Timing.MILLISECOND_NANOS + wallAheadMillis;
   }
 
   @Test
@@ -45,14 +45,23 @@ class LeaderLeaseTest implements Clock {
   @Test
   void theWallClockEndsItInASuspendedMachine() {
     lease.accepted(B, lease.sending(TERM));
-    wallMillis += 1000;
+    wallAheadMillis += 1000;
     assertThat(lease.holds(TERM)).isFalse();
   }
 
   @Test
   void soDoesAWallClockThatIsSetBack() {
     lease.accepted(B, lease.sending(TERM));
-    wallMillis -= 1000;
+    wallAheadMillis -= 1000;
+    assertThat(lease.holds(TERM)).isFalse();
+  }
+
+  @Test
+  void soDoesOneThatIsSetBackByNearlyTheLengthOfASuspension() {
+    lease.accepted(B, lease.sending(TERM));
+    wallAheadMillis += 1000 - 950;
+    assertThat(lease.holds(TERM)).isFalse();
+    wallAheadMillis = 1000 - 1050;
     assertThat(lease.holds(TERM)).isFalse();
   }
 
