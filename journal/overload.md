@@ -121,4 +121,36 @@ Memory was bounded, no lease ended, and calls were quick again within 3 s. Our f
 | Values of 200 B | 121,000 | 954,000 | 85% | 115 / 234 ms | 0.7% | 123 MiB |
 | Values of 8,000 B | 24,300 | 333,000 | 92% | 143 / 293 ms | 1.9% | 610 MiB |
 
-In the first 5 s of the second run, almost nothing was answered for about 3 s. A prototype of the mend did the same at that size, and the three runs before it did not. The shared disk is the suspect, but that was not traced.
+In the first 5 s of the second run, almost nothing was answered for about 3 s. A prototype of the mend did the same at that size, and the three runs before it did not. We blamed the shared disk, wrongly: the store waited for [its own flushes](write-backlog.md), which it had limited itself.
+
+## What set the wait of answered calls
+
+Three later runs with values of 200 B had a p99 of 241, 245 and 310 ms. We repeated the set-up above on 6 cores of a busy machine, with the archive's options for the servers, and a new program for the load.
+Each step below is added to the one before. They are single runs, or two.
+
+| Values of 200 B | Answered, p50 / p99 | What the seconds showed |
+|---|---|---|
+| Before, three runs | 132 to 151 / 216 to 265 ms | A call waited for a window and a half, at about 90 ms a window |
+| A line of an eighth of the window, not half, two runs | 135, 144 / 401, 494 ms | 100 ms for some seconds, and then 300 for one or two |
+| Also no window wider than what ends in 60 ms | 94 / 477 ms | The same leaps, so our guess that the window overshot was wrong. Dropped; bursts could also have kept it closed for good |
+| **Instead, a gate that runs out of room counts as holding** | 124 / 222 ms | No leap, but the median crept from 93 to 174 ms in 20 s |
+| **While calls are refused, 32 slow answers take back what a quick one gave** | 86 / 144 ms | Level |
+
+- **The leaps.** A busy engine's turn ends thousands of calls before it takes the new ones, so all of those start at once. After a round in which none was held, refusing stopped for a second, and the callers filled `maxInFlight`.
+  A short line only made that frequent. It may be what gave 310 ms before, but that run was not traced.
+- **The creep.** A few calls are quick in any queue, and each widened the window. They also kept the quickest call quick, so nothing closed it.
+  Judging by the median was not built: with most calls on one slow shard, it would close the window and never open it again.
+
+All three are 471566c. With the store's mend, in 20 measured seconds:
+
+| Values | Peak | Goodput | Answered, p50 / p99 | Worst second |
+|---|---|---|---|---|
+| 200 B | 98,000 | 90% | 88 / 164 ms | 72,000 |
+| 200 B | 87,000 | 90% | 95 / 163 ms | 66,000 |
+| 200 B | 97,000 | 86% | 97 / 166 ms | 69,000 |
+| 8,000 B | 30,200 | **76%** | 108 / 185 ms | 18,700 |
+| 8,000 B | 25,600 | 88% | 112 / 189 ms | 18,500 |
+| 8,000 B | 24,500 | 88% | 87 / 151 ms | 16,800 |
+
+No write ended as unknown. One run misses the 80%. Its goodput of 23,200 was the highest of the three, but so was its peak, the best 5 s of 15. Under overload the callers' two threads also spin on the same six cores.
+Two runs of the earlier steps with 200 B had high peaks too, and 64 and 72%. **The first two seconds of an overload are still slow** with small values, at a p99 of up to 1.1 s, since a brief one is waited out.

@@ -91,3 +91,21 @@ The name sits in the address's host, as in `directory-5@10.0.0.1:7400`, so the m
   replicas, and the partition never started. The simulation has no replacement; a run of the commands by hand found it. A new partition now takes its list from the map.
 - The warm-up's stand-in servers answered the question for the map with something else, which cost a starting member its lease when the machine was busy.
 - The first test of the 250 ms limit failed at 595 ms for a reason of its own. Its values grew with every write, until two no longer fitted in a simulated member.
+
+## New servers stalled the old ones
+
+On one machine, a run of `trades` with `--faults reshard` lost 16,000 calls while six new servers started, before any key moved. We suspected their log files' zeros and syncs. It was their memory.
+
+On 6 cores, with 4 members, 15,000 calls a second and three new servers of 1,700 MiB, one run of two had 6 errors and a write p99 of 2.3 s while they started. The kernel took four fifths of all cores for 3 s, and waits for the disk *fell*.
+Each JVM touches its heap on all of its collector's threads, and a virtual machine's host must map each page that is new. So we started three bare JVMs of 3 GiB, which use no disk, beside a steady run, three times each in turn:
+
+| | They took | The kernel's time | Write p99 of the worst 5 s |
+|---|---|---|---|
+| As shipped | 6.8, 1.7, 0.9 s | 25, 5, 3 s | 449, 40, 27 ms |
+| No huge pages | 2.5, 1.7, 1.6 s | 6, 6, 6 s | 161, 26, 37 ms |
+| **One thread for the collector** (c128947) | 10.3, 8.2, 10.9 s | 30, 24, 32 s | 23, 13, 12 ms |
+
+The kernel's time varies tenfold, probably with what the host has mapped already. Not touching the heap also ended the stall, but [first touches under load](jvm.md#memory-that-is-touched-for-the-first-time) are worse.
+With one thread, two runs of the change of shape had no error, and a write p99 of 99 and 60 ms while the servers started. The run on 32 cores was not repeated.
+
+The price is a start of up to 10 s on such a machine. At 23,000 writes of 8,000 B a second, a shard's collections took 72 to 83 ms each, about 40 in a minute, and none fell back to a full pause.

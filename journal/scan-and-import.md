@@ -30,7 +30,7 @@ It does not wait out an owner's 50 ms, which would be most of a page's time, and
 | One member; the trial cluster, with one shard and servers without the optimizing compiler | 70 s | 19 s |
 | Two members; two shards with the archive's options; no look-ups of new keys in RocksDB | 32 s | 6 s |
 
-A profile of the first row put the member's engine at 19 µs a key and the shard's leader at 21. So the command starts a member for every four cores, up to three.
+A profile of the first row put the member's engine at 19 µs a key and the shard's leader at 21. So the command starts a member for every three cores, up to three.
 
 Writing straight to the store, for keys that were never claimed, would spare the directory and the engine. It was not built. An owner may go on showing a purged key as
 absent, so it is safe only while nothing has ever been purged, and it would be a second way to write.
@@ -68,6 +68,18 @@ machine. A chain of digests over blocks would need no first reading, but would t
 
 The marks stay after the end. If they were deleted, a command that was killed between that and its exit would be run again, and would write everything again. The price
 is that a deliberate second import needs a new `--name`. A flag such as `--again` would have brought the same gap back.
+
+## What an import's time goes to
+
+2 million lines of 550 B, with three coordinators, one shard of three and the command on 6 cores of a busy machine. Single runs; those with one member had a profiler on.
+
+| | One member | Two members | The coordinators' CPU, with two |
+|---|---|---|---|
+| As it is | 63 s | 40 s | 54 s |
+| A scratch build in which a wide transaction takes no free key | 39 s | 25 s | 11 s |
+
+`RunnerChoice` takes every free key of a wide transaction. So each line costs a grant, a claim and a release, and evicting those keys is 45% of the engine's time. Without that rule they are lent while vacant.
+That has a price for a game, since a vacant loan has no promise and a busy lead's readers then wait. It was not measured. The exports took 14 to 18 s.
 
 ## An export starts over
 
