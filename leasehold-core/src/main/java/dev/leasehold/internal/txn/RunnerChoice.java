@@ -68,9 +68,9 @@ public final class RunnerChoice {
         chosenIsHere = here;
       }
     }
-    // A key that is lent while it is vacant comes with no promise, so a busy lead's readers would
-    // wait. For a wide transaction that costs less than a grant and a release for every key.
-    if (keys.size() == 2 && (best == CONTENDED_HERE || heat[slot(chosen)] >= HOT)) {
+    // A wide transaction finds all of its owners at once this way. And a key that is lent while it
+    // is vacant comes with no promise, so a busy lead's readers would wait.
+    if (keys.size() > 2 || best == CONTENDED_HERE || heat[slot(chosen)] >= HOT) {
       keys.forEach(this::takeIfFree);
     }
     keys.forEach(key -> warm(key, 1));
