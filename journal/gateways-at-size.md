@@ -118,3 +118,16 @@ Six fixed rates in rising order did not change the picture: on two machines, `ti
 The fleet shape on one machine of 8 cores, with 32 members, filled the cores on both sides and showed nothing. Apart, PostgreSQL alone could not carry it at all, so no ratio of CPU or of write times can be given.
 
 One overload is not mended. Apart, from cold at 450,000 a second and more, reads waited 150 ms in the gateway behind its full tunnel, and members failed writes for over 10 s until the keys were warm.
+
+## The fleet shape on 32 cores
+
+Three alternating pairs on a quiet machine (eb85ca0), as ratios to PostgreSQL alone with the same standby. [The manual](../docs/postgres.md#figures) has the figures.
+
+| | Aim | Measured |
+|---|---|---|
+| The database's CPU | 0.25 | 0.24, 0.23, 0.23 |
+| All CPU | 0.7 | **0.78, 0.78, 0.80** |
+| Read p99 | 1 | 0.71, 0.67, 0.59 |
+| Median write | 2 | 1.43, 1.49, 1.38 |
+
+The CPU is missed in the members, which take 13 to 14 of the 19 cores, [as on the bundled store](short-path.md#the-fleet-shape-on-32-cores). The gateways take 1.2. Sixteen busy members were not run on this machine.
