@@ -80,3 +80,20 @@ An earlier run of 400 members, on 6 shards and with a shorter warm-up, had p99s 
 
 **Shards.** In the fleet shape one shard and one partition saved 1.1 cores and halved the cold start's errors, and cost a write 0.35 ms. The lab keeps two on 32 cores,
 since the shards' threads took 3.0 cores at 1,400,000 a second. Four were not tried.
+
+## 0.5.0 before its last changes
+
+Three alternating sweeps of `tidewater` with 16 members on 26ca00f, in steps of 30 s. Times are in ms.
+
+| | Calls a second | Read p99 | Read p99.9 | Write p99 |
+|---|---|---|---|---|
+| Leasehold | 250,000 | 1.70, 1.65, 1.72 | 5.0, 5.6, 5.0 | 5.5, 5.7, 5.5 |
+| | 500,000 | 1.64, 1.48, 1.71 | 4.4, 4.2, 5.5 | 5.8, 5.3, 8.0 |
+| | 750,000 | 1.99, 2.10, 2.10 | 4.9, 5.2, 5.9 | 6.5, 6.9, 7.1 |
+| | 1,500,000 | 3.97, 4.35, 5.12 | 9.3, 11.5, 18.9 | 13.7, 13.9, 18.6 |
+| | 2,000,000 | 7.3, 7.0, 8.3 | 19, 18, 24 | 25.2, 26.1, 44.5 |
+| PostgreSQL | 250,000 | 1.98, 2.53, 2.17 | 4.7, 6.1, 5.2 | 4.8, 5.8, 5.6 |
+| | 325,000 | 2.21, 2.90, 2.46 | | 25.9, 153, 96.8 |
+
+A key's first write took 2.6 to 2.8 ms at the median, which is 1.15 times that of all writes. The manual's `logins` and `unsticky` are single sweeps from a few commits earlier, and its fleet shape is of afb8584.
+One such sweep of `trades` gave read and write p99s of 5.3 and 21 at 225,000 a second, 6.0 and 26 at 450,000, and 5.3 and 30 at 700,000. `hotbank` answered under 50,000 of 75,000.

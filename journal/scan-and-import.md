@@ -76,7 +76,7 @@ is that a deliberate second import needs a new `--name`. A flag such as `--again
 | | One member | Two members | The coordinators' CPU, with two |
 |---|---|---|---|
 | As it is | 63 s | 40 s | 54 s |
-| A scratch build in which a wide transaction takes no free key | 39 s | 25 s | 11 s |
+| A wide transaction takes no free key (547296b, taken back) | 39 s | 25 s | 11 s |
 
 `RunnerChoice` takes every free key of a wide transaction. So each line costs a grant, a claim and a release, and evicting those keys is 45% of the engine's time. Without that rule they are lent while vacant.
 That has a price for a game, since a vacant loan has no promise and a busy lead's readers then wait. It was not measured. The exports took 14 to 18 s.
