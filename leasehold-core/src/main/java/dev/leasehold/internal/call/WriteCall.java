@@ -262,6 +262,7 @@ public final class WriteCall extends PendingCall {
     boolean applied = effect.outcome() == Receipt.Outcome.APPLIED;
     Value unapplied = change.stamp().outlives(effect.cause()) ? Ask.Swap.NO_RECEIPT : Value.ABSENT;
     Value after = applied ? effect.values().get(0) : unapplied;
+    dropSwap();
     swap =
         new Ask.Swap(
             change.stamp(), name, endsReservation, effect.outcome(), after, effect.result());
