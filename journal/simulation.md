@@ -232,4 +232,10 @@ Another 300,000, from 33,000,000, ran on those fixes and the one-round commit. T
 | 33250601 | A lambda waited until its deadline with no fault. The retry behind it in its thread had run aside, which holds back the key's next reservation until that try is over. The retry was redirected and blocked behind the first, which had met a conflict and needed that reservation | The system. A try is over whenever its write is blocked, not only at its first send. `OrderScenarioTest` has the scene |
 | 33296942 | A stale read, from a suspended leader whose wall clock was set back by about as long. That breaks the stated assumption on clocks | The system. [The gap](leader-lease.md) at a leader is now 10 ms, not 490 |
 
+With those mended (6fc9cb0), 100,000 from 34,000,000 passed. Of 200,000 more, from 35,000,000, two failed for one reason.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 35080915, 35100304 | **A wrong result.** A lambda had landed unanswered, and was blocked behind an earlier one. It ran again on that one's next reservation, which replaced its first try without noting it. The key had been erased, so the receipt had no result, and the caller was told that of what seemed its only try. Nothing was applied twice | The system. Every new try notes the one that it replaces, so the caller now hears `AlreadyAppliedException`. `OrderScenarioTest` has the scene |
+
 So about one seed in 100,000 still finds something, and a single run of 100,000 that passes says little.

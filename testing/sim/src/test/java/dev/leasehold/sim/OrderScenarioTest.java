@@ -132,6 +132,27 @@ class OrderScenarioTest extends Stage {
         .allMatch(each -> each.size() == 1 && each.get(0).outcome() == Outcome.APPLIED);
   }
 
+  /** After an erasure only the caller knows the result, and only if it has had just one try. */
+  @Test
+  void aLambdaThatRunsAgainWithTheOneBeforeItIsNotToldTheResultOfThatRun() {
+    write(b);
+    holdBackVerdicts(2 * SECOND);
+    start(b, extending(Kind.LAMBDA), null);
+    Request lambda = extending(Kind.LAMBDA);
+    List<Answer> answers = start(b, lambda, null);
+    awaitStored(lambda);
+    cluster.network.delay(p -> p.from().equals(b.machine()), 50 * MILLISECOND, SECOND);
+    recall(a, 0);
+    world.runFor(10 * MILLISECOND);
+    start(c, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    start(c, cluster.request(Kind.ERASE, Temper.WILLING, 0), null);
+
+    world.runFor(3 * SECOND);
+
+    assertThat(answers.get(0).outcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(answers.get(0).untold()).isTrue();
+  }
+
   private static boolean isSwap(Network.Packet packet) {
     return packet.body() instanceof PeerMessage.Forward forward
         && forward.ask() instanceof Ask.Swap;
