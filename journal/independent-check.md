@@ -51,7 +51,102 @@ torn transactions, 9 requests applied twice, and swords both doubled and lost. T
 build that let a key change while its function ran on the second thread, and kept the stale result, gave 52 forks and 9
 torn transactions in 30 s. Servers of 0.1.0 on empty folders became ready, and gave 17,249 impossible orders.
 
-## The last check of 0.5.0
+## The check of the one-round commit, on 6fc9cb0
+
+Another reader, who had written none of the product, read the changes since afb8584 and made new runs with fresh seeds. **The reading found one wrong answer, which was mended before 6fc9cb0. The runs found none.**
+Two audits failed on late calls, and one run of the lab on the share of writes under a slow store. This section's figures for overload take the place of [those on cbcf3ec](#overload-still-misses-its-target).
+
+### A backup could hold half a transfer
+
+A shard holds still for a backup once it has no open attempt. A new leader opens the staged attempts of earlier ones only a round after it starts to lead. In that round it agreed to hold still, and then committed the attempt's own part, while another shard had only prepared its part.
+A scripted scene showed both shards held in that state. Since d733acc a staged attempt counts too, and the scene is in `StagedCommitTest`. The fault came with 31a4117 and was never released.
+
+No run was likely to find it. The simulation, the audit and the lab take no backups, and six backups of real processes under faults were whole on the faulty build.
+
+### What else was read
+
+| Change | What could go wrong | Why it does not |
+|---|---|---|
+| The commit in one round | A new leader aborts what the old one acknowledged | It aborts only if a poll finds a part missing. A poll is logged, and that shard then gives no firm vote |
+| | A shard finishes its part before the home has logged the outcome, and a poll then misses it | A shard that asks is answered only after the outcome is applied |
+| | A read or a scan passes an acknowledged commit | Every part, the home's too, is locked before the answer |
+| | Keys move, or a shard is removed | A lock holds up the move, and a removed shard can have prepared nothing |
+| | A replica or a home of 0.4 | A stage and a poll need the group's level, and an old home is sent a plain vote |
+| The store's backlog | A snapshot or a view holds later writes, or a read misses a buffer | One worker still takes them in order, and a buffer is dropped only after it is written |
+| A write behind a repeat (f4163ad) | A write passes one whose commit may yet fail | A write counts as ended only if the one before it has |
+| The leader's lease (6fc9cb0) | | It only ends sooner |
+
+The changes to PostgreSQL's procedures, to `Rpc` and to the replacing of a failed engine were read in part. Those to the JSON codec, the metrics and the example were not.
+
+| Test | Verdict |
+|---|---|
+| `Serializer` | As strict. Only a whole order withdraws an objection, and the rules for a step are the same |
+| `Durable` | As strict. It takes a commit as decided when it is acknowledged, so a later claim or write that passes it fails |
+| `Leaks` | As strict. It excuses the same messages, which are now in two classes |
+| `CrossShardTest` | Stricter. It checks that nothing stays staged, and `StagedCommitTest` runs its cases again in one round, with one of them replaced |
+| `LeaderLeaseTest` | One case more. Its wall clock now runs with the monotonic one, so no case moves the monotonic one alone |
+| The simulation, `OpeningTest` | Stricter. Some shards start on 0.4.1, and a database of 0.4.1 is opened |
+| All others | Only additions, renames and changed signatures |
+
+### The runs
+
+Up to four jobs ran side by side, each on 4 to 12 cores of its own, on a machine with other work and load averages of up to 75. A `p` marks `--partitions`. An `r` marks a run that changed the cluster's shape.
+The lab had 4 members and servers with heaps of 768 MiB. Its counts include errors.
+
+| Run | Seed | Answers | Violations |
+|---|---|---|---|
+| Audit, 3 shards, TLS, p, r | 33200001 | 687,567 | |
+| Audit, 0.4.1 to 6fc9cb0, 3 shards, TLS | 33200002 | 614,880 | **4 late calls** |
+| Audit, gateways, TLS, p, r | 33200003 | 385,255 | **3 late calls** |
+| Audit, 0.4.1 to 6fc9cb0, gateways, r | 33200004 | 398,118 | |
+| Audit, 2 shards, r | 33200005 | 1,049,421 | |
+| As 33200002, on 12 cores in place of 6, r | 33200006 | 889,203 | |
+| `trades`, `mixed`, 3 shards, r | 33200011 | 1,036,339 | |
+| `trades`, `mixed`, 0.4.1 to 6fc9cb0, 2 shards, TLS | 33200012 | 5,214,995 | |
+| `trades`, `mixed`, gateways, TLS, r | 33200013 | 2,535,585 | |
+| `trades`, 3 shards, ten faults of servers in turn, r | 33200015 | 954,103 | |
+| `twobanks`, `mixed`, 3 shards, r | 33200016 | Not checked | **Too few writes under `slow-store`,** which ends a run before its check |
+| `twobanks`, 3 shards, seven other faults in turn, r | 33200017 | 180,208 | |
+| Simulation | 12,000 from 33400000 | | None. Ten searches for an order were given up |
+
+All 54 programs that once showed a fault passed, up to two at a time. The one that needs 0.3.0 was not run.
+
+**Backups.** Two members made 68,770 transfers among 600 keys on three shards, while 18 replicas were stopped or killed. One backup failed, as it should when a leader changes, and left no file. Each of the other 11 was restored into two shards.
+In each the gold added up, and every key had all the transfers that were answered before the backup began, and no more than had begun when it ended.
+
+**The late calls** took 3.51 to 4.01 s. Six began in the first 0.3 s of their member's calls, in a new JVM on six busy cores. The seventh was ended from outside, because its engine had not answered in time.
+While each was overdue, its member answered at most 6 new writes, of 185 to 667 new calls. So this looks like the known limit that a deadline needs a thread. The run with twice the cores had none, which fits that but does not clear the two.
+
+**`twobanks` under a slow store.** At 2,000 transfers a second and 100 ms of delay, 91% succeeded, where the lab asks for 95%. The failures that were logged were refusals for overload. The same fault alone, on 4 cores:
+
+| Build | Writes that succeeded, in each run |
+|---|---|
+| 0.4.1 | 100%, with waits of 2.5 s; 88%; 75% |
+| 6fc9cb0 | 83%; 80% |
+| 6fc9cb0 with 1,024 transactions out on a key, as before 4551071 | 94%; 87% |
+
+So that rate is about all that two keys can take with such a store, in 0.4.1 too. The limit of 256 may cost a tenth here. Two runs of each do not settle that.
+
+### Ten times capacity
+
+The set-up is [the earlier one](overload.md#on-real-processes), on 8 cores of its own, and so is the load's program. The first 5 s are left out, and 20 s are measured. All four runs met the target.
+
+| Values | Peak | Calls a second | Goodput | Answered, p50 / p99 | Over 250 ms |
+|---|---|---|---|---|---|
+| 200 B | 101,000 | 902,000 | 102% | 88 / 153 ms | Under 0.01% |
+| 200 B | 123,000 | 865,000 | 87% | 88 / 142 ms | Under 0.01% |
+| 8,000 B | 34,100 | 436,000 | 95% | 75 / 129 ms | None |
+| 8,000 B | 31,000 | 412,000 | 95% | 83 / 145 ms | 0.01% |
+
+With small values the callers reached only 7 to 9 times the peak, and the median of the first two seconds was about 400 ms. With large ones no second had under 26,000 answers, so the stall is gone.
+No write ended as unknown. Afterwards each of the 40,000 keys held a value that had been acknowledged for it.
+
+### Not run
+
+Power loss, wrong clocks on real processes, several machines, groups of five, `replace`, `trust-disk --accept-loss`, a backup during a change of shape, PostgreSQL without gateways, and an upgrade from 0.4.0.
+The availability table was not measured again, since these cores were too busy. On them, a shard's killed leader held a read for 1.1 s and a write for 1.4 s, as the table says, but 22 calls failed during a change of shape, and one write took the whole timeout. Those were not traced.
+
+## The check of cbcf3ec
 
 A reader who had written none of the product read its changes since f9f6748, and then repeated the runs on cbcf3ec with fresh seeds. **No wrong answer was found, by either.** Of 71 jobs, 68 passed.
 One failed on late calls, and two missed the target for waits under overload. None was run again to make it pass. [The earlier runs](#runs-for-050) follow this section.
