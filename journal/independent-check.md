@@ -109,7 +109,9 @@ The lab had 4 members and servers with heaps of 768 MiB. Its counts include erro
 | `twobanks`, 3 shards, seven other faults in turn, r | 33200017 | 180,208 | |
 | Simulation | 12,000 from 33400000 | | None. Ten searches for an order were given up |
 
-All 54 programs that once showed a fault passed, up to two at a time. The one that needs 0.3.0 was not run.
+One line of the product changed afterwards, in d569182. With it, only two runs were made: an audit on 3 shards with changes of shape (seed 33200007, 484,462 answers), and 6,000 seeds of the simulation from 33500000, with four searches given up. Both were clean.
+
+On 6fc9cb0, all 54 programs that once showed a fault passed, up to two at a time. The one that needs 0.3.0 was not run.
 
 **Backups.** Two members made 68,770 transfers among 600 keys on three shards, while 18 replicas were stopped or killed. One backup failed, as it should when a leader changes, and left no file. Each of the other 11 was restored into two shards.
 In each the gold added up, and every key had all the transfers that were answered before the backup began, and no more than had begun when it ended.
