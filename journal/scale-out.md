@@ -97,3 +97,43 @@ shard leaders were reported stuck for over 4 s. Most failures said that the memb
 cause is not established. The suspects are the members' starved engines, and claims that read a restarted store's rows on
 the role's thread. `Throttle` cannot help there: it always admits 1,024 calls, which in a fleet this size is a million.
 Both suspects were [partly wrong](starved-fleet.md).
+
+## TLS, and the whole list of faults
+
+Every earlier fleet had run in plaintext. These are three runs of 6fc9cb0 with TLS, 400 members and 300,000 calls a second, over a round trip of 3 ms.
+[Large fleets](../docs/scale.md) has the method and the other figures. No answer was wrong, but nearly every goal for speed was missed.
+
+| | Goal | Measured | Runs | |
+|---|---|---|---|---|
+| Steady read, write p99 | 10, 25 ms | 13, 39 ms after six minutes; 18 to 24, 48 to 72 ms after one or two | 1; 2 | Missed |
+| CPU | 0.6 of PostgreSQL's | 56 cores in members and 10 in servers, when warm | 1 | No peer was run |
+| One owner killed | Writable in 3.3 s | 3.1, 3.2 s | 2 | Held |
+| | No read over 250 ms | 385, 834 ms | 2 | Missed |
+| 40 owners killed | 3.3 s; 250 ms; others' p99 twice steady | 7.4, 7.8 s; 3.6, 3.7 s; 46 and 58 times, for reads | 2 | Missed by far |
+| Every process killed | 99% succeed within 30 s of the last start | 65 s after the last member joined | 1 | Missed |
+| Shards doubled and halved | No error; p99 within twice steady | No error; 1.1 times for reads, 1.3 for writes | 1 | Held, but one call failed in another run's unfinished doubling |
+| | No wait over 250 ms | 1,076 ms, where the steady minutes had 245 | 1 | Missed |
+| Power cuts under `trades` | Nothing lost | Nothing lost or half applied | 2, and 2 on builds just before | Held |
+
+Not run: gateways, the peer, a paused owner, a whole machine lost, the grants of doubled partitions, and 1,000 members.
+
+**The next bottleneck is a new member's CPU.** In each warm-up, and after everything was killed, the members' machines ran at 7.3 to 7.7 of 8 cores, against under 4 when warm.
+In the first warm-up that happened at about two thirds of the rate, while the servers' JVMs used 18 of their 72 cores. Members that starve ignore recalls and are expired, 9, 0 and 7 in the warm-ups and 66 after the kill,
+so [that mend](starved-fleet.md#slow-is-not-deaf) is not enough here. Plaintext fleets that met the full rate at once had settled in 11 to 18 s with no expiry; these took a minute with a rising rate.
+We suspect TLS: each member shakes hands with some 300 peers, in code that is not yet compiled, and compiles that code as well. It is a guess. No profile was taken,
+and no plaintext run was made on these machines or this build, which is the first thing to do.
+
+**Forty owners** took twice as long as [in 0.3.0](figures-0.3.0.md), with over a hundred times the errors. That run had 20 shards on 80 cores, where these had 12 on 48.
+During the takeover the store's machines were at 3.1 of 4 cores and the members' at 6.6 of 8. Even in steady load a store machine was busy for 2.2 cores, of which its three servers took 0.75.
+So the store's size, TLS and a regression are all possible, and these runs cannot tell them apart.
+
+**A move takes 5 to 12 s whatever its size.** One of 22,000 records took longer than one of 246,000, since each reads all of its source, a page and a round trip at a time,
+and the small ones go to new JVMs. Moves are made in turn, so doubling 12 shards is 24 such scans, and the first twelve move a twelfth of the data in three fifths of the time.
+Scanning the next page while one is sent, or moving in parallel, would shorten it. Neither was tried.
+
+**A store that restarts whole is away for 15 to 25 s,** even with three seconds of downtime. Each replica replays up to 384 MiB of log in a new JVM, and the watchdog calls that thread stuck.
+Shards that return first then abort the transfers that wait for the others, with a warning for each that it may have been acknowledged if data was lost. None was.
+
+**Killing everything on several hosts.** The lab refuses `kill-all` there, since the servers are not its own. For that run two of its classes were changed, and the change was not kept:
+`Faults` called `MemberFaults.killAll` at a fixed second on every host, and restarted the members 3 s later. A timer on each server's machine did the same to the servers.
+Calls are not counted while a host's members are down. Figures for a part of a run come from the hosts' histograms for those seconds, and cores by role from each machine's `/proc`.
