@@ -97,3 +97,23 @@ Three alternating sweeps of `tidewater` with 16 members on 26ca00f, in steps of 
 
 A key's first write took 2.6 to 2.8 ms at the median, which is 1.15 times that of all writes. The manual's `logins` and `unsticky` are single sweeps from a few commits earlier, and its fleet shape is of afb8584.
 One such sweep of `trades` gave read and write p99s of 5.3 and 21 at 225,000 a second, 6.0 and 26 at 450,000, and 5.3 and 30 at 700,000. `hotbank` answered under 50,000 of 75,000.
+
+## 0.5.0 against its targets
+
+The manual's figures for 16 members are of 6fc9cb0, which is one line short of the release. Its host was slower than the one above: PostgreSQL missed the tight limits at 200,000 in every run, and no lower rate was tried.
+So the ratios take the 250,000 that it has held at best.
+
+| | Target | Measured |
+|---|---|---|
+| `tidewater`, tight limits | 3 | **2,** in two runs of three. Read p99 was 1.86, 1.63 and 2.02 at 500,000, and 2.25, 2.24 and 2.80 at 750,000 |
+| Its read p99.9 at 750,000 | 5 ms | **5.6, 5.6, 7.6** |
+| Loose limits | 8 | **6** |
+| `trades`, loose limits | 4 | **Not shown.** Write p99 was 15.6, 19.2 and 26.6 at 450,000, and 32.3, 24.2 and 16.0 at 700,000. PostgreSQL held 200,000 twice, the highest tried, and collapsed once |
+| Its read and write p99 at 175,000 | 1; 2 | 0.9 to 1.1; 1.4 to 1.8, in the two runs that PostgreSQL survived |
+| `logins`, `roaming`, `unsticky` | 4 | **Not shown.** The peer's limit was not found for the first, and the others lack a run of one side or both |
+| First write | 1.3 | About 1.15, against all writes |
+| Fleet shape: cores; median write | 0.5; 1.2 | **0.69**; 1.18 to 1.22 |
+| From cold: calls lost | None, as the peer | **250,000 to 370,000** |
+| `hotbank` | 150,000 | **50,000** |
+
+[What keeps reads over 2 ms](read-tail.md), [the fleet's CPU](short-path.md#the-fleet-shape-on-32-cores), [the cold start](cold-fleet.md) and [the hot bank](hot-keys.md) have the profiles and the designs tried.
