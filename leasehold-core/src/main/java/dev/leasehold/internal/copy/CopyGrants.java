@@ -66,9 +66,7 @@ public final class CopyGrants {
     boolean mine = takesCalls && renew.owner() == context.self().id();
     long leaseNanos =
         mine
-            ? Math.min(
-                Timing.COPY_LEASE_NANOS,
-                context.incarnation().lease().leftNanos(nowNanos, clock.wallMillis()))
+            ? Math.min(Timing.COPY_LEASE_NANOS, context.incarnation().lease().leftNanos(clock))
             : 0;
     List<Grant> grants = new ArrayList<>(renew.copies().size());
     long bytes = 0;

@@ -96,8 +96,7 @@ public final class Alarms {
   public void check(Address from, Check check) {
     long nowNanos = context.now();
     boolean leased =
-        context.joined()
-            && context.incarnation().lease().holds(nowNanos, context.env.clock().wallMillis());
+        context.joined() && context.incarnation().lease().leftNanos(context.env.clock()) > 0;
     List<Long> gone = new ArrayList<>();
     for (Long call : check.alarms()) {
       Alarm alarm = leased ? byCall.get(call) : null;

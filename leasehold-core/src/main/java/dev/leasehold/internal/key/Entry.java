@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.member.SteadyClock;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.protocol.Until;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
@@ -27,16 +28,14 @@ public final class Entry {
   private static final int MAX_USES = 100;
   private static final int MAX_CREDIT = 3;
 
-  /** Until when, by either clock, the value may be shown. */
-  private record Window(long untilNanos, long untilWallMillis) {}
-
-  private static final Window OPEN = new Window(Long.MAX_VALUE, Long.MAX_VALUE);
-  private static final Window SHUT = new Window(Long.MIN_VALUE, Long.MIN_VALUE);
+  private static final Until OPEN = new Until(Long.MAX_VALUE, Long.MAX_VALUE);
+  private static final Until SHUT = Until.PAST;
 
   /** The lease under which it was taken. A later lease says nothing about this value. */
   final Lease lease;
 
-  private volatile Window window = SHUT;
+  /** Until when the value may be shown. */
+  private volatile Until window = SHUT;
 
   /** The committed value, taken apart to keep the entry small. Null if there is none. */
   private byte @Nullable [] bytes;
@@ -118,7 +117,7 @@ public final class Entry {
 
   /** Returns the committed value for a local caller, decoded, or {@link #HIDDEN}. */
   public @Nullable Object read(Clock clock, Codec<?> codec) {
-    Window shownUntil = window;
+    Until shownUntil = window;
     Object shown = ready;
     if (!shows(shownUntil, clock)) {
       return HIDDEN;
@@ -152,17 +151,17 @@ public final class Entry {
    * never lets an earlier value through. The clocks are read after both, since a pause that ends
    * the lease also stops any timer.
    */
-  private boolean shows(Window shownUntil, Clock clock) {
+  @SuppressWarnings("ReferenceEquality") // Only this one window stands for "until further notice".
+  private boolean shows(Until shownUntil, Clock clock) {
     long nanos = clock.nanos();
     long wallMillis = clock.wallMillis();
-    return nanos < shownUntil.untilNanos
-        && wallMillis < shownUntil.untilWallMillis
+    return (shownUntil == OPEN || shownUntil.isAhead(nanos, wallMillis))
         && lease.holds(nanos, wallMillis);
   }
 
   /** Whether this member may answer reads of the key, once nothing holds them back. */
   public boolean isLeased(Clock clock) {
-    return !standsIn() && lease.holds(clock.nanos(), clock.wallMillis());
+    return !standsIn() && lease.leftNanos(clock) > 0;
   }
 
   /** Shows a value that the store has made durable. */
@@ -182,21 +181,17 @@ public final class Entry {
   public void showBriefly(Clock clock) {
     if (!standsIn()) {
       long nanos = Timing.surelyWithin(Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS);
-      window =
-          new Window(clock.nanos() + nanos, clock.wallMillis() + nanos / Timing.MILLISECOND_NANOS);
+      window = Until.after(clock.nanos(), clock.wallMillis(), nanos);
     }
   }
 
   /** Ends the showing of the old value by a time on the steady clock, if that comes sooner. */
   void showOnlyBefore(long untilMillis, SteadyClock steady, Clock clock) {
-    long nanos = clock.nanos();
-    long wallMillis = clock.wallMillis();
-    long leftNanos = steady.nanosBefore(untilMillis);
-    Window shown = window;
-    window =
-        new Window(
-            Math.min(shown.untilNanos, nanos + leftNanos),
-            Math.min(shown.untilWallMillis, wallMillis + leftNanos / Timing.MILLISECOND_NANOS));
+    Until promised =
+        Until.after(clock.nanos(), clock.wallMillis(), steady.nanosBefore(untilMillis));
+    if (promised.nanos() < window.nanos()) {
+      window = promised;
+    }
   }
 
   /** Shows another owner's value, for as long as its lease on that copy lasts. */
@@ -205,7 +200,7 @@ public final class Entry {
       hide();
       keep(copy);
     }
-    window = new Window(untilNanos, untilWallMillis);
+    window = new Until(untilNanos, untilWallMillis);
   }
 
   /** Holds reads back until the next {@link #publish}. */

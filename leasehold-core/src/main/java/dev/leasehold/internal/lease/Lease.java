@@ -1,47 +1,56 @@
 package dev.leasehold.internal.lease;
 
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.protocol.Until;
 
 /** One member's lease, as that member counts it. Any thread may check it. */
 public final class Lease {
-  /** A wall clock that has been set back this far from the lease's end could hide a suspension. */
-  private static final long SET_BACK_MILLIS = 2 * Timing.LEASE_NANOS / Timing.MILLISECOND_NANOS;
-
   private final Member member;
-  private volatile long untilNanos;
-  private volatile long untilWallMillis;
+  private final Runnable renewEarly;
+  private volatile Until until = Until.PAST;
+  private volatile boolean renewsEarly;
   private volatile boolean ended;
 
-  public Lease(Member member) {
+  /** {@code renewEarly} runs, on any thread, when the clocks are found to disagree about it. */
+  public Lease(Member member, Runnable renewEarly) {
     this.member = member;
+    this.renewEarly = renewEarly;
   }
 
   public Member member() {
     return member;
   }
 
-  /**
-   * Whether the lease holds at a clock reading taken during the current call. Either clock ends it.
-   */
+  /** Whether the lease holds at a clock reading taken during the current call. */
   public boolean holds(long nanos, long wallMillis) {
-    long leftMillis = untilWallMillis - wallMillis;
-    return nanos < untilNanos && leftMillis > 0 && leftMillis < SET_BACK_MILLIS && !ended;
+    return until.isAhead(nanos, wallMillis) && !ended;
   }
 
-  /** Returns for how much longer it holds by both clocks, or 0. */
-  public long leftNanos(long nanos, long wallMillis) {
-    return holds(nanos, wallMillis)
-        ? Math.min(untilNanos - nanos, (untilWallMillis - wallMillis) * Timing.MILLISECOND_NANOS)
+  /**
+   * Returns for how much longer it holds by both clocks, or 0. If they disagree, it asks for a
+   * renewal, so that a step of the wall clock holds reads up for only a round trip.
+   */
+  public long leftNanos(Clock clock) {
+    Until end = until;
+    long nanos = clock.nanos();
+    long wallMillis = clock.wallMillis();
+    if (!end.agreesWith(nanos, wallMillis) && !renewsEarly) {
+      renewsEarly = true;
+      renewEarly.run();
+    }
+    return end.isAhead(nanos, wallMillis) && !ended
+        ? Math.min(end.nanos() - nanos, (end.wallMillis() - wallMillis) * Timing.MILLISECOND_NANOS)
         : 0;
   }
 
   /** Counts the lease from the moment at which a renewal that was granted was sent. */
   public void renewed(long sentNanos, long sentWallMillis) {
-    long lengthNanos = Timing.surelyWithin(Timing.LEASE_NANOS);
-    if (sentNanos + lengthNanos > untilNanos) {
-      untilWallMillis = sentWallMillis + lengthNanos / Timing.MILLISECOND_NANOS;
-      untilNanos = sentNanos + lengthNanos;
+    Until next = Until.after(sentNanos, sentWallMillis, Timing.surelyWithin(Timing.LEASE_NANOS));
+    if (next.nanos() > until.nanos()) {
+      until = next;
+      renewsEarly = false;
     }
   }
 
@@ -56,6 +65,6 @@ public final class Lease {
 
   /** Returns the monotonic time at which the lease lapses unless it is renewed. */
   public long untilNanos() {
-    return untilNanos;
+    return until.nanos();
   }
 }

@@ -34,6 +34,9 @@ public final class LeaseKeeper implements Actor {
   /** After a pause of the whole process, the engine only seems hung until its next turn. */
   private static final long RECHECK_NANOS = 50 * Timing.MILLISECOND_NANOS;
 
+  /** Bounds the renewals of a member whose wall clock is stepped again and again. */
+  private static final long EARLIEST_RENEWAL_NANOS = 100 * Timing.MILLISECOND_NANOS;
+
   private static final Logger LOG = LoggerFactory.getLogger(LeaseKeeper.class);
 
   private final Env env;
@@ -47,6 +50,7 @@ public final class LeaseKeeper implements Actor {
   private @Nullable Held held;
   private @Nullable Call waiting;
   private long dueNanos;
+  private long askedNanos;
   private boolean leaving;
   private boolean midStep;
   private int requests;
@@ -134,6 +138,7 @@ public final class LeaseKeeper implements Actor {
   }
 
   private void ask(long sentNanos, long sentWallMillis) {
+    askedNanos = sentNanos;
     Held renewing = held;
     int request = ++requests;
     long nonce = renewing == null ? env.random().nextLong() : renewing.identity.nonce();
@@ -180,10 +185,17 @@ public final class LeaseKeeper implements Actor {
           "Refusing to join: the coordinator's cluster file names another store than the one that holds this cluster's keys");
       return;
     }
-    Lease lease = new Lease(new Member(joined.member(), memberAddress));
+    Lease lease =
+        new Lease(new Member(joined.member(), memberAddress), () -> env.execute(this::renewEarly));
     lease.renewed(sentNanos, sentWallMillis);
     held = new Held(lease, new Identity(clusterId, joined.member(), nonce));
     membership.joined(lease, layout);
+  }
+
+  private void renewEarly() {
+    if (!leaving) {
+      dueNanos = Math.min(dueNanos, askedNanos + EARLIEST_RENEWAL_NANOS);
+    }
   }
 
   private void expired(Lease lease) {

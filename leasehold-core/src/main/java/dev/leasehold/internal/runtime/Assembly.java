@@ -187,8 +187,7 @@ public final class Assembly {
     @Override
     public boolean isReady() {
       Lease current = lease;
-      Clock clock = env.clock();
-      return current != null && calls.isOpen() && current.holds(clock.nanos(), clock.wallMillis());
+      return current != null && calls.isOpen() && current.leftNanos(env.clock()) > 0;
     }
 
     @Override

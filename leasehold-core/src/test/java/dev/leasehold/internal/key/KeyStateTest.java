@@ -104,7 +104,8 @@ class KeyStateTest {
 
   private KeyState after(String path) {
     KeyState state =
-        agenda.begin(new Key("t", "k"), keys.table("t"), new Entry(new Lease(SELF)), new Taking());
+        agenda.begin(
+            new Key("t", "k"), keys.table("t"), new Entry(new Lease(SELF, () -> {})), new Taking());
     for (String step : List.of(path.split(" "))) {
       if (step.equals("wake")) {
         state = agenda.open(state.key, state.table, state.entry);

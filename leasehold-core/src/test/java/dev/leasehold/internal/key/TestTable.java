@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One table's entries with their stower, driven as the engine drives them. */
 final class TestTable {
   final TestEnv env = new TestEnv();
-  final Lease lease = new Lease(new Member(1, new Address("self", 1)));
+  final Lease lease = new Lease(new Member(1, new Address("self", 1)), () -> {});
   final Counters counters = new Counters();
   final Stower stower = new Stower(counters);
   final Entries entries;

@@ -3,6 +3,7 @@ package dev.leasehold.sim;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 
+import dev.leasehold.internal.protocol.Until;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.log.Group;
 import dev.leasehold.sim.log.Replica;
@@ -76,7 +77,7 @@ final class Faults {
                   world.after(
                       nanos, () -> cluster.replace(member, world.chance(cluster.mix.oldBuilds()))));
       case PAUSE_MEMBER -> member.machine().pause(nanos);
-      case SUSPEND_MEMBER -> member.machine().suspend(nanos);
+      case SUSPEND_MEMBER -> suspend(member.machine(), nanos);
       case HANG_ENGINE -> member.hangEngine(nanos);
       case STALL_THREAD -> member.machine().stallInClock(world.random().nextInt(8), nanos);
       case THROW -> member.throwSoon();
@@ -101,7 +102,7 @@ final class Faults {
           group.replicas().forEach(each -> restart(each, world.between(MILLISECOND, nanos)));
       case PAUSE_SERVER -> {
         if (world.chance(0.5)) {
-          server.machine().suspend(nanos);
+          suspend(server.machine(), nanos);
         } else {
           server.machine().pause(nanos);
         }
@@ -168,6 +169,17 @@ final class Faults {
     server.machine().install(Level.CURRENT);
     server.crash();
     world.after(afterNanos, server::start);
+  }
+
+  /** Half of the time the wall clock is set back too, and so hides nearly all of it, or more. */
+  private void suspend(Machine machine, long nanos) {
+    machine.suspend(nanos);
+    if (world.chance(0.5)) {
+      long missNanos = world.between(2 * Until.DISAGREEMENT_MILLIS * MILLISECOND, 3 * SECOND);
+      long millis = (nanos + (world.chance(0.5) ? missNanos : -missNanos)) / MILLISECOND;
+      world.after(nanos / 2, () -> machine.jumpWallClock(-millis));
+      world.after(nanos + SECOND, () -> machine.jumpWallClock(millis));
+    }
   }
 
   private void jump(Machine machine, long byNanos, long forNanos) {

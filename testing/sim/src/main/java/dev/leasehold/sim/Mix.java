@@ -76,13 +76,6 @@ record Mix(
     if (favourite != null) {
       faults.addAll(Collections.nCopies(Math.max(1, faults.size()), favourite));
     }
-    if (faults.contains(Faults.Kind.SUSPEND_MEMBER)) {
-      // With one clock stopped and the other set back, nothing can tell that time has passed.
-      faults.removeAll(
-          world.chance(0.5)
-              ? List.of(Faults.Kind.SUSPEND_MEMBER)
-              : List.of(Faults.Kind.NUDGE_WALL_CLOCK, Faults.Kind.BREAK_WALL_CLOCK));
-    }
     return new Mix(
         random.nextInt(2, 6),
         random.nextInt(2, 7),

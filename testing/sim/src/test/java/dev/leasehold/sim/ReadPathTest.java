@@ -94,7 +94,7 @@ class ReadPathTest {
   }
 
   private static final class OwnedKey implements Clock {
-    final Lease lease = new Lease(new Member(1, new Address("a", 1)));
+    final Lease lease = new Lease(new Member(1, new Address("a", 1)), () -> {});
     final Entry entry = new Entry(lease);
     volatile long nanos;
     volatile boolean oldIsStale;
@@ -115,7 +115,7 @@ class ReadPathTest {
 
     @Override
     public long wallMillis() {
-      return 0;
+      return nanos / Timing.MILLISECOND_NANOS;
     }
   }
 }
