@@ -54,8 +54,8 @@ public final class WriteCall extends PendingCall {
   private boolean runsHere;
   private boolean turnedRound;
 
-  /** Whether it is a transaction that another member could not run, though this one may. */
-  private boolean sentBack;
+  /** When an owner last could not run it, or the transaction that it followed in running here. */
+  private long sentBackNanos;
 
   /** What its code did here in this attempt, and what it threw. */
   private Ask.@Nullable Swap swap;
@@ -129,26 +129,43 @@ public final class WriteCall extends PendingCall {
   void attempt() {
     endAttempt();
     dropSwap();
-    if (sentBack) {
-      // On a key of this member's it shares loans and commits. With every key borrowed it cannot.
-      key = keys.stream().filter(router.host.keys::serves).findFirst().orElse(key);
-      runsHere = !router.host.keys.serves(key);
-    }
     WriteOrder.Place earlier = router.order.earlier(this);
+    if (earlier != null && keys.size() > 1) {
+      joinIfBorrowing(earlier.write());
+    }
     if (!router.context.joined()) {
       router.backOff(this);
     } else if (earlier != null
-        && (runsHere || !earlier.isAt(Step.SENT) || !keys.contains(earlier.runsAt()))) {
+        && ((runsHere && !borrowsAll())
+            || !earlier.isAt(Step.SENT)
+            || !keys.contains(earlier.runsAt()))) {
       block();
     } else if (borrowsAll()) {
       router.send(this, router.context.self(), true);
     } else if (runsHere) {
       ReserveCall.join(router, this);
     } else {
-      if (keys.size() > 1 && !sentBack) {
+      if (keys.size() > 1) {
         key = router.runnerChoice.choose(keys);
       }
       router.route(this);
+    }
+  }
+
+  /**
+   * Runs here with the transaction before it, if that one has to, so that they share loans and
+   * commits. One that began after the owner was last asked asks again, since that may have changed.
+   */
+  private void joinIfBorrowing(@Nullable WriteCall earlier) {
+    if (earlier != null
+        && earlier.borrowsAll()
+        && keys.contains(earlier.key)
+        && (runsHere
+            || (startNanos <= earlier.sentBackNanos
+                && Objects.equals(change.procedure(), earlier.change.procedure())))) {
+      runsHere = true;
+      key = earlier.key;
+      sentBackNanos = Math.max(sentBackNanos, earlier.sentBackNanos);
     }
   }
 
@@ -285,7 +302,7 @@ public final class WriteCall extends PendingCall {
       attempt();
     } else if (result == Result.Plain.NO_PROCEDURE && change.logic() != null) {
       runsHere = true;
-      sentBack = keys.size() > 1 && peer() != null;
+      sentBackNanos = router.context.now();
       attempt();
     } else if (result == Result.Plain.NO_PROCEDURE) {
       router.giveUp(

@@ -63,6 +63,10 @@ final class WriteOrder implements Lines.Line {
       return write == null ? key : write.key;
     }
 
+    @Nullable WriteCall write() {
+      return write;
+    }
+
     boolean isAt(Step step) {
       return write != null && write.step() == step;
     }
@@ -181,8 +185,7 @@ final class WriteOrder implements Lines.Line {
           || earlier.number() == write.missedNumber
           || !earlier.key.equals(write.key)
           || !owner.equals(earlier.callee())
-          || earlier.borrowsAll()
-          || write.borrowsAll()
+          || earlier.borrowsAll() != write.borrowsAll()
           || !(ownerKeepsOrder || write.isChainedTo(earlier))) {
         write.block();
         return WAIT;

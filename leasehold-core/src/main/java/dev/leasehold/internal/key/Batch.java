@@ -15,8 +15,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes that share one commit: all that ran on one owned key while its last commit was out, with
- * the keys that they borrowed. A batch never holds two owned keys, so batches never wait for each
+ * Writes that share one commit: all that ran on one key while its last commit was out, with the
+ * keys that they borrowed. A batch never holds two owned keys, so batches never wait for each
  * other.
  */
 public final class Batch {

@@ -8,15 +8,17 @@ import dev.leasehold.store.Row;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A key that this member holds on loan, for the transactions that run on one of its own keys. */
+/** A key that this member holds on loan, for the transactions that run on one key, their lead. */
 public final class Borrowed {
   public final Draft draft;
 
   final Address lender;
   final Loan loan;
 
-  /** The owned key whose commits carry it, or null if its transaction has borrowed every key. */
-  final @Nullable Key lead;
+  /** The key whose commits carry it, and whether that one is borrowed too. */
+  final Key lead;
+
+  final boolean leadIsBorrowed;
 
   final long sinceNanos;
 
@@ -54,10 +56,11 @@ public final class Borrowed {
   /** The row of its last commit that has landed; null if none has. */
   @Nullable Row landed;
 
-  Borrowed(Address lender, Loan loan, @Nullable Key lead, long nowNanos) {
+  Borrowed(Address lender, Loan loan, Job first, long nowNanos) {
     this.lender = lender;
     this.loan = loan;
-    this.lead = lead;
+    lead = first.key();
+    leadIsBorrowed = first.borrowsAll();
     sinceNanos = nowNanos;
     stored = Value.of(loan.row().value());
     sent = stored;

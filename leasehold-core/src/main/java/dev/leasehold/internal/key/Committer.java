@@ -10,9 +10,14 @@ import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Sends batches to the store, and publishes and answers them once they are durable. */
@@ -23,6 +28,13 @@ public final class Committer {
   private final Jobs jobs;
   private final Ownership ownership;
   private final Budgets budgets;
+
+  /**
+   * The batches of transactions that have borrowed every key, by their lead. One is out at a time.
+   */
+  private final Map<Key, Batch> openOnLoans = new LinkedHashMap<>();
+
+  private final Map<Key, Batch> sentOnLoans = new HashMap<>();
 
   public Committer(
       Context context,
@@ -42,14 +54,43 @@ public final class Committer {
   /**
    * Gives a job its result once a commit of all of its keys is durable.
    *
-   * @param state null if it has borrowed every key, and so commits alone
+   * @param state null if it has borrowed every key
    */
   public void add(Job job, Result result, long resultBytes, @Nullable KeyState state) {
-    Batch batch = state == null ? new Batch() : state.openBatch();
+    Batch batch =
+        state == null
+            ? openOnLoans.computeIfAbsent(job.key(), lead -> new Batch())
+            : state.openBatch();
     batch.grow(job, resultBytes, state == null ? 0 : state.draft().value.size(), budgets);
     jobs.answerAfter(batch, job, result);
-    if (state == null) {
-      send(batch, null);
+  }
+
+  /** Whether another transaction that has borrowed every key may run on this lead. */
+  public boolean hasRoomOnLoans(Key lead) {
+    Batch open = openOnLoans.get(lead);
+    return open == null || !open.isFull();
+  }
+
+  /** Returns the last batch of such transactions that has yet to land, if there is one. */
+  public @Nullable Batch newestOnLoans(Key lead) {
+    return openOnLoans.getOrDefault(lead, sentOnLoans.get(lead));
+  }
+
+  /** Sends the open batches of such transactions, unless an earlier one is still out. */
+  public void sendOpenOnLoans() {
+    if (openOnLoans.isEmpty()) {
+      return;
+    }
+    for (Key lead : List.copyOf(openOnLoans.keySet())) {
+      if (!sentOnLoans.containsKey(lead)) {
+        Batch batch = Objects.requireNonNull(openOnLoans.remove(lead));
+        if (!context.joined() || batch.mayWriteAKeyTwice()) {
+          batch.abandon(jobs, null);
+        } else {
+          sentOnLoans.put(lead, batch);
+          send(batch, lead, null);
+        }
+      }
     }
   }
 
@@ -61,12 +102,12 @@ public final class Committer {
         return;
       }
       Batch batch = state.sendBatch();
-      send(batch, state);
+      send(batch, state.key, state);
       agenda.lookBy(state, batch.sentNanos + Tuning.SLOW_SERVER_NANOS);
     }
   }
 
-  private void send(Batch batch, @Nullable KeyState state) {
+  private void send(Batch batch, Key lead, @Nullable KeyState state) {
     List<Commit.Write> writes = new ArrayList<>(batch.loans.size() + 1);
     boolean claims = state != null && ownership.unowned.commits(state);
     // Whoever claims a borrowed key may show this commit before we hear of it.
@@ -106,10 +147,16 @@ public final class Committer {
                     return;
                   }
                   ownership.storePace.answered(batch.sentNanos);
+                  if (state == null) {
+                    sentOnLoans.remove(lead);
+                  }
                   if (landed) {
                     landed(batch, state, value, writes);
                   } else if (state == null) {
                     batch.abandon(jobs, null);
+                    // What ran next saw these changes, and may have had to follow these writes.
+                    Optional.ofNullable(openOnLoans.remove(lead))
+                        .ifPresent(next -> next.abandon(jobs, null));
                   } else {
                     ownership.fence(state);
                   }

@@ -165,7 +165,7 @@ public final class Job extends Timer {
         || loans.stream().anyMatch(borrowed -> borrowed.wantedBack);
   }
 
-  boolean hasRunAside() {
+  public boolean hasRunAside() {
     return sideEffect != null;
   }
 

@@ -18,9 +18,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that this member has on loan. All transactions that run on one owned key share a loan:
- * each sees what the one before it left, as with the owned key, and that key's chain of commits
- * carries both. To the lender it is one loan, which ends with the newest row.
+ * The keys that this member has on loan. All transactions that run on one key share a loan: each
+ * sees what the one before it left, as with that key, and that key's chain of commits carries both.
+ * To the lender it is one loan, which ends with the newest row.
  */
 public final class Loans {
   /** A loan that others wait for takes on no more transactions after so many commits. */
@@ -47,8 +47,7 @@ public final class Loans {
 
   /** Takes a loan for a job's key. The caller is its first user, and must {@link #release} it. */
   public Borrowed receive(Address lender, Loan loan, Job job) {
-    Borrowed borrowed =
-        new Borrowed(lender, loan, job.borrowsAll() ? null : job.key(), context.now());
+    Borrowed borrowed = new Borrowed(lender, loan, job, context.now());
     borrowed.users = 1;
     Borrowed last = returned.isEmpty() ? null : returned.remove(loan.key());
     if (last != null && last.version() == loan.row().version()) {
@@ -85,9 +84,9 @@ public final class Loans {
     Borrowed borrowed = newest.get(key);
     return borrowed != null
             && !borrowed.closed
-            && !job.borrowsAll()
+            && job.borrowsAll() == borrowed.leadIsBorrowed
             && job.key().equals(borrowed.lead)
-            && takesMore(borrowed)
+            && (takesMore(borrowed) || isOwedTo(job, borrowed))
         ? borrowed
         : null;
   }
@@ -101,6 +100,14 @@ public final class Loans {
     return !borrowed.wantedBack
         ? ageNanos < Tuning.UNWANTED_LOAN_NANOS
         : borrowed.commits < SHARED_COMMITS && ageNanos < Tuning.SHARED_LOAN_NANOS;
+  }
+
+  /**
+   * Members that borrow a lead take turns at it, and a turn serves all that waited for it. The next
+   * loan would need each of their look-ups again.
+   */
+  private boolean isOwedTo(Job job, Borrowed borrowed) {
+    return job.borrowsAll() && job.queuedNanos <= borrowed.sinceNanos && !isOld(borrowed);
   }
 
   public void wantedBack(PeerMessage.WantedBack wanted) {

@@ -129,6 +129,10 @@ public final class Context {
     return address.equals(other);
   }
 
+  public boolean hasMessageToSelf() {
+    return !toSelf.isEmpty();
+  }
+
   public @Nullable PeerMessage nextToSelf() {
     return toSelf.poll();
   }

@@ -84,15 +84,28 @@ final class Dispatcher {
   void submit(Job job, @Nullable Entry entry) {
     if (!context.joined() || (entry == null && !job.borrowsAll())) {
       jobs.answer(job, new Result.Redirect(hints.use(job.key()), false, false));
-    } else if ((job.borrowsAll() || (entry != null && entry.loaded())) && !borrower.gather(job)) {
-      // A key that is only being taken may be elsewhere, so no loan is asked for before it is here.
-      return;
-    } else if (job.borrowsAll() && context.env.inline()) {
-      context.env.execute(() -> jobs.resume(job));
     } else if (entry == null || job.borrowsAll()) {
+      runOnLoans(job);
+    } else if (!entry.loaded() || borrower.gather(job)) {
+      // A key that is only being taken may be elsewhere, so no loan is asked for before it is here.
+      enqueue(job, agenda.open(job.key(), job.table, entry));
+    }
+  }
+
+  private void runOnLoans(Job job) {
+    if (!job.resumed) {
+      job.queuedNanos = context.now();
+    }
+    jobs.loans.closeOld(job);
+    if (!borrower.gather(job) || writer.looksUpEarly(job, null) || !jobs.isInOrder(job)) {
+      return;
+    }
+    if (context.env.inline()) {
+      context.env.execute(() -> jobs.resume(job));
+    } else if (committer.hasRoomOnLoans(job.key())) {
       writer.run(job, null);
     } else {
-      enqueue(job, agenda.open(job.key(), job.table, entry));
+      jobs.answer(job, Result.Plain.OVERLOADED);
     }
   }
 
@@ -240,6 +253,7 @@ final class Dispatcher {
       committer.sendOpen(toCommit.get(i));
     }
     toCommit.clear();
+    committer.sendOpenOnLoans();
   }
 
   void timeOut(KeyState state, long nowNanos) {

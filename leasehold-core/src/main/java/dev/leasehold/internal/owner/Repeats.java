@@ -78,10 +78,10 @@ final class Repeats {
    * of any write, so it is told only after the newest.
    */
   private void replay(Job job, Receipt receipt, Result result, @Nullable KeyState state) {
-    Batch awaited = null;
-    if (state != null) {
-      awaited = Fingerprints.lacksResult(receipt) ? state.newest() : state.committing(receipt.id());
-    }
+    Batch awaited =
+        state == null
+            ? committer.newestOnLoans(job.key())
+            : Fingerprints.lacksResult(receipt) ? state.newest() : state.committing(receipt.id());
     if (awaited == null) {
       jobs.answer(job, result);
     } else {

@@ -74,7 +74,7 @@ final class Writer {
    * Starts the look-up that a job will need, if it must follow another, and returns whether it did.
    * One thread's writes would otherwise wait for the store one after another.
    */
-  boolean looksUpEarly(Job job, KeyState state) {
+  boolean looksUpEarly(Job job, @Nullable KeyState state) {
     return job.waitsForEarlier() && startsLookUp(job, state);
   }
 
@@ -87,7 +87,7 @@ final class Writer {
     return job.looksUpInQueue;
   }
 
-  private boolean startsLookUp(Job job, KeyState state) {
+  private boolean startsLookUp(Job job, @Nullable KeyState state) {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
     return job.archived == null
         && repeats.startsLookUp(
@@ -128,7 +128,10 @@ final class Writer {
     if (effect == null) {
       Logic logic = procedures.logic(run);
       boolean large = SideThread.isLarge(bytesOf(values) + run.argument().size());
-      if (job.forward.retry() || (large && state != null)) {
+      // Nothing holds shared loans still meanwhile, so a second run aside could be void as well.
+      if (state == null
+          ? job.forward.retry() && !job.hasRunAside()
+          : job.forward.retry() || large) {
         runAside(job, state, values, () -> Effect.of(logic, codecs, values));
         return;
       }

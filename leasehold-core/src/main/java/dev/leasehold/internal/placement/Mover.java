@@ -207,8 +207,8 @@ public final class Mover {
   }
 
   /**
-   * A transaction that the owner lacks borrows the key for a commit of its own. Once such loans
-   * queue, the key goes to a member that has the procedure, where they share commits again.
+   * A transaction that the owner lacks borrows the key, and members take turns at it. Once such
+   * loans queue, the key goes to a member that has the procedure, where all share commits again.
    */
   public void lacksProcedure(
       Entry entry, Address from, PeerMessage.Forward forward, long nowNanos) {

@@ -164,7 +164,8 @@ public final class Engine implements Actor {
     if (context.hasStore()) {
       context.store().flush();
     }
-    long nextNanos = quiet ? context.timers.nextNanos() : nowNanos;
+    // A batch that cannot be sent has just turned its callers away.
+    long nextNanos = quiet && !context.hasMessageToSelf() ? context.timers.nextNanos() : nowNanos;
     nextNanos = Math.min(nextNanos, lastingRpc.endTurn());
     if (directory != null) {
       nextNanos = Math.min(nextNanos, directory.rpc.endTurn());

@@ -48,8 +48,8 @@ public final class Borrower {
     void lent(@Nullable Address lender, @Nullable Loan loan);
   }
 
-  /** A key that the transactions on one owned key are waiting for, with one request for all. */
-  private record Wanted(Key lead, Key key) {}
+  /** A key that the transactions on one lead are waiting for, with one request for all. */
+  private record Wanted(Key lead, boolean leadIsBorrowed, Key key) {}
 
   private static final int UNHELD_WAITS = 3;
 
@@ -132,25 +132,21 @@ public final class Borrower {
     jobs.giveBackAfter(job, key);
     jobs.waitOutside(job);
     job.metConflict = false;
-    Wanted wanted = new Wanted(job.key(), key);
-    List<Job> others = job.borrowsAll() ? null : waiting.get(wanted);
+    Wanted wanted = new Wanted(job.key(), job.borrowsAll(), key);
+    List<Job> others = waiting.get(wanted);
     if (others != null) {
       others.add(job);
       return;
     }
     List<Job> sharers = new ArrayList<>(List.of(job));
-    if (!job.borrowsAll()) {
-      waiting.put(wanted, sharers);
-    }
+    waiting.put(wanted, sharers);
     requests.borrow(
         key,
         job.caller(),
         Ask.Plain.BORROW,
         deadline(job),
         (lender, loan) -> {
-          if (!job.borrowsAll()) {
-            waiting.remove(wanted);
-          }
+          waiting.remove(wanted);
           if (shareOut(lender, loan, sharers)) {
             resumeInOrder(sharers);
           } else {

@@ -34,6 +34,7 @@ class SuspensionTest extends Stage {
   @ValueSource(ints = {-2000, -25, 25, 2000})
   void anOwnerWhoseKeyWasTakenMeanwhileShowsNoOldValue(int seenMillis) {
     suspend(a, 8000, seenMillis);
+    cutOff(a, cluster.machines(), 8 * SECOND);
     int second = write(b);
     awaitWaking(a);
 
