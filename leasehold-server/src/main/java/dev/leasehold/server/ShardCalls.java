@@ -13,6 +13,7 @@ import dev.leasehold.server.replication.StartedGroups;
 import dev.leasehold.server.store.Backups;
 import dev.leasehold.server.store.ShardRole;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,8 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
 
   Backups backups() throws IOException {
     requireSameShards();
-    return new Backups(cluster.clusterId(), cluster.layout().shardMap(), this, Clock.SYSTEM);
+    return new Backups(
+        cluster.clusterId(), cluster.layout().shardMap(), this, Clock.SYSTEM, new SecureRandom());
   }
 
   /** With a shard too few in the file, a backup would lack its keys and look whole. */

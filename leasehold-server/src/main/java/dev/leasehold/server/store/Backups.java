@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +34,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -56,9 +56,12 @@ public final class Backups {
   private final int shardCount;
   private final Shards shards;
   private final Clock clock;
+  private final RandomGenerator random;
 
   /** Takes the cluster file's map. */
-  public Backups(String clusterId, RangeMap listed, Shards shards, Clock clock) {
+  public Backups(
+      String clusterId, RangeMap listed, Shards shards, Clock clock, RandomGenerator random) {
+    this.random = random;
     this.listed = listed;
     this.shardCount = listed.groups().size();
     if (shardCount == 0) {
@@ -79,16 +82,21 @@ public final class Backups {
     Path folder = Objects.requireNonNull(target.toAbsolutePath().getParent());
     Path partial = Files.createTempFile(folder, target.getFileName() + ".", ".partial");
     try {
-      long rows;
-      try (Blocks file = Blocks.append(partial, FORMAT)) {
-        rows = copy(file);
-        file.sync();
-      }
+      long rows = fill(partial);
       Files.move(partial, target);
       Folders.sync(folder);
       return rows;
     } finally {
       Files.deleteIfExists(partial);
+    }
+  }
+
+  /** As {@link #write}, into an empty file, which a failure leaves unfinished. */
+  public long fill(Path empty) throws IOException {
+    try (Blocks file = Blocks.append(empty, FORMAT)) {
+      long rows = copy(file);
+      file.sync();
+      return rows;
     }
   }
 
@@ -293,8 +301,8 @@ public final class Backups {
     file.write(new Buffer(Wire.toBytes(block)));
   }
 
-  private static long newId() {
-    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private long newId() {
+    return random.nextLong(1, Long.MAX_VALUE);
   }
 
   /** A way to call the shards' leaders. */

@@ -199,7 +199,7 @@ class BackupTest {
           return answers;
         };
     String id = cluster.equals(source) ? "old" : "new";
-    return new Backups(id, cluster.map(), shards, source.env().clock());
+    return new Backups(id, cluster.map(), shards, source.env().clock(), source.env().random());
   }
 
   @Test

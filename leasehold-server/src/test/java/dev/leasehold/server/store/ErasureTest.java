@@ -105,7 +105,7 @@ class ErasureTest {
           requests.forEach((shard, request) -> answers.put(shard, of.call(shard, request).join()));
           return answers;
         };
-    return new Backups(id, of.map(), shards, of.env().clock());
+    return new Backups(id, of.map(), shards, of.env().clock(), of.env().random());
   }
 
   private static Row row(long version, String value) {

@@ -53,7 +53,7 @@ class StoredFormatTest {
 
   private void restore(Path samples) throws IOException {
     Backups.Shards shards = requests -> Map.of(0, cluster.call(0, requests.get(0)).join());
-    new Backups("new", cluster.map(), shards, cluster.env().clock())
+    new Backups("new", cluster.map(), shards, cluster.env().clock(), cluster.env().random())
         .restore(samples.resolve("backup"));
   }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Servers and members on one network, with the checks that watch them. */
 final class Cluster implements AutoCloseable {
-  private static final Message.Reader READER =
+  static final Message.Reader READER =
       Envelopes.reader(
           CoordinatorMessages.READER
               .or(RosterMessages.READER)

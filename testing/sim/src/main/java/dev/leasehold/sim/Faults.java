@@ -20,6 +20,9 @@ final class Faults {
   private final World world;
   private final Cluster cluster;
   private final Network network;
+  private final Players players;
+  private final BackupTaker backups;
+  private long overNanos;
 
   enum Kind {
     CRASH_MEMBER,
@@ -40,10 +43,14 @@ final class Faults {
     ISOLATE_SERVER,
     SNAPSHOT,
     NUDGE_WALL_CLOCK,
-    BREAK_WALL_CLOCK
+    BREAK_WALL_CLOCK,
+    /** It counts as a fault because it holds commits back. */
+    BACKUP
   }
 
-  Faults(Cluster cluster) {
+  Faults(Cluster cluster, Players players, BackupTaker backups) {
+    this.players = players;
+    this.backups = backups;
     this.world = cluster.world;
     this.cluster = cluster;
     this.network = cluster.network;
@@ -56,6 +63,7 @@ final class Faults {
         world.chance(0.4)
             ? world.between(3 * SECOND, LONGEST_NANOS)
             : world.between(10 * MILLISECOND, 3 * SECOND);
+    overNanos = Math.max(overNanos, world.now() + nanos);
     if (!cluster.servers.gateways.isEmpty() && world.chance(0.5) && strikeGateway(kind, nanos)) {
       cluster.count("faults of gateways", 1);
       return nanos;
@@ -121,8 +129,36 @@ final class Faults {
           jump(world.pick(cluster.machines()), world.between(MILLISECOND, 10 * SECOND), nanos);
       case BREAK_WALL_CLOCK ->
           jump(world.pick(cluster.machines()), world.between(10 * SECOND, 200_000 * SECOND), nanos);
+      case BACKUP -> backUp(key);
     }
     return nanos;
+  }
+
+  /** Returns when the last fault so far ends. */
+  long overNanos() {
+    return overNanos;
+  }
+
+  /** Takes a few backups. Calls, elections and other faults come between their steps. */
+  private void backUp(int key) {
+    List<Kind> others = cluster.mix.faults().stream().filter(kind -> kind != Kind.BACKUP).toList();
+    long roundNanos = cluster.mix.roundNanos();
+    Runnable disturb =
+        () -> {
+          if (world.chance(0.5)) {
+            players.crowd(key);
+            world.runFor(world.between(roundNanos / 10, 5 * roundNanos));
+          }
+          if (world.chance(0.2)) {
+            Group<?> shard = world.pick(List.copyOf(cluster.servers.shardGroups.values()));
+            world.after(world.between(roundNanos / 100, roundNanos), shard::elect);
+          } else if (!others.isEmpty() && world.chance(0.03)) {
+            strike(world.pick(others), key);
+          }
+        };
+    for (int left = world.random().nextInt(1, 4); left > 0; left--) {
+      backups.take(disturb);
+    }
   }
 
   /** Returns false if that is no fault of a server. */

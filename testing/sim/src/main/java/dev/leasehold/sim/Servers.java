@@ -64,7 +64,7 @@ final class Servers implements AutoCloseable {
   private final Map<Integer, Group<?>> partitionGroups = new HashMap<>();
   private long hostedVersion = -1;
   private int startedGroups;
-  private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
+  final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
 
   Servers(World world, Network network, Mix mix, int gatewayCount) {
     this.world = world;

@@ -35,6 +35,7 @@ public final class Simulation {
   private final Players players;
   private final Watchers watchers;
   private final Operator operator;
+  private final BackupTaker backups;
 
   /**
    * How a run ended.
@@ -72,6 +73,7 @@ public final class Simulation {
     this.players = new Players(cluster);
     this.watchers = new Watchers(cluster);
     this.operator = new Operator(cluster);
+    this.backups = new BackupTaker(cluster);
   }
 
   /** Runs one seed. It tells {@code trace}, if there is one, of all that happens. */
@@ -107,11 +109,10 @@ public final class Simulation {
     // A new shard has nothing to check its first leader's wall clock against.
     world.runFor(SECOND / 2);
     cluster.network.setWeather(mix.weather());
-    Faults faults = new Faults(cluster);
+    Faults faults = new Faults(cluster, players, backups);
     if (reshaping) {
       operator.keepChanging();
     }
-    long endNanos = 0;
     for (int round = world.random().nextInt(3, 12); round > 0; round--) {
       int key = world.random().nextInt(mix.keys());
       players.crowd(key);
@@ -128,11 +129,10 @@ public final class Simulation {
               Timing.LEASE_NANOS - world.random().nextLong(600 * MILLISECOND),
               () -> players.crowd(key));
         }
-        endNanos = Math.max(endNanos, world.now() + nanos);
       }
       world.runFor(world.between(10 * MILLISECOND, 4 * SECOND));
     }
-    world.runFor(Math.max(0, endNanos - world.now()) + SECOND);
+    world.runFor(Math.max(0, faults.overNanos() - world.now()) + SECOND);
   }
 
   private void recover() {
@@ -164,6 +164,9 @@ public final class Simulation {
           insist(service, kind, key, deadlineNanos);
         }
       }
+    }
+    if (mix.faults().contains(Faults.Kind.BACKUP)) {
+      world.require(backups.take(() -> {}), "recovery", () -> "no backup can be taken");
     }
   }
 

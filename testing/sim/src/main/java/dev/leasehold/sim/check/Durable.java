@@ -25,6 +25,7 @@ public final class Durable {
   /** The commits that were sent, by member and sequence; empty once one has landed. */
   private final Map<List<Long>, Optional<Commit>> undecided = new HashMap<>();
 
+  private final List<Commit> decisions = new ArrayList<>();
   private final Map<Integer, List<Integer>> earlier = new HashMap<>();
 
   private final Map<Integer, Long> landings = new HashMap<>();
@@ -53,6 +54,12 @@ public final class Durable {
         Objects.requireNonNull(
             undecided.put(List.of(part.member(), part.sequence()), Optional.empty()));
     whole.ifPresent(commit -> commit.writes().forEach(write -> committed(write)));
+    whole.ifPresent(decisions::add);
+  }
+
+  /** Returns every commit so far, in the order in which they were decided. */
+  public List<Commit> decisions() {
+    return decisions;
   }
 
   /** From a commit's decision until a part lands, that part's keys must stand still. */
