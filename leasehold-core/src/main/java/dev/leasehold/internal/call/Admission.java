@@ -191,10 +191,10 @@ final class Admission implements Lines.Line {
     }
     long tookNanos = nowNanos - call.admittedNanos;
     quickestNanos = Math.min(quickestNanos, tookNanos);
-    if (window < NO_WINDOW && tookNanos < usualNanos + Tuning.STANDING_QUEUE_NANOS / 2) {
+    if (window < NO_WINDOW && tookNanos < usualNanos + queueNanos() / 2) {
       window++;
     } else if (heldRounds >= SHEDDING_ROUNDS
-        && tookNanos > usualNanos + Tuning.STANDING_QUEUE_NANOS
+        && tookNanos > usualNanos + queueNanos()
         && ends % SLOW_PER_QUICK == 0) {
       window = Math.max(LEAST_WINDOW, window - 1);
     }
@@ -228,7 +228,7 @@ final class Admission implements Lines.Line {
     if (answered) {
       learnUsual();
     }
-    long allowedNanos = usualNanos + Tuning.STANDING_QUEUE_NANOS;
+    long allowedNanos = usualNanos + queueNanos();
     slowRounds = quickestNanos > allowedNanos ? slowRounds + 1 : 0;
     if (slowRounds >= STANDING_ROUNDS) {
       // As many as end in the time allowed, at the present pace.
@@ -238,6 +238,16 @@ final class Admission implements Lines.Line {
               : LEAST_UNANSWERED_WINDOW;
       window = (int) Math.min(window, fitting);
     }
+  }
+
+  /**
+   * Returns how much longer than usual a call must take to show a queue. With no queue, a write may
+   * wait for a look-up and for the commit before its own, so on a slow store its time varies
+   * widely.
+   */
+  private long queueNanos() {
+    return Math.max(
+        Tuning.STANDING_QUEUE_NANOS, Math.min(2 * usualNanos, Tuning.ADMISSION_ROUND_NANOS));
   }
 
   private void learnUsual() {
