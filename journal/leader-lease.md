@@ -64,4 +64,4 @@ Seed 5061470 was real. A leader was suspended for 6.6 s while its wall clock was
 likewise, until the next renewal. A step that cancels the suspension to within 0.5 s at a leader, or about 3 s at a member, was not seen, and was left to the assumption on clocks.
 
 Seed 33296942 fell into that gap: a leader was suspended for 634 ms, its wall clock was set back by 1,042, and it answered two reads with "absent". Its lease now also ends when its two clocks
-disagree by over 10 ms, which costs one round of confirmation. A member keeps the wider gap. Its lease is renewed only twice a second, so every small step of a wall clock would hold up its reads for that long.
+disagree by over 10 ms, which costs one round of confirmation. A member kept the wider gap at first, since its lease is renewed only twice a second; [it now renews early](two-clocks.md).
