@@ -21,6 +21,7 @@ class SuspensionTest extends Stage {
 
   SuspensionTest() {
     cluster.await(a, cluster.request(Request.Kind.PREFER, Temper.WILLING, 0), null);
+    world.runFor(SECOND);
     cluster.network.watch(
         packet -> {
           if (packet.from().equals(a.machine()) && packet.body() instanceof Renew) {
