@@ -39,5 +39,6 @@ A pause that both clocks miss to within 20 ms, as when a hypervisor stops both. 
 
 ## Checks
 
-Seeds used to leave out either the suspension of members or the steps of wall clocks. They now have both, and half of all suspensions come with a step that misses them by 40 ms to 3 s.
+Seeds used to leave out either the suspension of members or the steps of wall clocks. They now have both, and half of all suspensions come with a step that misses them by 20 ms to 3 s.
+The simulated machine keeps to the assumption: if the steps cancel a suspension more closely, it moves its wall clock on. Without that, 2 seeds in 3,000 fell into the gap that remains.
 Our first scene for the lease passed on the old code. Its member had only just joined, and a first lease counts from the first try to join, so little of it was left.

@@ -211,7 +211,7 @@ final class Faults {
   private void suspend(Machine machine, long nanos) {
     machine.suspend(nanos);
     if (world.chance(0.5)) {
-      long missNanos = world.between(2 * Until.DISAGREEMENT_MILLIS * MILLISECOND, 3 * SECOND);
+      long missNanos = world.between(Until.DISAGREEMENT_MILLIS * MILLISECOND, 3 * SECOND);
       long millis = (nanos + (world.chance(0.5) ? missNanos : -missNanos)) / MILLISECOND;
       world.after(nanos / 2, () -> machine.jumpWallClock(-millis));
       world.after(nanos + SECOND, () -> machine.jumpWallClock(millis));

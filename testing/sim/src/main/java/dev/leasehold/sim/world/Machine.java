@@ -1,7 +1,10 @@
 package dev.leasehold.sim.world;
 
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.Until;
 import dev.leasehold.internal.wire.Level;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /** A host with two clocks of its own, which can be paused with all that runs on it. */
@@ -18,6 +21,11 @@ public final class Machine implements Clock {
   private long stalledUntil;
   private long stallNanos;
   private int readsBeforeStall;
+
+  /** Each difference that there has been between the two clocks. */
+  private final List<Long> gaps = new ArrayList<>();
+
+  private int gapsBeforeSuspension;
   private Level level = Level.CURRENT;
 
   /** Creates one whose monotonic clock runs at {@code rate} times the true speed. */
@@ -26,6 +34,7 @@ public final class Machine implements Clock {
     this.name = name;
     this.rate = rate;
     this.offsetNanos = world.between(1, 1000 * World.SECOND);
+    gaps.add(gapMillis());
   }
 
   public String name() {
@@ -55,6 +64,7 @@ public final class Machine implements Clock {
   public void jumpWallClock(long millis) {
     world.trace(() -> "FAULT " + name + "'s wall clock jumps by " + millis + " ms");
     wallOffsetMillis += millis;
+    keepSuspensionsVisible();
   }
 
   /** Stops every thread, while the clocks go on. */
@@ -67,8 +77,30 @@ public final class Machine implements Clock {
   public void suspend(long nanos) {
     if (!paused() && !world.stalling()) {
       pause(nanos);
-      world.after(nanos - 1, () -> offsetNanos -= (long) (nanos * rate));
+      world.after(
+          nanos - 1,
+          () -> {
+            offsetNanos -= (long) (nanos * rate);
+            gapsBeforeSuspension = gaps.size();
+            keepSuspensionsVisible();
+          });
     }
+  }
+
+  /**
+   * Nothing can notice a suspension after which the two clocks are as far apart as they were at
+   * some time before it. The promises assume that away, so the wall clock is then moved on.
+   */
+  private void keepSuspensionsVisible() {
+    while (gaps.subList(0, gapsBeforeSuspension).stream()
+        .anyMatch(gap -> Math.abs(gap - gapMillis()) <= Until.DISAGREEMENT_MILLIS + 2)) {
+      wallOffsetMillis++;
+    }
+    gaps.add(gapMillis());
+  }
+
+  private long gapMillis() {
+    return wallOffsetMillis - offsetNanos / World.MILLISECOND;
   }
 
   /**
