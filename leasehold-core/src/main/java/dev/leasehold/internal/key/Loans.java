@@ -79,6 +79,12 @@ public final class Loans {
     context.timers.set(reminder, nowNanos + Tuning.PING_NANOS);
   }
 
+  /** Returns the newest state of a key that is on loan here, whether or not it may be shared. */
+  public @Nullable Draft draft(Key key) {
+    Borrowed borrowed = newest.get(key);
+    return borrowed == null ? null : borrowed.draft;
+  }
+
   /** Returns a loan of the key that a job may share, if there is one. */
   public @Nullable Borrowed shareable(Key key, Job job) {
     Borrowed borrowed = newest.get(key);

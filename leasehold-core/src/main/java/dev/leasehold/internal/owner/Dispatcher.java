@@ -86,7 +86,8 @@ final class Dispatcher {
       jobs.answer(job, new Result.Redirect(hints.use(job.key()), false, false));
     } else if (entry == null || job.borrowsAll()) {
       runOnLoans(job);
-    } else if (!entry.loaded() || borrower.gather(job)) {
+    } else if (!entry.loaded()
+        || (!writer.looksUpAhead(job, entry.state()) && borrower.gather(job))) {
       // A key that is only being taken may be elsewhere, so no loan is asked for before it is here.
       enqueue(job, agenda.open(job.key(), job.table, entry));
     }

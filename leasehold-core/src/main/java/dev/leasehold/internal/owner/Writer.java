@@ -87,6 +87,29 @@ final class Writer {
     return job.looksUpInQueue;
   }
 
+  /**
+   * Starts the look-up for a new transaction under a caller's id, if all of its keys are here, and
+   * returns whether it did. It may have to wait for their next loans, which inherit what it learns.
+   */
+  boolean looksUpAhead(Job job, @Nullable KeyState state) {
+    if (!job.isTransaction() || job.resumed || state == null || !state.isFree()) {
+      return false;
+    }
+    Ask.Run run = (Ask.Run) job.ask();
+    if (!run.stamp().supplied()) {
+      return false;
+    }
+    List<Draft> drafts = new ArrayList<>(2);
+    for (Key key : run.keys()) {
+      Draft draft = key.equals(state.key) ? state.draft() : jobs.loans.draft(key);
+      if (draft == null) {
+        return false;
+      }
+      drafts.add(draft);
+    }
+    return repeats.startsLookUp(job, run.stamp(), drafts, state, context.env.clock().wallMillis());
+  }
+
   private boolean startsLookUp(Job job, @Nullable KeyState state) {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
     return job.archived == null
