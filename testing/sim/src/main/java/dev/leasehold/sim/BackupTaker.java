@@ -1,5 +1,6 @@
 package dev.leasehold.sim;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.server.store.Backups;
 import dev.leasehold.sim.check.Durable;
@@ -38,11 +39,10 @@ final class BackupTaker {
   }
 
   /** Returns whether the command wrote a file. It may fail while things change under it. */
-  boolean take(Runnable beforeEachStep) {
+  boolean take(List<List<Address>> inFile, Runnable beforeEachStep) {
     String name = "backup" + taken++;
     Path file = cluster.servers.disk.getPath(name);
-    RangeMap listed =
-        RangeMap.founding(List.copyOf(cluster.servers.listedShards), cluster.mix.shards());
+    RangeMap listed = RangeMap.founding(List.copyOf(inFile), cluster.mix.shards());
     int decidedBefore = durable.decisions().size();
     world.trace(() -> "FAULT " + name + " begins, after " + decidedBefore + " commits");
     try (ShardCaller shards = new ShardCaller(world, cluster.network, name, listed)) {

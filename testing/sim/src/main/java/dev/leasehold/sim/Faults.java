@@ -157,7 +157,7 @@ final class Faults {
           }
         };
     for (int left = world.random().nextInt(1, 4); left > 0; left--) {
-      backups.take(disturb);
+      backups.take(cluster.servers.listedShards, disturb);
     }
   }
 

@@ -24,11 +24,13 @@ final class Operator {
   private final Node node;
   private final ReplicaGroup leases;
   private int changing;
+  private int knownShards;
   private boolean stopped;
 
   Operator(Cluster cluster) {
     this.cluster = cluster;
     this.world = cluster.world;
+    this.knownShards = cluster.mix.shards();
     this.node =
         new Node(
             world, cluster.network, new Machine(world, "operator", 1), new Address("operator", 0));
@@ -61,6 +63,11 @@ final class Operator {
 
   boolean idle() {
     return changing == 0;
+  }
+
+  /** Returns the cluster file's shards, without those whose addition was refused. */
+  List<List<Address>> acceptedShards() {
+    return cluster.servers.listedShards.subList(0, knownShards);
   }
 
   void addShards(int count) {
@@ -108,6 +115,7 @@ final class Operator {
   private void heard(Tier tier, Progress progress) {
     RangeMap map = progress.plan().map();
     if (tier == Tier.SHARDS) {
+      knownShards = Math.max(knownShards, map.groups().size());
       List.copyOf(cluster.servers.shardGroups.keySet()).stream()
           .filter(map::removed)
           .forEach(cluster.servers::stopShard);

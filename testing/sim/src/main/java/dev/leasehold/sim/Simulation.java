@@ -166,7 +166,11 @@ public final class Simulation {
       }
     }
     if (mix.faults().contains(Faults.Kind.BACKUP)) {
-      world.require(backups.take(() -> {}), "recovery", () -> "no backup can be taken");
+      // A backup rightly fails if the file lists a shard that the cluster does not have.
+      world.require(
+          backups.take(operator.acceptedShards(), () -> {}),
+          "recovery",
+          () -> "no backup can be taken");
     }
   }
 
