@@ -127,7 +127,7 @@ While each was overdue, its member answered at most 6 new writes, of 185 to 667 
 | 6fc9cb0 | 83%; 80% |
 | 6fc9cb0 with 1,024 transactions out on a key, as before 4551071 | 94%; 87% |
 
-So that rate is about all that two keys can take with such a store, in 0.4.1 too. The limit of 256 may cost a tenth here. Two runs of each do not settle that. Three later pairs, side by side, showed no difference: 90, 80 and 95% with 256, and 84, 93 and 87% with 1,024.
+So that rate is about all that two keys can take with such a store, in 0.4.1 too. The limit of 256 may cost a tenth here. Two runs of each do not settle that. Three later pairs, side by side, showed no difference: 90, 80 and 95% with 256, and 84, 93 and 87% with 1,024. The cause was [found later](overload.md#two-banks-and-a-slow-store), in admission.
 
 ### Ten times capacity
 

@@ -154,3 +154,25 @@ All three are 471566c. With the store's mend, in 20 measured seconds:
 
 No write ended as unknown. One run misses the 80%. Its goodput of 23,200 was the highest of the three, but so was its peak, the best 5 s of 15. Under overload the callers' two threads also spin on the same six cores.
 Two runs of the earlier steps with 200 B had high peaks too, and 64 and 72%. **The first two seconds of an overload are still slow** with small values, at a p99 of up to 1.1 s, since a brief one is waited out.
+
+## Two banks and a slow store
+
+`twobanks` at 2,000 a second got 80 to 95% through a store that was 100 ms slower. We had taken that for all that two keys can carry, and had suspected the limit of 256 transactions out on a key. Both were wrong.
+The simulation reproduced the loss, and with no callers' ids it lost nothing. With admission switched off it lost nothing either, at a level 265 ms, whether the limit was 256 or 1,024.
+
+One transfer in 20 has a caller's id, whose look-up takes one answer of the store and holds up its thread. So a transfer needs two or three answers, and the quickest of a round took 105, 206, 123, 205 or 317 ms.
+Admission took each rise of 60 ms for a queue. It closed the window to 64, and opened it only for calls within 30 ms of the quickest ever, of which there were few.
+
+The simulation with 4 members, 10 s of a slow store and five seeds. Shares of the calls that succeeded, and their mean time:
+
+| | 100 ms, 2,000 a second | 200 ms, 1,000 a second |
+|---|---|---|
+| Before | 77 to 94%, 330 ms | 77 to 87%, 600 ms |
+| A: a queue is twice the usual time, from 60 to 250 ms | 97 to 99%, 293 ms | 93 to 100%, 560 ms |
+| B: a look-up begins while its transfer waits for the next loan | 95 to 100%, 250 ms | 80 to 86%, 550 ms |
+| **A and B** | 99 to 100%, 240 ms | 97 to 100%, 485 ms |
+| A and B, and the gate waits another second once the usual time has risen | 99 to 100%, 245 ms | 97 to 100%, 495 ms |
+| Loans that never end, as a bound on what longer ones could gain | 95 to 100% | not run |
+
+A changes nothing while calls usually take under 30 ms. Its cap is for a large fleet under overload, where the least window of every member is itself a queue, and is learned as usual.
+What is still lost goes in the first two seconds: the delay comes in two steps, which look like a queue that grows.

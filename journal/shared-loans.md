@@ -127,3 +127,31 @@ The table has the milliseconds until 4,000 transfers, started at once between ra
 Never holding has no bound on a transfer's wait. Queueing first gains little more, and would put a hot lead's queue and the loan's round trip in a row.
 With 64 threads, three waits took 30 keys from 1,200 ms to 425, 100 keys from 930 to 345, and 1,000 keys from 97 to 40. Traffic like `trades` hardly changed: its write p99 went from 19.7 ms to 18.4, with rounds of up to 6 ms.
 
+
+## A lead that is borrowed too
+
+A transaction that its lead's owner has not registered runs at its caller, which borrows every key. Each had a commit to itself, and each of a thread's waited for the one before.
+Seeds 32037129 and 36168786 showed such lines outlasting the timeout with no fault. Every rolling deploy that adds a transaction can meet this.
+
+| Option | Outcome |
+|---|---|
+| Run it on a key that its caller serves, carrying its code | The sketch that those seeds left. Not built: in one of them three members use two keys, so one member never serves either |
+| Share among transactions with the same keys | Not built. The other seed has five keys, in mixed pairs around a hot one |
+| One chain of commits for all such transactions of a member | Not built. One shard that is down would stop them all |
+| **A chain for each lead, as if it were owned** | Chosen. The rules for sharing loans and for a thread's order apply as they are, and no message changed |
+
+A write that waits behind such a transaction joins it without asking the owner, but only if it began before the owner was last asked. Otherwise a busy thread would never learn that the owner has been upgraded.
+The rule that sent a refused transaction to a key of its caller's is gone.
+
+`UnregisteredTransfersTest` starts 300 transfers in 300 ms, from three members, between one key and four others, with a store that takes 20 ms. Each figure is one deterministic run.
+
+| | A thread for each member | 100 threads | One in four has an old id |
+|---|---|---|---|
+| Before | 127 succeed | 132 succeed | 106 succeed |
+| A chain, in which a transfer waits for its turn before it borrows | 517 ms, 26 commits | 431 ms, 23 | 225 succeed |
+| It borrows first, and looks its id up meanwhile | 463 ms, 24 | the same | 3,042 ms, 128 |
+| **A loan also serves all that had waited for it** | the same | the same | 950 ms, 42 |
+| For comparison, a registered transfer | 337 ms, 19 | 337 ms, 19 | 352 ms, 20 |
+
+Members still take turns at the lead, two commits each, so the key still moves to a member that has the procedure.
+Two things had rested on a commit for each. A repeat was answered from its receipt at once, which may now be in a batch that has not landed. And code that ran aside found its keys unchanged; now it runs aside only once.

@@ -125,7 +125,7 @@ fields are volatile, and the test would not notice if they stopped being so.
 Seeds 1 to 100,000 passed just before c1a4d5f, in 167 s on 10 threads of a busy 32-core machine: 44.8 million calls,
 12.6 million commits, 593,000 faults, 74,000 expired leases and 14 days of simulated time.
 
-Not simulated: Raft, RocksDB, PostgreSQL, sockets, the blocking API, a rebuilt coordinator, backups, and load high enough to
+Not simulated: Raft, RocksDB, PostgreSQL, sockets, the blocking API, a rebuilt coordinator, backups (until [later](#backups)), and load high enough to
 fill the servers' queues.
 
 ## 155,000 fresh seeds after the engine's rebuild
@@ -238,6 +238,6 @@ With those mended (6fc9cb0), 100,000 from 34,000,000 passed. Of 200,000 more, fr
 |---|---|---|
 | 35080915, 35100304 | **A wrong result.** A lambda had landed unanswered, and was blocked behind an earlier one. It ran again on that one's next reservation, which replaced its first try without noting it. The key had been erased, so the receipt had no result, and the caller was told that of what seemed its only try. Nothing was applied twice | The system. Every new try notes the one that it replaces, so the caller now hears `AlreadyAppliedException`. `OrderScenarioTest` has the scene |
 
-With that mended (02d81d1), 200,000 ran from 36,000,000. Only 36168786 failed, as 32037129 had: both members lacked the procedure, rounds took 17 ms, and a line of transfers with a commit each outlasted 3 s. That is not mended.
+With that mended (02d81d1), 200,000 ran from 36,000,000. Only 36168786 failed, as 32037129 had: both members lacked the procedure, rounds took 17 ms, and a line of transfers with a commit each outlasted 3 s. Such transfers [now share commits](shared-loans.md#a-lead-that-is-borrowed-too).
 
 So about one seed in 100,000 still finds something, and a single run of 100,000 that passes says little.
