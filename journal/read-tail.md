@@ -44,7 +44,33 @@ They had never been measured alone. With the pool always used, 6.1% of reads too
 
 Nine tenths of the slow reads fall in stalls of a few milliseconds that reach three to eight members at once, so one owner or shard stands still. They thin out over the first minute and a half, as the compilers finish and fewer keys are taken:
 at 600,000 the p99 of successive 5 s fell from 4.1 to 1.7 ms. The load's own thread, which does nothing but sleep and call, is over 2 ms late for 0.3 to 0.5% of the reads, and waits 70 µs for a core after each wake-up while a third of the cores are idle.
-That points at where a virtual machine's scheduler puts a woken thread, which we did not confirm. Fewer busy cores make it rarer, so the next gain is a [shorter path](short-path.md).
+That points at where a virtual machine's scheduler puts a woken thread. Fewer busy cores make it rarer, so the next gain is a [shorter path](short-path.md).
+
+## Staying awake
+
+`perf sched` confirmed the suspicion. On a calm host, nearly every wait of over 1 ms by an engine that had been woken was behind another engine, while two fifths of the cores were idle.
+This kernel packs threads onto few virtual CPUs, and any kernel favours the core of the thread that wrote to the socket. The load's thread mostly waited behind a shard's.
+
+Seven variants took turns every 0.3 s, 40 times each, in one run of 16 members at 750,000 a second (3f84482, 32 cores, unchecked). The run was made twice, since the first host withheld six cores.
+
+| Each alone | Reads over 2 ms | Read p99 | Forwarded read: p50, p90 | Write p99 | An engine's cores | Reads over 2 ms on the starved host |
+|---|---|---|---|---|---|---|
+| As it was | 1.60% | 2.65 | 0.75, 1.60 | 9.0 | 0.71 | 19.1% |
+| Write the answers before the turn's own calls are taken | 1.88% | 2.95 | 0.75, 1.75 | 10.4 | 0.71 | 19.5% |
+| That, and take and send its own calls first too | 1.65% | 2.75 | 0.70, 1.60 | 9.2 | 0.72 | 19.9% |
+| Also ask the store if the owner is 0.6 ms late | 1.50% | 2.55 | 0.75, 1.55 | 9.8 | 0.72 | 20.5% |
+| The same after 0.9 ms | 1.64% | 2.65 | 0.75, 1.60 | 9.0 | 0.72 | 20.7% |
+| Poll for 0.1 ms before sleeping | 1.32% | 2.35 | 0.60, 1.20 | 9.0 | 0.87 | 18.4% |
+| **Poll for 1 ms** | **0.92%** | **1.95** | 0.55, 0.90 | 7.4 | 0.99 | 19.0% |
+
+We had ruled polling out, since hundreds of members may share a machine. But that holds only for members that are mostly idle. So an engine polls only while it works half of the time, in at least 2,000 turns a second,
+with four processors or more. A member of the fleet shape works a twentieth of the time, and never does. The count of turns keeps an engine that is merely starved, as in a cold fleet, from polling.
+On the starved host polling moved the delay from forwarded reads to local ones, and gained nothing.
+
+We had expected the most from asking the store, which needs no stalled owner. Our guess at why it failed is that the thread that stands still is as often the caller's own engine, and that the busiest banks were written too recently to be read there.
+
+Keys that other members call often were also kept awake, as those that are read often are, to spare their waking and stowing. With 5 members at 235,000 a second, on a busy machine and in six turns of 9 s each,
+an engine used 0.592 cores without that, 0.596 with a bar of 16 calls in 2 s, and 0.603 with 4. It was not kept.
 
 ## Where the limits lie
 

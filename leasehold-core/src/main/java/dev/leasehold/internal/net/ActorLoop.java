@@ -62,6 +62,7 @@ final class ActorLoop implements Executor {
   volatile BooleanSupplier afterTurn = () -> true;
 
   private final NodeSettings settings;
+  private final BusyPolling polling = new BusyPolling(Runtime.getRuntime().availableProcessors());
 
   /** Those who add tasks bound them, since only they can refuse work. */
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -255,11 +256,32 @@ final class ActorLoop implements Executor {
   private long await() throws IOException {
     // User code may have left an interrupt, with which no wait would last.
     Thread.interrupted();
-    long now = rest(Clock.SYSTEM.nanos());
-    mayBeAsleep.set(true);
-    poller.await(sleepNanos(now));
-    mayBeAsleep.set(false);
-    return Clock.SYSTEM.nanos();
+    long from = Clock.SYSTEM.nanos();
+    long now = settings.batchesPolls ? rest(from) : poll(from);
+    if (!poller.hasReady()) {
+      mayBeAsleep.set(true);
+      poller.await(sleepNanos(now));
+      mayBeAsleep.set(false);
+      now = Clock.SYSTEM.nanos();
+    }
+    polling.waited(from, now);
+    return now;
+  }
+
+  /** Stays awake for the next message if the node is busy. A task or a deadline ends that. */
+  @SuppressWarnings("ThreadPriorityCheck") // Nothing but speed depends on the yield.
+  private long poll(long from) throws IOException {
+    long now = from;
+    while (now - from < polling.nanos() && sleepNanos(now) > 0) {
+      poller.await(0);
+      if (poller.hasReady()) {
+        return Clock.SYSTEM.nanos();
+      }
+      // Any thread that waits for this core comes first.
+      Thread.yield();
+      now = Clock.SYSTEM.nanos();
+    }
+    return now;
   }
 
   private long sleepNanos(long now) {

@@ -80,7 +80,7 @@ public final class NodeSettings {
     return this;
   }
 
-  /** Has the node read each message as it comes, however many do; see {@link PollBatching}. */
+  /** Has the node read each message as it comes: {@link BusyPolling}, not {@link PollBatching}. */
   public NodeSettings readAtOnce() {
     batchesPolls = false;
     return this;

@@ -94,6 +94,11 @@ public final class Poller implements Executor {
     }
   }
 
+  /** Whether {@link #await} has found a socket that {@link #handle} has yet to serve. */
+  public boolean hasReady() {
+    return !ready.isEmpty();
+  }
+
   /** Ends the present or the next {@link #await}. Any thread may call. */
   public void interrupt() {
     selector.wakeup();
