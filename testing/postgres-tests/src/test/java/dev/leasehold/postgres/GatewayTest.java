@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Members with no driver and no credentials, and what becomes of them when gateways come and go.
@@ -167,6 +169,40 @@ class GatewayTest {
     } finally {
       SERVER.postgres.startStandby();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theCoordinatorsMetricSaysWhenTheDatabaseLastAnswered(boolean throughGateway)
+      throws Exception {
+    assertThat(answeredSeconds()).isZero();
+    long started = nowSeconds();
+    if (throughGateway) {
+      servers.gateway(store);
+    } else {
+      servers.start(servers.builder().store(store));
+    }
+    TestServer.await(() -> answeredSeconds() > started + 1);
+    assertThat(answeredSeconds()).isLessThanOrEqualTo(nowSeconds());
+
+    SERVER.postgres.stopStandby();
+    long stopped = nowSeconds();
+    try {
+      // The alert fires at this age.
+      TestServer.await(() -> nowSeconds() - answeredSeconds() > 10);
+      assertThat(answeredSeconds()).isGreaterThan(started);
+    } finally {
+      SERVER.postgres.startStandby();
+    }
+    TestServer.await(() -> answeredSeconds() > stopped + 10);
+  }
+
+  private long answeredSeconds() {
+    return servers.coordinatorFigure("external_store_answered_seconds");
+  }
+
+  private static long nowSeconds() {
+    return Instant.now().getEpochSecond();
   }
 
   private static Table<Long> gold(Leasehold member) {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A coordinator whose cluster file names no gateway, and the gateways and members that a test adds.
@@ -25,6 +26,7 @@ final class TestGateways implements AutoCloseable {
   final ClusterFile cluster;
 
   private final Path folder;
+  private final Server coordinator;
   private final ArrayDeque<Runnable> stops = new ArrayDeque<>();
 
   TestGateways(Path folder, Duration retention) throws IOException {
@@ -32,7 +34,7 @@ final class TestGateways implements AutoCloseable {
     Address address = new Address("127.0.0.1", Ports.reserve());
     cluster = ClusterFile.create(List.of(address), 1, List.of()).withReceiptRetention(retention);
     cluster.write(folder.resolve("cluster.properties"));
-    Server coordinator = Server.start(cluster, address, folder.resolve("coordinator"));
+    coordinator = Server.start(cluster, address, folder.resolve("coordinator"));
     stops.push(coordinator::abort);
     coordinator.ready().join();
   }
@@ -43,6 +45,17 @@ final class TestGateways implements AutoCloseable {
     stops.push(gateway::abort);
     TestServer.await(() -> gateway.isServing() || gateway.failure().isDone());
     return gateway;
+  }
+
+  /** Returns the value of a metric that one of the coordinator's groups has. */
+  long coordinatorFigure(String name) {
+    return coordinator.vitals().values().stream()
+        .flatMap(Optional::stream)
+        .flatMap(vitals -> vitals.figures().stream())
+        .filter(figure -> figure.name().equals(name))
+        .findFirst()
+        .orElseThrow()
+        .value();
   }
 
   LeaseholdBuilder builder() {
