@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import dev.leasehold.processes.Commands;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -131,20 +132,25 @@ final class Server {
     }
   }
 
-  /** Makes empty files of the log, as the server would, unless it has them already. */
-  void createSegments(List<String> names) throws IOException {
+  /**
+   * Makes empty files of the log, as the server would, unless it has them already. It uses every
+   * core, since a virtual machine can be slow to give one thread memory that it has never used.
+   */
+  void createSegments(List<String> names) {
     Path log = data.resolve("pg_wal");
-    byte[] page = new byte[PAGE_BYTES];
-    for (String name : names) {
-      if (!Files.exists(log.resolve(name))) {
-        try (OutputStream out = Files.newOutputStream(log.resolve(name), CREATE_NEW)) {
-          for (int written = 0; written < SEGMENT_BYTES; written += PAGE_BYTES) {
-            out.write(page);
-          }
-        }
-      }
-    }
+    names.parallelStream().map(log::resolve).filter(Files::notExists).forEach(Server::fill);
     Programs.giveAway(log);
+  }
+
+  private static void fill(Path segment) {
+    byte[] page = new byte[PAGE_BYTES];
+    try (OutputStream out = Files.newOutputStream(segment, CREATE_NEW)) {
+      for (int written = 0; written < SEGMENT_BYTES; written += PAGE_BYTES) {
+        out.write(page);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Stops the server and deletes its data. */
