@@ -33,6 +33,9 @@ final class Lane<R extends Request> {
   /** A batch takes up to this many rather than leave some to wait for a connection. */
   static final int FULL_CALL = 300;
 
+  /** After a batch of so many requests or more, the gap is at its longest. */
+  private static final int WELL_SHARED = 6;
+
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
 
   /** Classes of error that one request's content can cause: data, constraint, limit, trigger. */
@@ -72,6 +75,16 @@ final class Lane<R extends Request> {
     Kind(boolean isUrgent, long gapMicros) {
       this.isUrgent = isUrgent;
       this.gapNanos = TimeUnit.MICROSECONDS.toNanos(gapMicros);
+    }
+
+    /**
+     * Returns the gap after a batch. It grows with the batch, up to three times, since the busier a
+     * lane is, the more calls a wait saves. A lone caller that waits for each answer would gain
+     * nothing from one. A lane waits on a connection, so with only one it keeps the least gap.
+     */
+    long gapAfter(int requests, Room room) {
+      int sharers = Math.min(requests, room.most > 1 ? WELL_SHARED : 2);
+      return sharers > 1 ? gapNanos * sharers / 2 : 0;
     }
 
     boolean waitsForDisk() {
@@ -162,8 +175,7 @@ final class Lane<R extends Request> {
         }
       }
     }
-    // A lone caller that waits for each answer would gain nothing from a gap.
-    dueNanos = System.nanoTime() + (requests.size() > 1 ? kind.gapNanos : 0);
+    dueNanos = System.nanoTime() + kind.gapAfter(requests.size(), room);
     filling = false;
     return requests;
   }

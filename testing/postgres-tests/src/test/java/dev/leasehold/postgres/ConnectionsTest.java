@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** How lanes share connections, seen with a database that answers nothing. */
@@ -70,6 +71,16 @@ class ConnectionsTest {
 
     TestServer.await(() -> batches.get(kind).size() == 2);
     assertThat(batches.get(kind)).containsExactly(2, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 15, 0", "2, 15, 1", "4, 15, 2", "6, 15, 3", "300, 15, 3", "300, 1, 1"})
+  void theGapGrowsWithTheBatchUnlessTheLaneHasOneConnection(
+      int requests, int connections, int gaps) {
+    Lane.Room room = new Lane.Room(connections, connections);
+
+    assertThat(Lane.Kind.COMMITS.gapAfter(requests, room))
+        .isEqualTo(gaps * Lane.Kind.COMMITS.gapNanos);
   }
 
   @Test
