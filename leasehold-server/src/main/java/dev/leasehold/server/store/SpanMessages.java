@@ -5,6 +5,8 @@ import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.store.Commit;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class SpanMessages {
   private static final int PREPARE = 88;
   private static final int FINISH = 89;
-  private static final int RESOLVE = 90;
   private static final int PREPARE_PATCHES = 99;
   private static final int PREPARE_FLAGGED = 101;
-  private static final int POLL = 202;
   private static final int FIRM_VOTE = 203;
+
+  private static final Message.Reader DECLARED = Messages.declaredIn(SpanMessages.class);
 
   static final Message.Reader READER =
       (tag, in) ->
@@ -25,10 +27,8 @@ final class SpanMessages {
             case PREPARE_PATCHES -> new Prepare(Attempt.read(in), CommitForm.PATCHES.get(in));
             case PREPARE_FLAGGED -> new Prepare(Attempt.read(in), CommitForm.FLAGGED.get(in));
             case FINISH -> new Finish(Attempt.read(in), in.readBoolean());
-            case RESOLVE -> new Resolve(Attempt.read(in));
-            case POLL -> new Poll(Attempt.read(in));
             case FIRM_VOTE -> new FirmVote();
-            default -> null;
+            default -> DECLARED.read(tag, in);
           };
 
   private SpanMessages() {}
@@ -67,17 +67,8 @@ final class SpanMessages {
    * Asks a shard whether it has prepared an attempt that an earlier leader of the home staged. From
    * then on that leader, which may not know that it is deposed, gets no firm vote.
    */
+  @Tag(202)
   record Poll(Attempt attempt) implements Message {
-    @Override
-    public int tag() {
-      return POLL;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      attempt.write(out);
-    }
-
     @Override
     public @Nullable Message at(Level level) {
       return level.has(Level.V0_5) ? this : null;
@@ -99,15 +90,6 @@ final class SpanMessages {
   }
 
   /** Asks the home whether an attempt committed, and to abort it if it is still undecided. */
-  record Resolve(Attempt attempt) implements Message {
-    @Override
-    public int tag() {
-      return RESOLVE;
-    }
-
-    @Override
-    public void write(Buffer out) {
-      attempt.write(out);
-    }
-  }
+  @Tag(90)
+  record Resolve(Attempt attempt) implements Message {}
 }
