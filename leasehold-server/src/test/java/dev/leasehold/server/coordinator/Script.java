@@ -1,14 +1,12 @@
 package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Layout;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Answer;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.FakeEnv;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.Holdings;
@@ -18,12 +16,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 
 /** The world of one leading role, in which time passes and quorums answer only when a test says. */
-final class Script implements Env, Clock, ReplicatedLog<Runnable> {
+final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   static final Address CLIENT = new Address("client", 1);
   private static final List<Address> GROUP = List.of(new Address("replica", 1));
   static final Layout LAYOUT =
@@ -33,10 +29,10 @@ final class Script implements Env, Clock, ReplicatedLog<Runnable> {
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
   final Role<Runnable> role;
   private final Map<Long, List<Message>> answers = new HashMap<>();
-  private long nanos;
   private long calls;
 
   Script(Function<Script, Role<Runnable>> roles) {
+    super(GROUP.get(0));
     role = roles.apply(this);
     role.startedLeading();
   }
@@ -66,11 +62,6 @@ final class Script implements Env, Clock, ReplicatedLog<Runnable> {
       }
     }
     role.endTurn();
-  }
-
-  /** Time passes with no turn. */
-  void stall(long millis) {
-    nanos += millis * Timing.MILLISECOND_NANOS;
   }
 
   /** Time passes in turns of 10 ms. */
@@ -109,35 +100,5 @@ final class Script implements Env, Clock, ReplicatedLog<Runnable> {
   @Override
   public List<Address> replicas() {
     return GROUP;
-  }
-
-  @Override
-  public Address self() {
-    return GROUP.get(0);
-  }
-
-  @Override
-  public Clock clock() {
-    return this;
-  }
-
-  @Override
-  public RandomGenerator random() {
-    return new SplittableRandom(1);
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    throw new UnsupportedOperationException("The coordinator's roles start no tasks");
-  }
-
-  @Override
-  public long nanos() {
-    return nanos;
-  }
-
-  @Override
-  public long wallMillis() {
-    return nanos / Timing.MILLISECOND_NANOS;
   }
 }

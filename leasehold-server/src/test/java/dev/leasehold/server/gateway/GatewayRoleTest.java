@@ -3,34 +3,27 @@ package dev.leasehold.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.actor.Env;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.Leading;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
-import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.FakeEnv;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.lang.reflect.Proxy;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A gateway whose store answers nothing. */
-class GatewayRoleTest implements Env, Clock {
+class GatewayRoleTest {
   private static final Address MEMBER = new Address("member", 1);
 
-  private final List<Message> sent = new ArrayList<>();
-  private final GatewayRole role = new GatewayRole(this, new Rpc(this), List.of(), 1 << 30);
-  private long nanos;
+  private final FakeEnv env = new FakeEnv(new Address("gateway", 1));
+  private final GatewayRole role = new GatewayRole(env, new Rpc(env), List.of(), 1 << 30);
   private int atTheStore;
 
   @BeforeEach
@@ -56,7 +49,7 @@ class GatewayRoleTest implements Env, Clock {
     pass(150);
     role.receive(MEMBER, new Probe(8));
 
-    assertThat(sent).containsExactly(new Leading(7));
+    assertThat(env.sent).containsExactly(new Leading(7));
   }
 
   @Test
@@ -69,7 +62,7 @@ class GatewayRoleTest implements Env, Clock {
     pass(16_000);
 
     assertThat(atTheStore).isZero();
-    assertThat(sent).containsExactly(new Busy(1));
+    assertThat(env.sent).containsExactly(new Busy(1));
   }
 
   @Test
@@ -80,7 +73,7 @@ class GatewayRoleTest implements Env, Clock {
     pass(300);
     read(5000);
 
-    assertThat(sent).containsExactly(new Busy(5000));
+    assertThat(env.sent).containsExactly(new Busy(5000));
   }
 
   private void read(long call) {
@@ -88,42 +81,7 @@ class GatewayRoleTest implements Env, Clock {
   }
 
   private void pass(long millis) {
-    nanos += millis * Timing.MILLISECOND_NANOS;
+    env.stall(millis);
     role.endTurn();
-  }
-
-  @Override
-  public Address self() {
-    return new Address("gateway", 1);
-  }
-
-  @Override
-  public Clock clock() {
-    return this;
-  }
-
-  @Override
-  public RandomGenerator random() {
-    return new SplittableRandom(1);
-  }
-
-  @Override
-  public void send(Address to, Message message) {
-    sent.add(message);
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    throw new UnsupportedOperationException("The role starts no tasks");
-  }
-
-  @Override
-  public long nanos() {
-    return nanos;
-  }
-
-  @Override
-  public long wallMillis() {
-    return nanos / Timing.MILLISECOND_NANOS;
   }
 }

@@ -3,41 +3,35 @@ package dev.leasehold.server.reshape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
-import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.FakeEnv;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.store.Key;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** A source's leader that has been deposed and does not know it, so that its own map stays old. */
-class HandoversTest implements Env, Clock, Leadership {
+class HandoversTest implements Leadership {
   private static final List<Address> SOURCE = List.of(new Address("source", 1));
   private static final Address COORDINATOR = new Address("coordinator", 1);
   private static final RangeMap BASE =
       RangeMap.founding(List.of(SOURCE, List.of(new Address("target", 1))));
   private static final Move MOVE = Move.of(BASE, 0, 1, RangeMap.SPACE / 4);
 
-  private final List<Message> sent = new ArrayList<>();
-  private final Rpc rpc = new Rpc(this);
+  private final FakeEnv env = new FakeEnv(SOURCE.get(0));
+  private final Rpc rpc = new Rpc(env);
   private final Handovers handovers =
       new Handovers(
-          this,
+          env,
           rpc,
           Tier.SHARDS,
           BASE::replicas,
@@ -46,13 +40,12 @@ class HandoversTest implements Env, Clock, Leadership {
           this,
           MapMemory.NONE,
           new Verdict(false));
-  private long nanos;
 
   @Test
   void aMoveEndsWhenItsTargetHasBeenRemoved() {
     assertThat(survey(MOVE).moving()).isTrue();
     turn();
-    assertThat(sent).anyMatch(m -> m instanceof Request call && call.body() instanceof Begin);
+    assertThat(env.sent).anyMatch(m -> m instanceof Request call && call.body() instanceof Begin);
 
     RangeMap emptied = Move.of(BASE, 1, 0, RangeMap.SPACE / 2).next();
     handovers.learn(emptied.with(3, List.of(SOURCE, List.of())));
@@ -64,13 +57,13 @@ class HandoversTest implements Env, Clock, Leadership {
 
   private Report survey(Move move) {
     handovers.serve(COORDINATOR, 1, new Survey(0, BASE, move));
-    return (Report) ((Reply) sent.get(sent.size() - 1)).body();
+    return (Report) ((Reply) env.sent.get(env.sent.size() - 1)).body();
   }
 
   private void turn() {
-    nanos += 20 * Timing.MILLISECOND_NANOS;
+    env.stall(20);
     var unused = rpc.endTurn();
-    unused = handovers.run(nanos);
+    unused = handovers.run(env.nanos());
   }
 
   @Override
@@ -80,39 +73,4 @@ class HandoversTest implements Env, Clock, Leadership {
 
   @Override
   public void settle(Predicate<Key> keys) {}
-
-  @Override
-  public Address self() {
-    return SOURCE.get(0);
-  }
-
-  @Override
-  public Clock clock() {
-    return this;
-  }
-
-  @Override
-  public RandomGenerator random() {
-    return new Random(1);
-  }
-
-  @Override
-  public void send(Address to, Message message) {
-    sent.add(message);
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    task.run();
-  }
-
-  @Override
-  public long nanos() {
-    return nanos;
-  }
-
-  @Override
-  public long wallMillis() {
-    return 0;
-  }
 }
