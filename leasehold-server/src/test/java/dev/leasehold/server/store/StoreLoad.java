@@ -1,5 +1,6 @@
 package dev.leasehold.server.store;
 
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Layout;
@@ -11,10 +12,12 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Margins;
+import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,8 +30,11 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Open-loop load on a new cluster's shards alone, from eight clients. Arguments: the cluster file,
- * the number of keys, and steps of the form {@code patch|whole:COMMITS/S:READS/S:SECONDS}. The CPU
- * is that of all server processes on this machine that were given the file.
+ * the number of keys, and steps of the form {@code
+ * patch|whole|pair:COMMITS/S:READS/S:SECONDS[:MOST_OPEN]}. With the last, commits beyond so many
+ * unanswered ones are not sent, so a step that offers too much shows the capacity. A pair patches
+ * two keys. One commit in 20 has a caller's id, which is looked up and archived. The CPU is that of
+ * all server processes on this machine that were given the file.
  */
 public final class StoreLoad {
   private static final int CLIENTS = 8;
@@ -80,8 +86,10 @@ public final class StoreLoad {
 
   private static void run(String step, List<StoreLoad> clients, String file) {
     String[] parts = step.split(":", -1);
-    boolean patch = parts[0].equals("patch");
+    boolean patch = !parts[0].equals("whole");
+    int width = parts[0].equals("pair") ? 2 : 1;
     int millis = 1000 * Integer.parseInt(parts[3]);
+    int mostOpen = parts.length > 4 ? Integer.parseInt(parts[4]) : Integer.MAX_VALUE;
     Latencies commits = new Latencies();
     Latencies reads = new Latencies();
     long cpuNanos = serversNanos(file);
@@ -98,8 +106,8 @@ public final class StoreLoad {
             .env()
             .execute(
                 () -> {
-                  for (int i = 0; i < commitCount; i++) {
-                    client.commit(client.idleKey(), patch, commits.start(dueNanos));
+                  for (int i = 0; i < commitCount && commits.open.get() < mostOpen; i++) {
+                    client.commit(client.idleKeys(width), patch, commits.start(dueNanos));
                   }
                   for (int i = 0; i < readCount; i++) {
                     Runnable done = reads.start(dueNanos);
@@ -114,8 +122,12 @@ public final class StoreLoad {
       LockSupport.parkNanos(100_000_000);
     } while (commits.open.get() + reads.open.get() > 0);
     System.out.printf(
-        "%s commits %s reads %s cores %.2f%n",
-        step, commits, reads, (serversNanos(file) - cpuNanos) / 1e6 / millis);
+        "%s commits %d/s %s reads %s cores %.2f%n",
+        step,
+        commits.total() * 1000 / millis,
+        commits,
+        reads,
+        (serversNanos(file) - cpuNanos) / 1e6 / millis);
   }
 
   private static int share(long rate, long slot) {
@@ -134,32 +146,53 @@ public final class StoreLoad {
     return new Key("inventory", "player-" + (key * CLIENTS + number));
   }
 
-  /** About Zipf 0.8, among the keys that have no commit under way, if there are any. */
-  private int idleKey() {
-    long rank = Math.round(Math.pow(random.nextDouble(), 5) * versions.length);
-    int key = committing.nextClearBit((int) (rank * 7919 % versions.length));
-    return key < versions.length ? key : committing.nextClearBit(0);
+  /** Takes keys that have no commit under way, at about Zipf 0.8. */
+  private int[] idleKeys(int count) {
+    int[] keys = new int[count];
+    for (int i = 0; i < count; i++) {
+      long rank = Math.round(Math.pow(random.nextDouble(), 5) * versions.length);
+      int key = committing.nextClearBit((int) (rank * 7919 % versions.length));
+      keys[i] = key < versions.length ? key : committing.nextClearBit(0);
+      committing.set(keys[i]);
+    }
+    return keys;
   }
 
   private void create(int key, Runnable done) {
-    node.env().execute(() -> store.claim(key(key), 1, claim -> commit(key, false, done)));
+    node.env()
+        .execute(() -> store.claim(key(key), 1, claim -> commit(new int[] {key}, false, done)));
   }
 
-  private void commit(int key, boolean patch, Runnable done) {
-    byte[] value = new byte[patch ? 24 : 512];
-    random.nextBytes(value);
-    Row row = new Row(++versions[key], System.currentTimeMillis(), new byte[60], value);
-    Commit.Write write =
-        new Commit.Write(key(key), 1, row, List.of(), patch ? new Margins(0, 488) : Margins.NONE);
-    committing.set(key);
+  private void commit(int[] keys, boolean patch, Runnable done) {
+    long own = ++sequence;
+    if (own % 20 != 0) {
+      send(own, keys, patch, List.of(), done);
+      return;
+    }
+    RequestId id = RequestId.of(own, Instant.now());
+    List<Receipt> archive = List.of(new Receipt(id, 7, Receipt.Outcome.APPLIED, new byte[16]));
+    store.findReceipt(key(keys[0]), id, lookup -> send(own, keys, patch, archive, done));
+  }
+
+  private void send(long own, int[] keys, boolean patch, List<Receipt> archive, Runnable done) {
+    List<Commit.Write> writes = new ArrayList<>();
+    for (int key : keys) {
+      byte[] value = new byte[patch ? 24 : 512];
+      random.nextBytes(value);
+      Row row = new Row(++versions[key], System.currentTimeMillis(), new byte[60], value);
+      writes.add(
+          new Commit.Write(key(key), 1, row, archive, patch ? new Margins(0, 488) : Margins.NONE));
+    }
     store.commit(
-        new Commit(number + 1, ++sequence, 50, List.of(write)),
+        new Commit(number + 1, own, 50, writes),
         landed -> {
           if (!landed) {
             System.err.println("A commit was rejected");
             Runtime.getRuntime().halt(1);
           }
-          committing.clear(key);
+          for (int key : keys) {
+            committing.clear(key);
+          }
           done.run();
         });
   }
@@ -179,11 +212,16 @@ public final class StoreLoad {
       };
     }
 
-    private double millisAt(double share) {
+    long total() {
       long total = 0;
       for (int i = 0; i < counts.length(); i++) {
         total += counts.get(i);
       }
+      return total;
+    }
+
+    private double millisAt(double share) {
+      long total = total();
       int step = 0;
       for (long seen = counts.get(0); seen < share * total; seen += counts.get(step)) {
         step++;
