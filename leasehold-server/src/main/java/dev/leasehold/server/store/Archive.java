@@ -51,9 +51,13 @@ final class Archive {
 
   /** Returns the id's receipt, or else the newest under its name, if that is past the horizon. */
   @Nullable Receipt find(Key key, RequestId id, long horizonMillis) {
+    RequestId namesake = id.generated() ? null : names.newest(key, id.name());
+    if (namesake == null && !id.generated() && summary.namesIndexed) {
+      // Nearly every look-up is of a new name, and this saves it one of two reads of the database.
+      return null;
+    }
     Receipt own = findExactly(key, id, horizonMillis);
-    RequestId namesake = own != null || id.generated() ? null : names.newest(key, id.name());
-    return namesake == null ? own : findExactly(key, namesake, horizonMillis);
+    return own != null || namesake == null ? own : findExactly(key, namesake, horizonMillis);
   }
 
   private @Nullable Receipt findExactly(Key key, RequestId id, long horizonMillis) {

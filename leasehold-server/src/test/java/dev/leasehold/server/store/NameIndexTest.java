@@ -60,6 +60,18 @@ class NameIndexTest {
   }
 
   @Test
+  void aRepeatIsRecognisedBeforeTheIndexHasBeenBuilt() {
+    archive(List.of(id(1, NOW)));
+    shard.summary();
+    Storage storage = shard.storages.get(0);
+    storage.expire(Records.NAMES, LAST);
+    ShardState state = new ShardState(storage, cluster.env(), Audit.NONE, 4096);
+    state.summary.namesIndexed = false;
+
+    assertThat(state.rows.findReceipt(key, id(1, NOW), 0).receipt()).isNotNull();
+  }
+
+  @Test
   void theIndexFollowsASnapshotAndLeavesWithItsReceipts(@TempDir Path folder) throws IOException {
     archive(List.of(id(1, NOW)));
     shard.changeLeaderBySnapshot(folder);
