@@ -33,6 +33,13 @@ public final class Replica<T> implements AutoCloseable {
   public static final int RAFT_PORT_OFFSET = 5;
 
   private static final long HAND_OVER_MILLIS = 1000;
+
+  /**
+   * A role sends a smaller round itself, which saves a wake-up. One that gathers this much has no
+   * time to spare, so it leaves the sending to Raft's thread.
+   */
+  private static final int BUSY_ROUND_BYTES = 8 << 10;
+
   private static final AtomicInteger STARTS = new AtomicInteger();
 
   static {
@@ -170,7 +177,11 @@ public final class Replica<T> implements AutoCloseable {
   }
 
   private void propose(List<Task> entries) {
-    raftNode.env().runOrExecute(() -> link.propose(entries));
+    if (entries.get(0).getData().remaining() < BUSY_ROUND_BYTES) {
+      raftNode.env().runOrExecute(() -> link.propose(entries));
+    } else {
+      raftNode.env().execute(() -> link.propose(entries));
+    }
   }
 
   private boolean holdsLease(long term) {
