@@ -79,6 +79,11 @@ final class Heads {
     return head.patched() ? List.of(row, Records.patchKey(claimKey)) : List.of(row);
   }
 
+  /** Does the work of {@link RecordTable#touch}. */
+  int touch(List<byte[]> claimKeys) {
+    return RecordTable.touch(claimKeys, key -> young);
+  }
+
   void put(Head head) {
     ByteBuffer fields = ByteBuffer.allocate(3 * Long.BYTES + 1);
     fields

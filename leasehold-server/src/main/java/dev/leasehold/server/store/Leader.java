@@ -125,6 +125,7 @@ final class Leader implements Leadership {
       caller.busy();
     } else if (request instanceof ReadKey read) {
       Key key = read.key();
+      state.lookahead.expectRead(key);
       queries.add(
           caller,
           () ->
@@ -316,9 +317,10 @@ final class Leader implements Leadership {
   void apply(long index, ShardRole.Batch batch) {
     appliedIndex = index;
     proposals.applied(batch);
-    for (Proposals.Proposal proposal : batch.proposals) {
-      proposal.then().accept(state.apply(index, proposal.step()));
-    }
+    state.lookahead.forEach(
+        batch.proposals,
+        Proposals.Proposal::step,
+        proposal -> proposal.then().accept(state.apply(index, proposal.step())));
   }
 
   long endTurn() {
@@ -332,6 +334,7 @@ final class Leader implements Leadership {
     }
     long movesNanos = handovers.run(now);
     waitingClaims.release(now, this::claim, this::turnAway);
+    state.lookahead.load();
     boolean moreQueries = queries.endTurn();
     rowReads.endTurn();
     scans.endTurn();

@@ -7,6 +7,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class RecordTable {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final int OFFSET_BITS = 22;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final long PLACE_MASK = 0xFFFF_FFFFL;
@@ -26,6 +29,11 @@ final class RecordTable {
 
   /** Leaves room for an array's header, so that a slab fills whole regions of the heap. */
   private static final int LARGEST_SLAB_BYTES = (1 << OFFSET_BITS) - 64;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The processor sees for itself that a longer record is being read in sequence. */
+  private static final int MOST_TOUCHED_BYTES = 1024;
 
   // A record is these three numbers, then its key, then room for its value.
   private static final int KEY_LENGTH = 0;
@@ -88,6 +96,49 @@ final class RecordTable {
   }
 
   /**
+   * Brings what a get or put of these keys will use into the processor's cache. A look-up waits for
+   * memory two or three times in a row. Here each of those waits is one short loop over all keys,
+   * so the processor has many loads under way at once.
+   *
+   * @return a number that means nothing. Unless it is stored, the compiler drops the loads.
+   */
+  static int touch(List<byte[]> keys, Function<byte[], RecordTable> tableOf) {
+    RecordTable[] tables = new RecordTable[keys.size()];
+    long[] found = new long[tables.length];
+    int sum = 0;
+    for (int i = 0; i < tables.length; i++) {
+      tables[i] = tableOf.apply(keys.get(i));
+      found[i] = tables[i].hash(keys.get(i));
+    }
+    for (int i = 0; i < tables.length; i++) {
+      long[] slots = tables[i].slots;
+      sum += (int) slots[(int) found[i] & (slots.length - 1)];
+    }
+    for (int i = 0; i < tables.length; i++) {
+      RecordTable table = tables[i];
+      found[i] = table.slots[table.nextWith((int) found[i], (int) found[i])];
+      sum += table.slab(found[i])[offset(found[i])];
+    }
+    for (int i = 0; i < tables.length; i++) {
+      sum += found[i] == 0 ? 0 : tables[i].touchRest(found[i]);
+    }
+    return sum;
+  }
+
+  private int touchRest(long slot) {
+    byte[] slab = slab(slot);
+    int bytes = KEY + field(slot, KEY_LENGTH) + field(slot, VALUE_LENGTH);
+    int sum = 0;
+    int start = offset(slot);
+    for (int at = start + Math.min(bytes, MOST_TOUCHED_BYTES) - 1;
+        at > start;
+        at -= CACHE_LINE_BYTES) {
+      sum += slab[at];
+    }
+    return sum;
+  }
+
+  /**
    * Returns the records in the order of their keys, in which a database takes them much faster. The
    * table must not change while they are read.
    */
@@ -133,13 +184,21 @@ final class RecordTable {
   }
 
   private int find(byte[] key, int hash) {
-    int mask = slots.length - 1;
-    for (int index = hash & mask; ; index = (index + 1) & mask) {
-      long slot = slots[index];
-      if (slot == 0 || (highHalf(slot) == hash && hasKey(slot, key))) {
-        return index;
-      }
+    int index = nextWith(hash, hash);
+    while (slots[index] != 0 && !hasKey(slots[index], key)) {
+      index = nextWith(hash, index + 1);
     }
+    return index;
+  }
+
+  /** Returns the index of the next slot that is empty or has this hash. */
+  private int nextWith(int hash, int from) {
+    int mask = slots.length - 1;
+    int index = from & mask;
+    while (slots[index] != 0 && highHalf(slots[index]) != hash) {
+      index = (index + 1) & mask;
+    }
+    return index;
   }
 
   private boolean hasKey(long slot, byte[] key) {
@@ -183,19 +242,28 @@ final class RecordTable {
   }
 
   private int hash(byte[] key) {
-    long hash = seed;
-    int at = 0;
-    for (; at + Integer.BYTES <= key.length; at += Integer.BYTES) {
-      hash = mix(hash, (int) INT.get(key, at));
-    }
-    for (; at < key.length; at++) {
-      hash = mix(hash, key[at]);
-    }
-    return (int) ((hash * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE) | Integer.MIN_VALUE;
+    return (int) hash(seed, key) | Integer.MIN_VALUE;
   }
 
-  private static long mix(long hash, int next) {
-    return Long.rotateLeft((hash ^ next) * 0x9E3779B97F4A7C15L, 29);
+  static long hash(long seed, byte[] key) {
+    long hash = mix(seed, key.length);
+    if (key.length < Long.BYTES) {
+      for (byte next : key) {
+        hash = mix(hash, next);
+      }
+    } else {
+      int last = key.length - Long.BYTES;
+      for (int at = 0; at < last; at += Long.BYTES) {
+        hash = mix(hash, (long) LONG.get(key, at));
+      }
+      hash = mix(hash, (long) LONG.get(key, last));
+    }
+    return mix(hash, seed);
+  }
+
+  private static long mix(long hash, long next) {
+    long factor = 0x9E3779B97F4A7C15L;
+    return ((hash ^ next) * factor) ^ Math.multiplyHigh(hash ^ next, factor);
   }
 
   private byte[] key(long slot) {

@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,11 @@ final class ResidentRows {
     parts[part].put(key, value.length > partBytes / 1024 ? NOT_KEPT : value);
   }
 
+  /** Does the work of {@link RecordTable#touch}. */
+  int touch(List<byte[]> keys) {
+    return RecordTable.touch(keys, key -> parts[partOf(key)]);
+  }
+
   void clear() {
     Arrays.setAll(parts, unused -> new RecordTable(seed, 0));
   }
@@ -56,6 +62,8 @@ final class ResidentRows {
   }
 
   private int partOf(byte[] key) {
-    return Integer.remainderUnsigned((Arrays.hashCode(key) * 0x9E3779B9) >>> 8, parts.length);
+    // A table uses the other half of the hash.
+    long half = RecordTable.hash(seed, key) >>> Integer.SIZE;
+    return (int) ((half * parts.length) >>> Integer.SIZE);
   }
 }

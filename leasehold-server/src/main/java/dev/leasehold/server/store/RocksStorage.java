@@ -103,6 +103,11 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public int touch(List<byte[]> keys) {
+    return resident.touch(keys) + RecordTable.touch(keys, key -> buffer);
+  }
+
+  @Override
   public boolean areInMemory(List<byte[]> keys) {
     return keys.stream().allMatch(key -> inMemory(key) != null);
   }

@@ -21,6 +21,7 @@ import dev.leasehold.server.reshape.PlanMessages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
@@ -135,9 +136,11 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       return;
     }
     Buffer in = Pieces.join(state.summary.pieces, entry);
+    List<Message> steps = new ArrayList<>();
     while (in.isReadable()) {
-      state.apply(index, Messages.get(in, Steps.READER));
+      steps.add(Messages.get(in, Steps.READER));
     }
+    state.lookahead.forEach(steps, step -> step, step -> state.apply(index, step));
   }
 
   @Override

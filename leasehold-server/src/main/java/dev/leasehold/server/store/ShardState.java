@@ -37,6 +37,7 @@ final class ShardState {
   final Holdings holdings;
   final Audit audit;
   final ShardCargo cargo;
+  final Lookahead lookahead = new Lookahead(this);
   private final Map<Key, Attempt> locks = new HashMap<>();
 
   /** Takes up the state of a cluster's only shard. */

@@ -39,6 +39,14 @@ public interface Storage extends AutoCloseable {
   }
 
   /**
+   * Hears that these records are about to be used. It does no I/O, and returns a number that means
+   * nothing.
+   */
+  default int touch(List<byte[]> keys) {
+    return 0;
+  }
+
+  /**
    * Offers a record that a scan has found, and that has not changed since, for keeping in memory.
    */
   default void keep(Entry record) {}

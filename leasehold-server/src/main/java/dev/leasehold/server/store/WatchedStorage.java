@@ -54,6 +54,11 @@ final class WatchedStorage implements Storage {
   }
 
   @Override
+  public int touch(List<byte[]> keys) {
+    return storage.touch(keys);
+  }
+
+  @Override
   public void keep(Entry record) {
     storage.keep(record);
   }

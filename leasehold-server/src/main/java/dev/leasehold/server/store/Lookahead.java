@@ -1,0 +1,98 @@
+package dev.leasehold.server.store;
+
+import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
+import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.server.store.SpanMessages.Prepare;
+import dev.leasehold.server.store.Steps.Decide;
+import dev.leasehold.server.store.Steps.Stage;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads what the next steps and reads will use into the processor's cache, all at once. One at a
+ * time, they would spend most of their time waiting for memory. It changes no state, so a wrong
+ * guess costs only time.
+ */
+final class Lookahead {
+  /** What so many keys use stays in the cache until their turn comes. */
+  private static final int MOST_KEYS = 128;
+
+  private final ShardState state;
+  private final List<byte[]> heads = new ArrayList<>();
+  private final List<byte[]> records = new ArrayList<>();
+
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from dropping the loads.
+  private int loaded;
+
+  Lookahead(ShardState state) {
+    this.state = state;
+  }
+
+  /** Applies the items of a log entry in order. */
+  <T> void forEach(List<T> items, Function<T, Message> stepOf, Consumer<T> apply) {
+    for (int next = 0, end = 0; next < items.size(); ) {
+      while (end < items.size() && heads.size() < MOST_KEYS) {
+        expect(stepOf.apply(items.get(end++)));
+      }
+      load();
+      while (next < end) {
+        apply.accept(items.get(next++));
+      }
+    }
+  }
+
+  /** Notes a row that will be read after the next {@link #load}. */
+  void expectRead(Key key) {
+    if (heads.size() < MOST_KEYS) {
+      byte[] claimKey = expectHead(key);
+      records.add(Records.rowKey(claimKey));
+      records.add(Records.patchKey(claimKey));
+    }
+  }
+
+  void load() {
+    if (!heads.isEmpty()) {
+      loaded = state.heads.touch(heads) + state.storage.touch(records);
+      heads.clear();
+      records.clear();
+    }
+  }
+
+  private void expect(Message step) {
+    if (step instanceof CommitWrites commit) {
+      expectWrites(commit.commit());
+    } else if (step instanceof ClaimKey claim) {
+      records.add(expectHead(claim.key()));
+    } else if (step instanceof Prepare prepare) {
+      prepare.part().writes().forEach(write -> expectHead(write.key()));
+    } else if (step instanceof Stage stage) {
+      stage.part().writes().forEach(write -> expectHead(write.key()));
+    } else if (step instanceof Decide decide) {
+      expectWrites(decide.part());
+    } else if (step instanceof Finish finish) {
+      expectWrites(state.summary.prepared.get(finish.attempt()));
+    }
+  }
+
+  private void expectWrites(@Nullable Commit commit) {
+    if (commit != null) {
+      for (Commit.Write write : commit.writes()) {
+        byte[] claimKey = expectHead(write.key());
+        records.add(write.isPatch() ? Records.patchKey(claimKey) : Records.rowKey(claimKey));
+      }
+    }
+  }
+
+  private byte[] expectHead(Key key) {
+    byte[] claimKey = Records.claimKey(key);
+    heads.add(claimKey);
+    return claimKey;
+  }
+}
