@@ -81,7 +81,7 @@ final class Heads {
 
   /** Does the work of {@link RecordTable#touch}. */
   int touch(List<byte[]> claimKeys) {
-    return RecordTable.touch(claimKeys, key -> young);
+    return young.touch(claimKeys);
   }
 
   void put(Head head) {

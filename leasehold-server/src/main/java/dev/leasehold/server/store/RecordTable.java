@@ -7,7 +7,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,25 +101,21 @@ final class RecordTable {
    *
    * @return a number that means nothing. Unless it is stored, the compiler drops the loads.
    */
-  static int touch(List<byte[]> keys, Function<byte[], RecordTable> tableOf) {
-    RecordTable[] tables = new RecordTable[keys.size()];
-    long[] found = new long[tables.length];
+  int touch(List<byte[]> keys) {
+    long[] found = new long[keys.size()];
     int sum = 0;
-    for (int i = 0; i < tables.length; i++) {
-      tables[i] = tableOf.apply(keys.get(i));
-      found[i] = tables[i].hash(keys.get(i));
+    for (int i = 0; i < found.length; i++) {
+      found[i] = hash(keys.get(i));
     }
-    for (int i = 0; i < tables.length; i++) {
-      long[] slots = tables[i].slots;
-      sum += (int) slots[(int) found[i] & (slots.length - 1)];
+    for (long hash : found) {
+      sum += (int) slots[(int) hash & (slots.length - 1)];
     }
-    for (int i = 0; i < tables.length; i++) {
-      RecordTable table = tables[i];
-      found[i] = table.slots[table.nextWith((int) found[i], (int) found[i])];
-      sum += table.slab(found[i])[offset(found[i])];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = slots[nextWith((int) found[i], (int) found[i])];
+      sum += slab(found[i])[offset(found[i])];
     }
-    for (int i = 0; i < tables.length; i++) {
-      sum += found[i] == 0 ? 0 : tables[i].touchRest(found[i]);
+    for (long slot : found) {
+      sum += slot == 0 ? 0 : touchRest(slot);
     }
     return sum;
   }

@@ -28,9 +28,10 @@ import org.rocksdb.Snapshot;
 /**
  * Storage in RocksDB, behind a large write buffer. The role's thread writes only to the buffer,
  * where a row that is written again replaces itself. A full buffer is frozen, and one worker thread
- * moves it to the database. That thread also takes checkpoints and views, in the order in which
- * they were asked for, so each holds exactly what had been written by then. Asking never waits for
- * the worker. Only a write does, if the {@link Backlog} is full despite its rate.
+ * moves it to the database and to the {@link ResidentRows}. That thread also takes checkpoints and
+ * views, in the order in which they were asked for, so each holds exactly what had been written by
+ * then. Asking never waits for the worker. Only a write does, if the {@link Backlog} is full
+ * despite its rate.
  */
 public final class RocksStorage implements Storage {
   private static final byte[] DELETED = {};
@@ -104,7 +105,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public int touch(List<byte[]> keys) {
-    return resident.touch(keys) + RecordTable.touch(keys, key -> buffer);
+    return buffer.touch(keys);
   }
 
   @Override
@@ -119,17 +120,16 @@ public final class RocksStorage implements Storage {
   }
 
   private byte @Nullable [] inMemory(byte[] key) {
-    byte[] value = resident.get(key);
-    value = value == null ? buffer.get(key) : value;
+    byte[] value = buffer.get(key);
     for (Iterator<RecordTable> older = frozen.iterator(); value == null && older.hasNext(); ) {
       value = older.next().get(key);
     }
-    return value;
+    // These come last, since a write reaches them only as its buffer is drained.
+    return value == null ? resident.get(key) : value;
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    resident.put(key, value);
     buffer.put(key, value);
     if (buffer.bytes() != countedBytes) {
       count();
@@ -187,7 +187,7 @@ public final class RocksStorage implements Storage {
         drain(
             full.bytes(),
             () -> {
-              database.write(full.entries().iterator(), ranges);
+              database.write(full.entries().peek(this::keep).iterator(), ranges);
               return frozen.remove(full);
             }));
     if (flush) {

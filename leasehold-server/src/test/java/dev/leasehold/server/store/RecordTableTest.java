@@ -19,7 +19,7 @@ class RecordTableTest {
     for (int i = 0; i < 20_000; i++) {
       String key = "p".repeat(random.nextInt(12)) + (char) (1 + random.nextInt(255)) + i % 3;
       String value = Integer.toString(i).repeat(random.nextInt(9));
-      RecordTable.touch(List.of(key.getBytes(ISO_8859_1)), unused -> table);
+      table.touch(List.of(key.getBytes(ISO_8859_1)));
       table.put(key.getBytes(ISO_8859_1), value.getBytes(ISO_8859_1));
       model.put(key, value);
     }
