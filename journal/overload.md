@@ -176,3 +176,6 @@ The simulation with 4 members, 10 s of a slow store and five seeds. Shares of th
 
 A changes nothing while calls usually take under 30 ms. Its cap is for a large fleet under overload, where the least window of every member is itself a queue, and is learned as usual.
 What is still lost goes in the first two seconds: the delay comes in two steps, which look like a queue that grows.
+
+At 600 ms the limit of 256 does matter, since four threads then have 1,024 transfers out for 1.8 s each. It is there to bound the keys that are lent, so it now leaves out a transaction
+on the same keys as the one before it. In the same five seeds, 17 to 23% succeeded before, 21 to 32% with A and B, and 52 to 59% with this too.

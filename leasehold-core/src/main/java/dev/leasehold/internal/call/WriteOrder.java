@@ -28,8 +28,8 @@ final class WriteOrder implements Lines.Line {
   private static final int MOST_OUT_IN_A_LANE = 1024;
 
   /**
-   * Each transaction that is out keeps a key lent. If many queue at one owner, their threads' next
-   * ones find those keys away, and every such wait stops its whole lane.
+   * Each transaction on other keys than the last keeps one more lent. If many queue at one owner,
+   * their threads' next ones find those keys away, and every such wait stops its whole lane.
    */
   private static final int MOST_OUT_BEFORE_A_TRANSACTION = 256;
 
@@ -190,8 +190,7 @@ final class WriteOrder implements Lines.Line {
         write.block();
         return WAIT;
       }
-      int mostOut = write.places.length > 1 ? MOST_OUT_BEFORE_A_TRANSACTION : MOST_OUT_IN_A_LANE;
-      if (place.lane != null && !place.counted && place.lane.out >= mostOut) {
+      if (place.lane != null && !place.counted && isFull(place.lane, write, earlier)) {
         place.lane.waitingForRoom = place;
         write.block();
         return WAIT;
@@ -201,6 +200,11 @@ final class WriteOrder implements Lines.Line {
     }
     write.afterNumber = after;
     return after;
+  }
+
+  private static boolean isFull(Lane lane, WriteCall write, WriteCall earlier) {
+    return lane.out >= MOST_OUT_IN_A_LANE
+        || (lane.out >= MOST_OUT_BEFORE_A_TRANSACTION && !earlier.keys.containsAll(write.keys));
   }
 
   void sent(WriteCall write) {

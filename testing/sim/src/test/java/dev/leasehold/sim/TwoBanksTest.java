@@ -13,9 +13,9 @@ import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.World;
 import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The lab's {@code twobanks} under its first slow store, held to the lab's bar. */
+/** The lab's {@code twobanks} under a slow store, held to the lab's bars. */
 class TwoBanksTest {
   private static final int CALLS_A_SECOND = 2000;
 
@@ -23,8 +23,9 @@ class TwoBanksTest {
 
   /** One transfer in 20 has a caller's id, whose look-up holds up the rest of its thread. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void transfersThatWaitForASlowStoreAreNotTakenForAnOverload(int seed) {
+  @CsvSource({"1, 100, 95", "2, 100, 95", "3, 100, 95", "1, 600, 50"})
+  void transfersThatWaitForASlowStoreAreNotTakenForAnOverload(
+      int seed, int delayMillis, int percent) {
     World world = new World(seed, null);
     try (Cluster cluster = new Cluster(world, Mix.plain(4, 2, MovePolicy.ADAPTIVE, true))) {
       for (int key = 0; key < 2; key++) {
@@ -32,12 +33,12 @@ class TwoBanksTest {
             cluster.services.get(key), cluster.request(Kind.PUT, Temper.WILLING, key), null);
       }
       offer(cluster, 3);
-      cluster.slowStore(100 * MILLISECOND, 10 * SECOND);
+      cluster.slowStore(delayMillis * MILLISECOND, 10 * SECOND);
       answered = 0;
       offer(cluster, 10);
       world.runFor(4 * SECOND);
     }
-    assertThat(answered).isGreaterThan(10 * CALLS_A_SECOND * 95 / 100);
+    assertThat(answered).isGreaterThan(10 * CALLS_A_SECOND * percent / 100);
   }
 
   /** The transfers commit refusals, so that the values do not grow. */
