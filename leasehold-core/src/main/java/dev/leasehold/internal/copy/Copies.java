@@ -172,7 +172,8 @@ public final class Copies {
     }
     source.asked = List.copyOf(source.copies);
     source.renewal = context.nextNumber();
-    source.sentNanos = nowNanos;
+    // An older reading would make the two clocks seem to disagree.
+    source.sentNanos = context.now();
     source.sentWallMillis = context.env.clock().wallMillis();
     List<Held> held = new ArrayList<>(source.asked.size());
     for (Copy copy : source.asked) {

@@ -37,7 +37,6 @@ public final class SteadyClock {
           Math.abs(gainedMillis) > Until.DISAGREEMENT_MILLIS
               ? LEAP_MILLIS
               : Math.max(0, gainedMillis);
-      nowMillis = clock.nanos() / Timing.MILLISECOND_NANOS;
     }
     return nowMillis + addedMillis;
   }
