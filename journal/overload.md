@@ -179,3 +179,15 @@ What is still lost goes in the first two seconds: the delay comes in two steps, 
 
 At 600 ms the limit of 256 does matter, since four threads then have 1,024 transfers out for 1.8 s each. It is there to bound the keys that are lent, so it now leaves out a transaction
 on the same keys as the one before it. In the same five seeds, 17 to 23% succeeded before, 21 to 32% with A and B, and 52 to 59% with this too.
+
+Real processes, in three alternating pairs on 4 cores that other work shared:
+
+    ./leasehold lab run twobanks --members 4 --keys 2000 --shards 1 --rate 2000 --warm-up 10 --faults slow-store --server-jvm=-Xmx400m
+
+| Writes that succeeded | 100 ms | 600 ms | 1,200 ms | 1,800 ms |
+|---|---|---|---|---|
+| The lab's bar | 95% | 50% | 10% | 10% |
+| 10fa530, whose runs ended at the first miss | 71, 82, 83% | | | |
+| All three changes | 99.2, 98.3, 100% | 100% in each | 13, 13, 10% | 14, 15, **5%** |
+
+From 1,200 ms on, a look-up and two commits do not fit in the timeout.

@@ -241,3 +241,21 @@ With those mended (6fc9cb0), 100,000 from 34,000,000 passed. Of 200,000 more, fr
 With that mended (02d81d1), 200,000 ran from 36,000,000. Only 36168786 failed, as 32037129 had: both members lacked the procedure, rounds took 17 ms, and a line of transfers with a commit each outlasted 3 s. Such transfers [now share commits](shared-loans.md#a-lead-that-is-borrowed-too).
 
 So about one seed in 100,000 still finds something, and a single run of 100,000 that passes says little.
+
+## Backups
+
+A reader had found that [a backup could hold half a transfer](independent-check.md#a-backup-could-hold-half-a-transfer), and no run took any. `BACKUP` is now one of the faults, since it holds commits back.
+It runs the command's own code, which blocks, so the world runs on inside each of its calls. Calls, elections and other faults are put between its steps, and a third of the seeds change shape meanwhile. After the storm one more backup must succeed.
+
+Each file is restored into one to three new shards. The obvious check was a list: gold conserved, each transfer on both keys or neither, nothing confirmed missing. One comparison is stricter than all three.
+The simulation knows the order in which commits were decided, and the restored values, versions and ledgers must equal the state after one of them, at a moment while the command ran. Every receipt archived by then must be found too.
+
+| Rule taken out | First seed of `--fault BACKUP` that failed |
+|---|---|
+| A staged attempt keeps a shard from holding still (the reader's finding) | 759 at a694875 |
+| All shards must have the same map at the cut | 374 at 942f0f9: a key was missing |
+
+With both in, seeds 1 to 6,000 restored 50,739 backups, among 26,659 changes of shape, and none was wrong. One command in ten failed, and said so.
+
+Two seeds could take no backup after the storm. Their cluster file listed a running shard whose addition had been refused. Such a shard answers nothing, so the command waits out its patience and blames that shard. It is right to fail,
+so the last backup now uses a file without it. Its message could be better.

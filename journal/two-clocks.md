@@ -27,7 +27,8 @@ The lease was not the only time that rested on the two clocks. Scenes in `Suspen
 `Until` holds both readings, and is used for the lease, the old value and copies. The steady clock leaps by a day, which ends every deadline and loan promise that was stated on it.
 A write that this ends is sent again at once, with the new time.
 
-The heap read already read both clocks, and only compares them now. The engine asks for the early renewal, when a read fails there. So a step costs one message for each member that is read,
+The heap read already read both clocks, and only compares them now. On a busy machine it took 207, 116 and 135 ns of its thread's CPU before, and 145, 117 and 149 after, in alternating runs.
+That rules out only a large cost. The engine asks for the early renewal, when a read fails there. So a step costs one message for each member that is read,
 and no renewal follows another within 100 ms. In the scene, under 10 of 300 reads in the 300 ms after a step missed the heap.
 
 The margin is 20 ms, not the leader's 10, since Windows advances its wall clock only every 15.6 ms. A thread that is descheduled between its two readings sees a disagreement too. For a read
