@@ -78,7 +78,6 @@ DECLARE
   places tid[];
   unfit bigint[];
   earlier bigint[];
-  rebased bigint[];
 BEGIN
   IF current_setting('transaction_isolation') <> 'read committed' THEN
     COMMIT;
@@ -92,26 +91,14 @@ BEGIN
          coalesce(array_agg(w.commit) FILTER (WHERE (
            r.version = w.version - 1 AND (r.epoch = w.epoch OR w.claims AND r.epoch < w.epoch)
            AND coalesce(r.bytes, 0) >= greatest(w.head, w.tail)) IS NOT TRUE), '{}'),
-         array_agg(w.commit) FILTER (WHERE r.commit_member = w.member AND r.commit_sequence = w.sequence),
-         coalesce(array_agg(w.n) FILTER (WHERE (w.head + w.tail > 0 AND w.head <= r.head AND w.tail <= r.tail) IS NOT TRUE), '{}')
-    INTO places, unfit, earlier, rebased
+         array_agg(w.commit) FILTER (WHERE r.commit_member = w.member AND r.commit_sequence = w.sequence)
+    INTO places, unfit, earlier
     FROM (SELECT unnest(commits), unnest(members), unnest(sequences), unnest(keys), unnest(epochs),
-                 unnest(versions), unnest(heads), unnest(tails), unnest(claims), generate_series(1, cardinality(keys)))
-      AS w(commit, member, sequence, key, epoch, version, head, tail, claims, n)
+                 unnest(versions), unnest(heads), unnest(tails), unnest(claims))
+      AS w(commit, member, sequence, key, epoch, version, head, tail, claims)
     LEFT JOIN LATERAL (
-      SELECT ctid, epoch, version, commit_member, commit_sequence, bytes, head, tail
+      SELECT ctid, epoch, version, commit_member, commit_sequence, octet_length(value) AS bytes
       FROM leasehold.rows r WHERE key = w.key ORDER BY r.era DESC LIMIT 1 FOR NO KEY UPDATE) r ON true;
-  IF cardinality(rebased) > 0 THEN
-    WITH whole AS (
-      SELECT w.key, w.n, CASE WHEN w.head + w.tail = 0 THEN w.value ELSE (
-        SELECT overlay(leasehold.joined(b.base, r.value, r.head, r.tail) PLACING w.value FROM w.head::integer + 1 FOR (r.bytes - w.head - w.tail)::integer)
-        FROM leasehold.rows r LEFT JOIN LATERAL (SELECT base FROM leasehold.bases b WHERE r.bytes IS NOT NULL AND b.key = r.key LIMIT 1) b ON true WHERE r.ctid = w.place) END AS value
-      FROM (SELECT unnest(places), unnest(commits), unnest(keys), unnest(new_values), unnest(heads), unnest(tails),
-                   generate_series(1, cardinality(keys))) AS w(place, commit, key, value, head, tail, n)
-      WHERE w.n = ANY (rebased) AND w.commit <> ALL (unfit))
-    INSERT INTO leasehold.bases SELECT key, coalesce(value, '') FROM whole
-      ON CONFLICT (key) DO UPDATE SET base = excluded.base;
-  END IF;
   UPDATE leasehold.rows r SET
     epoch = w.epoch,
     version = w.version,
@@ -123,15 +110,13 @@ BEGIN
       THEN greatest(leasehold.now_millis(), w.newest_request) END,
     show_old_millis = w.show_old,
     ledger = w.ledger,
-    bytes = octet_length(w.value) + w.head + w.tail,
-    head = w.head + CASE WHEN w.n = ANY (rebased) THEN octet_length(w.value) + w.tail ELSE 0 END,
-    tail = w.tail + CASE WHEN w.n = ANY (rebased) THEN octet_length(w.value) + w.head ELSE 0 END,
-    value = CASE WHEN w.n = ANY (rebased) THEN substring(w.value FOR 0) ELSE w.value END
+    value = CASE WHEN w.head + w.tail = 0 THEN w.value ELSE overlay(r.value PLACING w.value
+      FROM w.head::integer + 1 FOR (octet_length(r.value) - w.head - w.tail)::integer) END
   FROM (SELECT unnest(places), unnest(commits), unnest(members), unnest(sequences), unnest(show_olds),
                unnest(epochs), unnest(versions), unnest(newest_requests), unnest(ledgers),
-               unnest(new_values), unnest(heads), unnest(tails), generate_series(1, cardinality(keys)))
+               unnest(new_values), unnest(heads), unnest(tails))
     AS w(place, commit, member, sequence, show_old, epoch, version, newest_request,
-         ledger, value, head, tail, n)
+         ledger, value, head, tail)
   WHERE r.ctid = w.place AND w.commit <> ALL (unfit);
   IF true = ANY (erases) THEN
     FOR i IN 1 .. cardinality(keys) LOOP
@@ -218,13 +203,13 @@ BEGIN
              || int8send(coalesce(version, purged.purged_version))
              || int8send(coalesce(newest_request_millis, 0))
              || leasehold.sized(coalesce(ledger, ''))
-             || leasehold.sized(leasehold.joined(base, value, head, tail)) END, ''),
+             || leasehold.sized(value) END, ''),
          array_agg(place) FILTER (WHERE is_claim AND epoch < number),
          array_agg(number) FILTER (WHERE is_claim AND epoch < number)
     INTO parts, places, epochs
     FROM (
       -- A length is known without fetching the value, so what does not fit costs little.
-      SELECT *, sum(coalesce(octet_length(ledger), octet_length(receipt), 0) + coalesce(bytes, 0))
+      SELECT *, sum(coalesce(octet_length(ledger), octet_length(receipt), 0) + coalesce(octet_length(value), 0))
         OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS bytes_before
       FROM (
         SELECT *, CASE WHEN request IS NOT NULL
@@ -238,7 +223,7 @@ BEGIN
         UNION ALL (
           SELECT ctid, xmin, * FROM leasehold.rows r
           WHERE NOT a.is_claim AND a.request IS NULL AND key = a.wanted ORDER BY r.era DESC LIMIT 1)
-      ) r ON true LEFT JOIN LATERAL (SELECT base FROM leasehold.bases b WHERE r.bytes IS NOT NULL AND b.key = r.key LIMIT 1) b ON true) asks
+      ) r ON true) asks
     WHERE coalesce(bytes_before, 0) < max_bytes;
   IF cardinality(places) > 0 THEN
     UPDATE leasehold.rows r SET

@@ -25,11 +25,11 @@ BEGIN
     SELECT int8send(leasehold.horizon(s.horizon_millis, caller_now_millis, retention_millis)) || (
       SELECT string_agg(coalesce((
           SELECT CASE
-            WHEN octet_length(ledger) + coalesce(bytes, 0) <= max_row_bytes
+            WHEN octet_length(ledger) + coalesce(octet_length(value), 0) <= max_row_bytes
               AND leasehold.is_in(earlier, xmin, next_id)
             THEN '\x01'::bytea || int4send(show_old_millis) || int8send(version)
               || int8send(newest_request_millis) || int4send(octet_length(ledger)) || ledger
-              || coalesce(int4send(bytes) || (SELECT leasehold.joined(base, value, head, tail) FROM leasehold.bases b WHERE b.key = r.key), int4send(-1))
+              || coalesce(int4send(octet_length(value)) || value, int4send(-1))
             ELSE '\x00'::bytea END
           FROM leasehold.rows r WHERE key = wanted ORDER BY r.era DESC LIMIT 1),
         '\x0100000000'::bytea || int8send(s.purged_version)
@@ -56,8 +56,7 @@ BEGIN
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_2(ticket, known_lineage, declared);
   FOR stored IN
-    SELECT key, version, newest_request_millis, ledger, leasehold.joined((SELECT base FROM leasehold.bases b WHERE b.key = r.key), value, head, tail) AS value
-    FROM leasehold.rows r WHERE key >= lowest AND key < above ORDER BY key LIMIT max_rows
+    SELECT * FROM leasehold.rows WHERE key >= lowest AND key < above ORDER BY key LIMIT max_rows
   LOOP
     looked_at := looked_at + 1;
     last_key := stored.key;

@@ -40,18 +40,8 @@ CREATE TABLE leasehold.rows (
   -- every 128 versions. The function make_rows keeps a key from getting a second row. The column is
   -- not generated, since a published table with such a column in its key takes no update.
   era                   bigint  NOT NULL DEFAULT 0,
-  -- If bytes is not null, the value is that long, and the column value holds only its middle. So many
-  -- bytes of its head and tail are those of the key's row in bases.
-  bytes                 integer,
-  head                  integer,
-  tail                  integer,
   PRIMARY KEY (key, era)
-) WITH (fillfactor = 60);
-CREATE TABLE leasehold.bases (key bytea PRIMARY KEY, base bytea NOT NULL) WITH (fillfactor = 90);
-CREATE FUNCTION leasehold.joined(base bytea, middle bytea, head integer, tail integer) RETURNS bytea
-LANGUAGE sql IMMUTABLE
-AS $$ SELECT CASE WHEN base IS NULL THEN middle WHEN head = octet_length(base) AND tail = head AND middle = '' THEN base
-  ELSE substring(base FOR head) || middle || substring(base FROM octet_length(base) - tail + 1) END $$;
+) WITH (fillfactor = 70);
 CREATE INDEX rows_empty ON leasehold.rows (empty_since_millis) WHERE empty_since_millis IS NOT NULL;
 
 CREATE TABLE leasehold.receipts (
