@@ -83,7 +83,7 @@ One run each, on afb8584:
 | **2** | 2.5, 8.5 | 7.8, 34 |
 | 4 | 3.8, 25 | 51, 165 |
 
-Four shards' median write at 2,000,000 was hardly better, 5.6 ms against 6.1, so the engines come first. We did not find why their tails were worse.
+Four shards' median write at 2,000,000 was hardly better, 5.6 ms against 6.1, so the engines come first. We did not find why their tails were worse; [a later look](commit-cost.md#why-four-shards-had-worse-tails) has candidates.
 
 A shard's leader spends 27% of its time in `RecordTable.find`, missing the cache in three tables for each commit. Touching a whole log entry's slots first could overlap those misses. It was not built, for that reason.
 A busy engine's largest parts are its sockets, at a quarter, and waking and stowing idle keys, at a sixth.

@@ -18,9 +18,9 @@ import java.util.function.Consumer;
  * the work. Here the thread that has the entry in hand goes on with it.
  *
  * <ul>
- *   <li>A leader's role appends and sends, in a turn of the Raft actor if that is idle. Its sync
- *       runs beside that in the background, so that a slow disk delays neither heartbeats nor the
- *       followers' answers.
+ *   <li>A leader's role appends and sends, in a turn of the Raft actor if that is idle and the
+ *       round is small. Its sync runs beside that in the background, so that a slow disk delays
+ *       neither heartbeats nor the followers' answers.
  *   <li>A follower's Raft thread appends, syncs and answers in one turn, while its disk is quick.
  *   <li>Whichever thread learns of a commit passes the entries to the role.
  * </ul>
