@@ -17,6 +17,9 @@
 The first change is to the lab and not to the product. Linux shares CPU among process sessions before threads, so the servers had competed with a thousand compiler threads, while each of PostgreSQL's backends has a session to itself.
 On separate machines the question does not arise.
 
+That left the members in one group, so that all of them together had the weight of one server, or of one of PostgreSQL's backends. Every figure up to 0.5.0 was taken that way, on both sides.
+The lab now gives each member a group too, as its own definition of "as shipped" had asked all along.
+
 ## The cause that remains
 
 The optimizing compiler takes about 7 s of CPU in each member, and about half of that is for the lab's own load. Thirty-two members thus need 28 s of all eight cores, and their engines wait behind those threads.

@@ -64,7 +64,7 @@ public final class Server {
     ProcessBuilder command =
         new ProcessBuilder(build.java(jvmOptions, CuttableServer.class, arguments));
     command.environment().putAll(environment);
-    child = processes.startServer(kind, name, command.redirectErrorStream(true));
+    child = processes.start(kind, name, command.redirectErrorStream(true));
   }
 
   /**

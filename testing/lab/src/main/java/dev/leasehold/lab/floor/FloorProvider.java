@@ -35,7 +35,7 @@ public final class FloorProvider implements Backend.Provider {
     List<String> arguments = new ArrayList<>(List.of(processes.data().resolve(name).toString()));
     IntStream.of(ports).mapToObj(Integer::toString).forEach(arguments::add);
     List<String> command = Commands.java(List.of("-Xmx256m"), FloorServer.class, arguments);
-    Child server = processes.startServer("store", name, new ProcessBuilder(command));
+    Child server = processes.start("store", name, new ProcessBuilder(command));
     if (server.process().inputReader().lines().noneMatch("ready"::equals)) {
       throw server.failure();
     }

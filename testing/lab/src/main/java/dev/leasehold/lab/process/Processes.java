@@ -43,25 +43,22 @@ public final class Processes implements AutoCloseable {
 
   /** Starts a server, with its output added to the log of that name. */
   public Child start(String kind, String name, List<String> command) throws IOException {
-    return startServer(kind, name, new ProcessBuilder(command).redirectErrorStream(true));
+    return start(kind, name, new ProcessBuilder(command).redirectErrorStream(true));
   }
 
   /**
-   * Starts a server in a session of its own, as a service manager does. Linux shares the cores out
-   * between sessions first, and PostgreSQL makes one for each of its processes. Without this, a
-   * server with one busy thread gets as much as one of a thousand compiler threads in the members.
+   * Starts a process. Its errors go to its log, and so does its output if it is merged.
+   *
+   * <p>It gets a session of its own, as it would get a container. Linux shares the cores out
+   * between sessions first, and PostgreSQL makes one for each of its processes. Without this, all
+   * the members together get as much as one of those.
    */
-  public Child startServer(String kind, String name, ProcessBuilder builder) throws IOException {
+  public Child start(String kind, String name, ProcessBuilder builder) throws IOException {
     if (System.getProperty("os.name").equals("Linux")) {
       List<String> command = new ArrayList<>(List.of("setsid"));
       command.addAll(builder.command());
       builder.command(command);
     }
-    return start(kind, name, builder);
-  }
-
-  /** Starts a process. Its errors go to its log, and so does its output if it is merged. */
-  public Child start(String kind, String name, ProcessBuilder builder) throws IOException {
     Path log = folder.resolve("logs").resolve(name + ".log");
     Redirect toLog = Redirect.appendTo(log.toFile());
     Process process =
