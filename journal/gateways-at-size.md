@@ -4,6 +4,7 @@ The aim was three times the rate of PostgreSQL alone, which on 32 cores is about
 [gateway-batches.md](gateway-batches.md) had changed the batches without a run at that size.
 
 **The aim is not shown to be met.** No machine here had over 8 cores. Between checkpoints the store does carry that load, with a p99 of 8 ms. When one begins, it does not.
+[gateway-rate.md](gateway-rate.md) has the later runs on 32 cores, and [gateway-gaps.md](gateway-gaps.md) lengthens the gaps.
 
 ## Method
 
