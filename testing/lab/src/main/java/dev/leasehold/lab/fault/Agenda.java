@@ -19,6 +19,11 @@ final class Agenda {
     fleet.sleepUntil(second);
   }
 
+  /** Returns when a step that comes so long after the previous one will be. */
+  int after(int seconds) {
+    return (fleet.host().count() > 1 ? second : fleet.second()) + seconds;
+  }
+
   /** Waits for a step that comes so long after the previous one. */
   void next(int seconds) throws InterruptedException {
     if (fleet.host().count() > 1) {

@@ -82,7 +82,8 @@ public enum Fault {
     return this == KILL_OWNER
         || this == PAUSE_OWNER
         || this == ROLLING_RESTART
-        || this == KILL_HOST;
+        || this == KILL_HOST
+        || this == KILL_ALL;
   }
 
   @Override

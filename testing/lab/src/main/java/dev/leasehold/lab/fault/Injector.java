@@ -178,7 +178,7 @@ public final class Injector {
         case SERVERS, DISKS -> servers(mixed, random).outage(fault);
         case SHAPE -> new Resharding(cluster(), harmingServers, say).inflict(mixed, random);
         default -> {
-          if (fault == Fault.KILL_ALL) {
+          if (fault == Fault.KILL_ALL && cluster != null) {
             killAll();
           } else {
             members.inflict(fault, mixed, random);

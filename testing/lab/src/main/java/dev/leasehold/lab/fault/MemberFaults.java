@@ -49,6 +49,12 @@ final class MemberFaults implements Members {
   private static final int FAILURE_SECONDS = 10;
   private static final int RESTART_SECONDS = 7;
 
+  /** The same for killing everything: the notice, the time down, and the whole fleet's start. */
+  private static final int ANNOUNCED_SECONDS = 10;
+
+  private static final int DOWN_SECONDS = 3;
+  private static final int COLD_START_SECONDS = 45;
+
   private final Fleet fleet;
   private final @Nullable Cluster cluster;
   private final World world;
@@ -93,6 +99,7 @@ final class MemberFaults implements Members {
     switch (fault) {
       case KILL_OWNER -> kill(victims);
       case KILL_HOST -> killHost();
+      case KILL_ALL -> killAllAsAnnounced();
       case PAUSE_OWNER -> pause(victims);
       case ROLLING_RESTART -> restartInTurn(List.copyOf(mixed ? victims : everyone()));
       case PARTITION_OWNER -> isolate(victims, Cut.ALL, "cutting off");
@@ -136,6 +143,15 @@ final class MemberFaults implements Members {
     then.run();
     fleet.restart(everyone());
     welcomeBack(everyone());
+  }
+
+  /** Kills every member at a time that it announces, so that others can kill the servers then. */
+  void killAllAsAnnounced() throws IOException, InterruptedException {
+    int at = agenda.after(ANNOUNCED_SECONDS);
+    say.accept("every member will be killed at " + fleet.instantOf(at) + "; kill the servers then");
+    agenda.begin(at - AIMING_SECONDS);
+    killAll(() -> agenda.begin(at), () -> agenda.begin(at + DOWN_SECONDS));
+    agenda.next(COLD_START_SECONDS);
   }
 
   @Override

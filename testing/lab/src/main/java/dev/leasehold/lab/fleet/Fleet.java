@@ -12,6 +12,8 @@ import dev.leasehold.lab.process.Delay;
 import dev.leasehold.lab.process.JvmOptions;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -146,6 +148,13 @@ public final class Fleet {
   /** Returns the whole seconds since the traffic's clock began. */
   public int second() {
     return (int) Math.floorDiv(System.nanoTime() - originNanos, SECOND_NANOS);
+  }
+
+  /** Returns a second of the traffic's clock by this host's wall clock. */
+  public Instant instantOf(int second) {
+    return Instant.now()
+        .plusNanos(originNanos + second * SECOND_NANOS - System.nanoTime())
+        .truncatedTo(ChronoUnit.MILLIS);
   }
 
   /** Sleeps until a time on the traffic's clock. */
