@@ -85,11 +85,14 @@ public final class WriteCall extends PendingCall {
 
   /**
    * Whether an earlier try may have hung the member that ran its code. A call that is only slow
-   * must not look so, or overload would send ever more code to the side thread.
+   * must not look so, or overload would send ever more code to the side thread. Nor must one that
+   * ends before a hung member could lose its keys, or every takeover would queue for that thread.
    */
   boolean isRetry(Member owner) {
     Stamp stamp = change.stamp();
-    if (stamp.retriesUnknown() || (silentCallee != 0 && silentCallee != owner.id())) {
+    boolean outlastsAHang = deadlineNanos - startNanos > Tuning.HUNG_NANOS;
+    if (stamp.retriesUnknown()
+        || (outlastsAHang && silentCallee != 0 && silentCallee != owner.id())) {
       return true;
     } else if (!stamp.supplied()) {
       return false;

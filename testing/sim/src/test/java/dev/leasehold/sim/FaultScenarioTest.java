@@ -18,6 +18,7 @@ import dev.leasehold.sim.world.Machine;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Kinds of fault that similar systems have had, each played out once. */
@@ -73,6 +74,17 @@ class FaultScenarioTest extends Stage {
     write(b);
     assertThat(cluster.ownerOf(0)).isSameAs(b);
     assertThat(world.now() - startNanos).isLessThan(10 * SECOND);
+  }
+
+  @Test
+  void writesThatWereSentToASilentOwnerDoNotQueueForTheSideThread() {
+    write(b);
+    cutOff(a, cluster.machines(), 20 * SECOND);
+    world.runFor(SECOND);
+    List<List<Answer>> calls =
+        Stream.generate(() -> start(b, purchase(), null)).limit(200).toList();
+    world.runFor(3 * SECOND);
+    assertThat(calls).allMatch(answers -> answers.get(0).outcome() == Outcome.APPLIED);
   }
 
   @Test
