@@ -30,6 +30,13 @@ public final class ReplicaGroup {
   private static final long LONGEST_SILENCE_NANOS = 500 * Timing.MILLISECOND_NANOS;
   private static final long SILENCE_NANOS = 100 * Timing.MILLISECOND_NANOS;
   private static final long PARKED_SILENCE_NANOS = 250 * Timing.MILLISECOND_NANOS;
+
+  /**
+   * A leader has no successor this soon after it was heard. To ask its followers, a member must
+   * dial them, and under load a fleet's TLS handshakes would turn a short delay into a long one.
+   */
+  private static final long ELECTION_NANOS = 500 * Timing.MILLISECOND_NANOS;
+
   private static final long SEARCH_NANOS = 50 * Timing.MILLISECOND_NANOS;
   private static final long OUTAGE_NANOS = 2000 * Timing.MILLISECOND_NANOS;
   private static final long OUTAGE_SEARCH_NANOS = 250 * Timing.MILLISECOND_NANOS;
@@ -62,9 +69,9 @@ public final class ReplicaGroup {
   private boolean replyOwed;
 
   /** When the leader last sent anything, if only the answer to a probe. */
-  private long heardNanos;
+  private long heardNanos = -ELECTION_NANOS;
 
-  private long probedNanos = -SILENCE_NANOS;
+  private long probedNanos = -ELECTION_NANOS;
   private long usualReplyNanos;
 
   /** When the newest call that has been answered was sent. Older ones may have been lost. */
@@ -366,7 +373,10 @@ public final class ReplicaGroup {
     }
     if (now >= probeNanos()) {
       // A parked call is no sign of trouble, so the others are asked only if the leader is mute.
-      boolean leaderOnly = active.size == 0 && heardNanos >= probedNanos;
+      boolean leaderOnly =
+          (active.size == 0 && heardNanos >= probedNanos)
+              || (now - heardNanos < ELECTION_NANOS
+                  && (active.size == 0 || now - progressNanos < ELECTION_NANOS));
       for (Address replica : leader != null && leaderOnly ? List.of(leader) : replicas) {
         rpc.env.send(replica, probe);
       }

@@ -44,6 +44,8 @@ class MassFailureTest {
                     .settled())
             .isTrue();
       }
+      // A key that was written with no owner is taken behind the call.
+      world.runFor(World.SECOND);
       assertThat(survivors.stream().mapToLong(each -> each.leasehold().stats().claims()).sum())
           .isEqualTo(KEYS);
       assertThat(cluster.servers.ownership.expiries()).isEqualTo(OWNERS);
