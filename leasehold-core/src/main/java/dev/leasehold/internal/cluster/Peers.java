@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
   private static final long FORGET_NANOS = TimeUnit.HOURS.toNanos(1);
 
-  /** An idle connection stays open for this long. */
+  /** An idle connection stays open for at least this long. */
   private static final long CONNECTED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Quick peers are never pinged, so the estimate halves this often to end a slow spell. */
@@ -92,6 +92,10 @@ public final class Peers {
   public @Nullable Peer disconnected(Address address) {
     Peer peer = peers.get(address);
     if (peer != null) {
+      if (peer.hungUp) {
+        // A dial has failed as well. Every survivor dials every dead owner until its lease ends.
+        peer.nextPingNanos = context.now() + Tuning.RESEND_NANOS;
+      }
       peer.hungUp = true;
     }
     return peer;
@@ -195,7 +199,6 @@ public final class Peers {
     if (peer.pingedNanos == 0) {
       peer.pingedNanos = nowNanos;
     }
-    // A ping to a dead member is a dial, and every survivor makes them until its lease ends.
     long gapNanos =
         Math.min(Tuning.LONGEST_PING_GAP_NANOS, Tuning.PING_NANOS + nowNanos - peer.pingedNanos);
     peer.nextPingNanos = nowNanos + roundTrip(nowNanos) + gapNanos;

@@ -17,6 +17,7 @@ public final class TestEnv implements Env, Clock {
   /** What has been given to {@link #execute}, for a test to run. */
   public final Queue<Runnable> tasks = new ArrayDeque<>();
 
+  public long messagesSent;
   public long nanos = 1;
   public long wallAheadMillis;
   private final RandomGenerator random = new SplittableRandom(1);
@@ -58,7 +59,9 @@ public final class TestEnv implements Env, Clock {
   }
 
   @Override
-  public void send(Address to, Message message) {}
+  public void send(Address to, Message message) {
+    messagesSent++;
+  }
 
   @Override
   public void execute(Runnable task) {
