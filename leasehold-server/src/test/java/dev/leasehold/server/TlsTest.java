@@ -8,6 +8,7 @@ import com.sun.management.ThreadMXBean;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.rpc.Envelopes;
@@ -23,6 +24,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.security.Provider;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,8 +35,10 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.conscrypt.Conscrypt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -144,6 +148,44 @@ class TlsTest {
   @Test
   void processesOfOneAuthorityTalk() {
     assertThat(call(pem(ours, ours), pem(ours, ours))).isEqualTo("delivered");
+  }
+
+  /** Most dials are crossed, and one of each pair is given up before its handshake has ended. */
+  @Test
+  void aFleetThatDialsAllAtOnceLosesNoMessage() {
+    Security security = pem(ours, ours);
+    List<CompletableFuture<String>> outcomes =
+        Stream.generate(CompletableFuture<String>::new).limit(40).toList();
+    List<Node> nodes = outcomes.stream().map(outcome -> node(security, outcome)).toList();
+    try {
+      for (int i = 0; i < nodes.size(); i++) {
+        Env from = nodes.get(i).env();
+        Address to = nodes.get(i ^ 1).env().self();
+        from.execute(() -> from.send(to, new Probe(1)));
+      }
+      assertThat(outcomes).allMatch(outcome -> outcome.join().equals("delivered"));
+    } finally {
+      nodes.forEach(Node::close);
+    }
+  }
+
+  @Test
+  void aNativeProviderIsUsedOnceInstalledAndTalksWithTheJdks() {
+    Security jdks = pem(ours, ours);
+    Provider conscrypt = Conscrypt.newProvider();
+    // Just ahead of the JDK's TLS, which fails if another provider is ahead of SunEC.
+    java.security.Security.insertProviderAt(conscrypt, 4);
+    try {
+      Security quick = pem(ours, ours);
+      assertThat(quick.sslContext().orElseThrow().getProvider().getName()).isEqualTo("Conscrypt");
+      assertThat(call(quick, quick)).isEqualTo("delivered");
+      assertThat(call(quick, jdks)).isEqualTo("delivered");
+      assertThat(call(jdks, quick)).isEqualTo("delivered");
+      assertThat(call(pem(theirs, ours), quick)).startsWith("failed");
+      assertThat(call(quick, pem(theirs, ours))).startsWith("failed");
+    } finally {
+      java.security.Security.removeProvider(conscrypt.getName());
+    }
   }
 
   @Test

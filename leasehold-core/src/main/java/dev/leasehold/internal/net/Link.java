@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class Link implements Connection.Listener, FrameReader.Listener {
   // Times are counted in sweeps, so that a pause of this process is not blamed on the other end.
   private static final int HELLO_SWEEPS = 5;
-  private static final int IDLE_SWEEPS = 60;
+
+  /**
+   * A large fleet would otherwise shake hands without end. Some networks forget after 4 minutes.
+   */
+  private static final int IDLE_SWEEPS = 180;
 
   /** Whom this end dialled, or null if it accepted the connection. */
   final @Nullable Address dialled;
@@ -33,6 +37,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
   private Level level = Level.OLDEST;
   private @Nullable Address peer;
   private @Nullable Buffer large;
+  private boolean greeted;
   private boolean closed;
   private boolean retiring;
   private boolean otherRetired;
@@ -73,7 +78,17 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     }
   }
 
+  /** Closes an open link that the other end cannot be using yet, and returns whether it was one. */
+  boolean abandon() {
+    boolean unused = !greeted && !closed;
+    if (unused) {
+      close(null);
+    }
+    return unused;
+  }
+
   private void greet(String refusal) {
+    greeted = true;
     Buffer out = buffers.take();
     linkTable.hello(refusal).write(out);
     connection.add(out);

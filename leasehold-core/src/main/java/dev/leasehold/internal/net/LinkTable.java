@@ -214,6 +214,9 @@ final class LinkTable {
   private void adopt(SocketChannel channel, @Nullable Address dialled, byte[] read) {
     Link link = new Link(this, loop.poller, channel, settings.reader, dialled);
     links.add(link);
+    if (dialled != null) {
+      peer(dialled).opening = link;
+    }
     link.connection.unread(read);
     link.connection.start(settings.security.sslContext(), dialled != null);
   }
@@ -285,6 +288,11 @@ final class LinkTable {
     boolean dialled = link.dialled != null;
     if (dialled) {
       peer.dialling = false;
+      peer.opening = null;
+    } else if (peer.opening != null && peer.opening.abandon()) {
+      // The other end's dial came first, which spares both ends the rest of a TLS handshake.
+      peer.dialling = false;
+      peer.opening = null;
     }
     // The newest link is the one known to work: the other end may have lost the earlier one.
     Link earlier = peer.link;

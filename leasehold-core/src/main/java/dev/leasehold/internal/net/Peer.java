@@ -17,6 +17,9 @@ final class Peer {
   /** Whether a dial is under way, or is waiting out the pause after a failed one. */
   boolean dialling;
 
+  /** The connection of the last dial, until it is in use. */
+  @Nullable Link opening;
+
   boolean toFlush;
   boolean lossToReport;
   int recentFailures;

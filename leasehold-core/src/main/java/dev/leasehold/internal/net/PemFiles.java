@@ -90,8 +90,9 @@ final class PemFiles {
         .orElseThrow();
   }
 
+  /** It stays in memory. PKCS12 would stretch its empty password, for most of a second of CPU. */
   private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
-    KeyStore store = KeyStore.getInstance("PKCS12");
+    KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);
     return store;
   }

@@ -43,7 +43,7 @@ public final class Connection implements Poller.Handler {
   private @Nullable Buffer unread;
   private long unsentBytes;
   private boolean awaitsRoom;
-  private boolean closed;
+  private volatile boolean closed;
 
   public Connection(Poller poller, SocketChannel channel, Listener listener) {
     this.poller = poller;
@@ -66,7 +66,7 @@ public final class Connection implements Poller.Handler {
       key = poller.register(channel, SelectionKey.OP_READ, this);
       if (context.isPresent()) {
         tls = new Tls(context.get(), dialled, this, poller, listener);
-        tls.advance();
+        tls.begin();
       } else {
         listener.opened();
       }

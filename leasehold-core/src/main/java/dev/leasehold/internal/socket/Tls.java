@@ -38,13 +38,19 @@ final class Tls {
   /** Whether a worker has the engine, for a heavy step of the handshake. */
   private boolean computing;
 
+  /** How many such steps have begun. The first is the dialler's, which makes its keys. */
+  private int stage;
+
+  private interface Step {
+    void run() throws SSLException;
+  }
+
   Tls(
       SSLContext context,
       boolean dialled,
       Connection connection,
       Poller poller,
-      Connection.Listener listener)
-      throws SSLException {
+      Connection.Listener listener) {
     this.connection = connection;
     this.poller = poller;
     this.buffers = poller.buffers;
@@ -53,8 +59,16 @@ final class Tls {
     engine.setUseClientMode(dialled);
     engine.setNeedClientAuth(true);
     engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-    engine.beginHandshake();
     recordBytes = engine.getSession().getPacketBufferSize();
+  }
+
+  void begin() throws SSLException {
+    if (engine.getUseClientMode()) {
+      compute(engine::beginHandshake);
+    } else {
+      stage++;
+      engine.beginHandshake();
+    }
   }
 
   /** Takes over a buffer of bytes from the socket. */
@@ -99,7 +113,7 @@ final class Tls {
 
   private boolean step() throws IOException {
     switch (engine.getHandshakeStatus()) {
-      case NEED_TASK -> compute();
+      case NEED_TASK -> compute(this::runTasks);
       case NEED_WRAP -> wrap(ByteBuffer.allocate(0));
       case NEED_UNWRAP, NEED_UNWRAP_AGAIN -> {
         return unwrap();
@@ -115,18 +129,29 @@ final class Tls {
     return true;
   }
 
-  private void compute() {
+  private void compute(Step step) {
     computing = true;
-    Workers.HANDSHAKES.execute(
+    Workers.shakeHands(
+        stage++,
         () -> {
-          // The engine keeps a task's failure, and throws it at the next step.
-          for (Runnable task = engine.getDelegatedTask();
-              task != null;
-              task = engine.getDelegatedTask()) {
-            task.run();
+          try {
+            if (!connection.isClosed()) {
+              step.run();
+              poller.execute(this::resume);
+            }
+          } catch (SSLException | RuntimeException e) {
+            poller.execute(() -> listener.failed(e));
           }
-          poller.execute(this::resume);
         });
+  }
+
+  /** The engine keeps a task's failure, and throws it at the next step. */
+  private void runTasks() {
+    for (Runnable task = engine.getDelegatedTask();
+        task != null;
+        task = engine.getDelegatedTask()) {
+      task.run();
+    }
   }
 
   private void resume() {
