@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -38,6 +40,7 @@ final class Applier<T> extends StateMachineAdapter {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   final Snapshots snapshots;
+  final AtomicLong batchesApplied = new AtomicLong();
   private final Node raft;
   private final RoleHost<T> host;
   private final Executor background;
@@ -109,8 +112,9 @@ final class Applier<T> extends StateMachineAdapter {
           () -> {
             host.guard(() -> batch.forEach(c -> host.apply(c.index, c.entry, c.proposal)));
             backlog.release(permits);
+            batchesApplied.incrementAndGet();
           });
-      if (snapshots.isDueAfter(bytes)) {
+      if (snapshots.isDueAfter(bytes, Clock.SYSTEM.nanos())) {
         background.execute(() -> raft.snapshot(null));
       }
     }

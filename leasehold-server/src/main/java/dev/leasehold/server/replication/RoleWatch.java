@@ -3,12 +3,14 @@ package dev.leasehold.server.replication;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Notices, on the Raft thread, that the role's thread is stuck. It counts checks and not time, so a
- * pause of the whole process is not taken for that.
+ * pause of the whole process is not taken for that. Nor is a long replay of the log, behind which a
+ * check waits.
  */
 final class RoleWatch {
   private static final Logger LOG = LoggerFactory.getLogger(RoleWatch.class);
@@ -18,9 +20,12 @@ final class RoleWatch {
   private final String name;
   private final Executor roleThread;
   private final AtomicInteger unansweredChecks = new AtomicInteger();
+  private final LongSupplier batchesApplied;
+  private long seenBatches;
   private long checkNanos;
 
-  RoleWatch(String name, Executor roleThread) {
+  RoleWatch(String name, Executor roleThread, LongSupplier batchesApplied) {
+    this.batchesApplied = batchesApplied;
     this.name = name;
     this.roleThread = roleThread;
   }
@@ -31,6 +36,11 @@ final class RoleWatch {
       return;
     }
     checkNanos = nowNanos + CHECK_NANOS;
+    long batches = batchesApplied.getAsLong();
+    if (batches != seenBatches) {
+      seenBatches = batches;
+      unansweredChecks.set(0);
+    }
     int unanswered = unansweredChecks.incrementAndGet();
     if (unanswered == 1) {
       roleThread.execute(() -> unansweredChecks.set(0));

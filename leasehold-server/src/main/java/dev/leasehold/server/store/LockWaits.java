@@ -91,8 +91,8 @@ final class LockWaits {
   private void resolved(Attempt attempt, Wait wait, boolean committed) {
     Commit part = state.summary.prepared.get(attempt);
     if (!committed && part != null && clock.nanos() - wait.sinceNanos >= OUTAGE_NANOS) {
-      LOG.warn(
-          "A transaction on {} waited for shard {}, and is aborted. If that shard has lost data, it may have been acknowledged",
+      LOG.info(
+          "An unfinished transaction on {} is aborted, now that shard {} answers. That needs a look only after trust-disk --accept-loss on that shard",
           part.writes().stream().map(Commit.Write::key).toList(),
           attempt.home());
     }
