@@ -1,5 +1,6 @@
 package dev.leasehold.server.reshape;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
@@ -17,7 +18,9 @@ import dev.leasehold.server.reshape.MoveMessages.Unseal;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class Export {
   private static final Logger LOG = LoggerFactory.getLogger(Export.class);
   private static final long PAGE_BYTES = 1 << 20;
+
+  /** A page costs a synced round at the target, so the scan goes on until it has this much. */
+  private static final long LEAST_PAGE_BYTES = 128 << 10;
 
   /** Changes that wait for the scan to reach them are read by the scan instead, beyond this. */
   private static final long REFRESH_BYTES = 32 << 20;
@@ -59,6 +65,10 @@ final class Export {
   }
 
   final Move move;
+
+  /** The callers that have been sent the map during this try. */
+  final Set<Address> told = new HashSet<>();
+
   private final Env env;
   private final Holdings holdings;
   private final Cargo cargo;
@@ -71,8 +81,14 @@ final class Export {
   private Cargo.@Nullable Scan scan;
   private @Nullable Call call;
 
-  /** Whether a reply, a page of the scan or a step of the log is awaited. */
+  /** Whether a reply or a step of the log is awaited. */
   private boolean waiting;
+
+  /** Whether a page of the scan is. The scan reads ahead while the target takes the page before. */
+  private boolean scanning;
+
+  private List<Item> unsent = new ArrayList<>();
+  private long unsentBytes;
 
   private long session;
   private long pages;
@@ -118,44 +134,54 @@ final class Export {
       return resumeNanos;
     } else if (!waiting && state == State.OPENING) {
       send(new Begin(nonce, move.to(), holdings.map()));
-    } else if (!waiting && state == State.COPYING && scan != null) {
-      copy(scan);
+    } else if (state == State.COPYING && scan != null) {
+      if (!waiting) {
+        copy(scan.isDone() && !scanning);
+      }
+      if (!scanning && !scan.isDone() && unsentBytes < PAGE_BYTES / 2) {
+        readAhead(scan);
+      }
     }
     return Long.MAX_VALUE;
   }
 
-  private void copy(Cargo.Scan records) {
-    if (records.isDone() && changes.bytes() <= restBytes) {
+  private void copy(boolean scanned) {
+    if (unsentBytes >= LEAST_PAGE_BYTES || (scanned && !unsent.isEmpty())) {
+      sendPage(unsent);
+      unsent = new ArrayList<>();
+      unsentBytes = 0;
+    } else if (scanned && changes.bytes() <= restBytes) {
       log(
           new Seal(session, move),
           () -> {
             state = holdings.isSealed() ? State.SEALED : State.COPYING;
             sealedNanos = env.clock().nanos();
           });
-    } else if (records.isDone()) {
+    } else if (scanned) {
       restBytes = Math.min(restBytes + REST_GROWTH_BYTES, MOST_REST_BYTES);
       sendPage(changes.take(null, Math.max(PAGE_BYTES, restBytes)));
-    } else {
-      byte[] frontier = records.frontier();
-      if (frontier != null && changes.bytes() > REFRESH_BYTES) {
-        records.refresh();
-        changes.forgetFrom(frontier);
-      }
-      waiting = true;
-      records.next(page -> scanned(records, page));
     }
   }
 
-  private void scanned(Cargo.Scan records, List<Item> page) {
-    waiting = false;
-    if (state == State.COPYING) {
-      // The changes come second, since they are newer.
-      List<Item> items = new ArrayList<>(page);
-      items.addAll(changes.take(records.frontier(), 2 * PAGE_BYTES));
-      if (!items.isEmpty()) {
-        sendPage(items);
-      }
+  private void readAhead(Cargo.Scan records) {
+    byte[] frontier = records.frontier();
+    if (frontier != null && changes.bytes() > REFRESH_BYTES) {
+      records.refresh();
+      changes.forgetFrom(frontier);
     }
+    scanning = true;
+    records.next(
+        page -> {
+          scanning = false;
+          // The changes come second, since they are newer.
+          keep(page);
+          keep(changes.take(records.frontier(), 2 * PAGE_BYTES));
+        });
+  }
+
+  private void keep(List<Item> items) {
+    unsent.addAll(items);
+    unsentBytes += items.stream().mapToLong(Item::bytes).sum();
   }
 
   private long finish(long now) {

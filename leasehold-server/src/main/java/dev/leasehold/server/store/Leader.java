@@ -148,7 +148,9 @@ final class Leader implements Leadership {
       caller.busy();
     } else if (request instanceof CommitWrites commit) {
       commits++;
-      commit(caller, commit);
+      if (!handovers.introducesTarget(caller.address(), caller.call())) {
+        commit(caller, commit);
+      }
     } else if (request instanceof ClaimKey claim) {
       claims++;
       if (!state.holdings.serves(claim.key())) {
