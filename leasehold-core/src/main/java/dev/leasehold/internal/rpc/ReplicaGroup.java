@@ -60,6 +60,7 @@ public final class ReplicaGroup {
   private @Nullable Address leader;
   private Address anyReplica;
   private Runnable whenSilent = () -> {};
+  private boolean elects = true;
   private @Nullable Message finalAnswer;
 
   /** When the leader last replied, or was first waited for. */
@@ -125,6 +126,11 @@ public final class ReplicaGroup {
   /** Runs a task each time that calls wait and no leader answers. */
   public void whenSilent(Runnable task) {
     whenSilent = task;
+  }
+
+  /** Says that every replica serves, so that leaving a silent one need not wait for an election. */
+  public void holdsNoElections() {
+    elects = false;
   }
 
   /** Sends nothing more. Each waiting or later call ends with this answer instead. */
@@ -375,7 +381,8 @@ public final class ReplicaGroup {
       // A parked call is no sign of trouble, so the others are asked only if the leader is mute.
       boolean leaderOnly =
           (active.size == 0 && heardNanos >= probedNanos)
-              || (now - heardNanos < ELECTION_NANOS
+              || (elects
+                  && now - heardNanos < ELECTION_NANOS
                   && (active.size == 0 || now - progressNanos < ELECTION_NANOS));
       for (Address replica : leader != null && leaderOnly ? List.of(leader) : replicas) {
         rpc.env.send(replica, probe);

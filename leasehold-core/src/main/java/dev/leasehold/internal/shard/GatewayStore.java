@@ -91,6 +91,7 @@ final class GatewayStore extends RemoteStore {
       }
       gateways = listed;
       group = rpc.group(listed);
+      group.holdsNoElections();
       group.whenSilent(() -> askAfter(URGENT_ASK_GAP_NANOS));
       return;
     }

@@ -239,6 +239,18 @@ class RpcTest implements Env, Clock {
   }
 
   @Test
+  void aFrozenReplicaIsLeftAtOnceWhereAllServe() {
+    group.holdsNoElections();
+    b.believedLeader = b;
+    call();
+    run(5);
+    a.frozen = true;
+    call();
+    run(110);
+    assertThat(replies).isEqualTo(2);
+  }
+
+  @Test
   void aCutOffLeaderIsLeftThoughItStillClaimsToLead() {
     a.replyMillis = 60_000;
     call();
