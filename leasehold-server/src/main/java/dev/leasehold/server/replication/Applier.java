@@ -11,7 +11,6 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -114,7 +113,7 @@ final class Applier<T> extends StateMachineAdapter {
             backlog.release(permits);
             batchesApplied.incrementAndGet();
           });
-      if (snapshots.isDueAfter(bytes, Clock.SYSTEM.nanos())) {
+      if (snapshots.isDueAfter(bytes)) {
         background.execute(() -> raft.snapshot(null));
       }
     }

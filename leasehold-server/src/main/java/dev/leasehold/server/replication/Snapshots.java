@@ -22,18 +22,10 @@ final class Snapshots {
   private static final String ROLE_FOLDER = "state";
   private static final long COPY_PAUSE_NANOS = 5000 * Timing.MILLISECOND_NANOS;
 
-  /**
-   * A restart replays the log since the last snapshot, so a group with time to spare takes more.
-   */
-  private static final long SPARE_NANOS = 60 * Timing.SECOND_NANOS;
-
-  private static final int EARLY_SHARE = 4;
-
   private final long leastLogBytes;
   private volatile long dueBytes;
   private volatile long copiedUntilNanos;
   private long logBytes;
-  private long firstEntryNanos;
 
   Snapshots(long leastLogBytes) {
     this.leastLogBytes = leastLogBytes;
@@ -46,11 +38,10 @@ final class Snapshots {
   }
 
   /** Counts applied entries, on one thread, and says whether to take a snapshot now. */
-  boolean isDueAfter(long appliedBytes, long nowNanos) {
-    firstEntryNanos = logBytes == 0 ? nowNanos : firstEntryNanos;
+  boolean isDueAfter(long appliedBytes) {
     logBytes += appliedBytes;
-    if (logBytes < (nowNanos - firstEntryNanos < SPARE_NANOS ? dueBytes : dueBytes / EARLY_SHARE)
-        || (logBytes < 8 * dueBytes && nowNanos < copiedUntilNanos)) {
+    if (logBytes < dueBytes
+        || (logBytes < 8 * dueBytes && Clock.SYSTEM.nanos() < copiedUntilNanos)) {
       return false;
     }
     logBytes = 0;
