@@ -39,7 +39,7 @@ final class Applier<T> extends StateMachineAdapter {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   final Snapshots snapshots;
-  final AtomicLong batchesApplied = new AtomicLong();
+  final AtomicLong entriesApplied = new AtomicLong();
   private final Node raft;
   private final RoleHost<T> host;
   private final Executor background;
@@ -109,14 +109,18 @@ final class Applier<T> extends StateMachineAdapter {
       backlog.take(permits);
       host.env.execute(
           () -> {
-            host.guard(() -> batch.forEach(c -> host.apply(c.index, c.entry, c.proposal)));
+            host.guard(() -> batch.forEach(this::apply));
             backlog.release(permits);
-            batchesApplied.incrementAndGet();
           });
       if (snapshots.isDueAfter(bytes)) {
         background.execute(() -> raft.snapshot(null));
       }
     }
+  }
+
+  private void apply(Committed committed) {
+    host.apply(committed.index, committed.entry, committed.proposal);
+    entriesApplied.incrementAndGet();
   }
 
   /** Waits here, so that the role's thread goes on answering reads. A step leaves it for later. */

@@ -89,7 +89,7 @@ final class RaftLink implements Actor {
     long now = env.clock().nanos();
     this.rule =
         new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);
-    this.role = new RoleWatch(settings.name(), roleThread, applier.batchesApplied::get);
+    this.role = new RoleWatch(settings.name(), roleThread, applier.entriesApplied::get);
     this.calls = new RaftCalls(env, rule, role, this::voters);
     this.catchUp = new CatchUp(env, settings, raft, folder.votes, rule, memory, applier::caughtUp);
   }

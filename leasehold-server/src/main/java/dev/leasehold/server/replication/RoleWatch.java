@@ -20,12 +20,12 @@ final class RoleWatch {
   private final String name;
   private final Executor roleThread;
   private final AtomicInteger unansweredChecks = new AtomicInteger();
-  private final LongSupplier batchesApplied;
-  private long seenBatches;
+  private final LongSupplier entriesApplied;
+  private long seenEntries;
   private long checkNanos;
 
-  RoleWatch(String name, Executor roleThread, LongSupplier batchesApplied) {
-    this.batchesApplied = batchesApplied;
+  RoleWatch(String name, Executor roleThread, LongSupplier entriesApplied) {
+    this.entriesApplied = entriesApplied;
     this.name = name;
     this.roleThread = roleThread;
   }
@@ -36,9 +36,9 @@ final class RoleWatch {
       return;
     }
     checkNanos = nowNanos + CHECK_NANOS;
-    long batches = batchesApplied.getAsLong();
-    if (batches != seenBatches) {
-      seenBatches = batches;
+    long entries = entriesApplied.getAsLong();
+    if (entries != seenEntries) {
+      seenEntries = entries;
       unansweredChecks.set(0);
     }
     int unanswered = unansweredChecks.incrementAndGet();

@@ -7,14 +7,14 @@ import org.junit.jupiter.api.Test;
 
 /** A role's thread that never comes to a check. */
 class RoleWatchTest {
-  private long batches;
+  private long entries;
   private long nanos;
-  private final RoleWatch watch = new RoleWatch("shard-0", check -> {}, () -> batches);
+  private final RoleWatch watch = new RoleWatch("shard-0", check -> {}, () -> entries);
 
   @Test
   void aThreadThatReplaysItsLogIsNotStuckUntilItStops() {
     for (int second = 0; second < 30; second++) {
-      batches++;
+      entries++;
       passSeconds(1);
       assertThat(watch.isStuck()).isFalse();
     }
