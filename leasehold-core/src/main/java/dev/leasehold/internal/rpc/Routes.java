@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,10 +102,9 @@ public final class Routes {
 
   private void adopt(RangeMap other) {
     @Nullable ReplicaGroup[] next = new ReplicaGroup[other.groups().size()];
-    int newcomer = groups.length == 0 ? -1 : newcomerIn(other);
     for (int i = 0; i < Math.max(groups.length, next.length); i++) {
       ReplicaGroup old = i < groups.length ? groups[i] : null;
-      List<Address> replicas = other.share(i) == 0 && i != newcomer ? List.of() : other.replicas(i);
+      List<Address> replicas = other.share(i) == 0 ? List.of() : other.replicas(i);
       if (old != null && !Collections.disjoint(replicas, map.replicas(i))) {
         next[i] = old;
         continue;
@@ -118,21 +116,10 @@ public final class Routes {
         ReplicaGroup group = rpc.group(replicas);
         group.whenSilent(this::askCoordinator);
         next[i] = group;
-        if (i == newcomer) {
-          group.findLeader();
-        }
       }
     }
     map = other;
     groups = next;
-  }
-
-  /** Returns the next group to get its first keys, or -1. It is dialled before any call waits. */
-  private int newcomerIn(RangeMap other) {
-    return IntStream.range(0, other.groups().size())
-        .filter(i -> other.share(i) == 0 && map.share(i) == 0 && !other.replicas(i).isEmpty())
-        .findFirst()
-        .orElse(-1);
   }
 
   private void askCoordinator() {

@@ -127,24 +127,6 @@ class RpcTest implements Env, Clock {
     assertThat(routes.map()).isEqualTo(old);
   }
 
-  @Test
-  void theNextNewGroupIsDialledBeforeItHasKeys() {
-    Replica first = new Replica();
-    Replica second = new Replica();
-    RangeMap old = RangeMap.founding(List.of(List.of(a.address)));
-    Routes routes =
-        new Routes(rpc, new Layout("test", List.of(), old, old, Duration.ZERO), Tier.SHARDS);
-    List<List<Address>> grown =
-        List.of(List.of(a.address), List.of(first.address), List.of(second.address));
-    reply = new MapIs(Tier.SHARDS, old.with(1, grown));
-
-    routes.call(new Key("table", "key"), BODY, answer -> {});
-    run(10);
-
-    assertThat(first.probes).isOne();
-    assertThat(first.requests + second.requests + second.probes).isZero();
-  }
-
   private void elect(Replica leader) {
     replicas.values().forEach(replica -> replica.believedLeader = leader);
   }

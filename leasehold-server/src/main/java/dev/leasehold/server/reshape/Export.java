@@ -1,6 +1,5 @@
 package dev.leasehold.server.reshape;
 
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ReplicaGroup;
@@ -18,9 +17,7 @@ import dev.leasehold.server.reshape.MoveMessages.Unseal;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,10 +62,6 @@ final class Export {
   }
 
   final Move move;
-
-  /** The callers that have been sent the map during this try. */
-  final Set<Address> told = new HashSet<>();
-
   private final Env env;
   private final Holdings holdings;
   private final Cargo cargo;

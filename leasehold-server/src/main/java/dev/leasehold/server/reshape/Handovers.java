@@ -138,18 +138,6 @@ public final class Handovers {
     }
   }
 
-  /**
-   * While keys are copied to a new group, answers one request of each caller with the map, and
-   * returns whether it did. The fleet's TLS handshakes with that group are then over by the seal.
-   */
-  public boolean introducesTarget(Address from, long call) {
-    if (export == null || holdings.map().share(export.move.to()) > 0 || !export.told.add(from)) {
-      return false;
-    }
-    env.send(from, new Reply(call, new MapIs(tier, holdings.map())));
-    return true;
-  }
-
   public void serve(Address from, long call, Reshaping request) {
     if (request instanceof Order order) {
       leader.propose(order, () -> env.send(from, new Reply(call, holdings.session())));

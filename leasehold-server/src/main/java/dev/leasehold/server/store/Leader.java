@@ -148,9 +148,7 @@ final class Leader implements Leadership {
       caller.busy();
     } else if (request instanceof CommitWrites commit) {
       commits++;
-      if (!handovers.introducesTarget(caller.address(), caller.call())) {
-        commit(caller, commit);
-      }
+      commit(caller, commit);
     } else if (request instanceof ClaimKey claim) {
       claims++;
       if (!state.holdings.serves(claim.key())) {
