@@ -74,7 +74,7 @@ Conscrypt is [documented](../docs/security.md#what-tls-costs) and not shipped. I
 
 A replica's watchdog queued its check behind up to 32 MiB of log, so a replay looked like a stuck thread. That was more than a wrong warning: a stuck leader stops its heartbeats, and its successor is replaying too. An applied entry now counts as an answer. Counting batches was not enough: after a power cut, one mebibyte could take over 4 s.
 
-Then we bounded the replay, with a snapshot after a quarter of the usual log once a minute had passed (@@H1@@). Two clusters ran `trades` side by side, and their stores lost power twice:
+Then we bounded the replay, with a snapshot after a quarter of the usual log once a minute had passed (b4c907b). Two clusters ran `trades` side by side, and their stores lost power twice:
 
 | | Calls failed for | Calls that failed |
 |---|---|---|
@@ -88,7 +88,7 @@ Reading the snapshot's tables in order first is the next thing to try.
 ## A new shard's first calls
 
 In a doubling, each long wait came in the second in which a new shard got its first keys, and none with the large moves. That is when every member dials it, and its new JVM shakes hands.
-The seal held keys for 11 to 34 ms. So we had a source that copies to a shard with no keys answer one commit of each member with the map, and a member dial the next such shard in any map that it takes (@@H2@@). No message is new, and 4,800 seeds passed.
+The seal held keys for 11 to 34 ms. So we had a source that copies to a shard with no keys answer one commit of each member with the map, and a member dial the next such shard in any map that it takes (58d0ee6). No message is new, and 4,800 seeds passed.
 By a mistake in the run's script, the doubling that was to measure it began during the warm-up. So it was taken out unmeasured, and the wait of 1.1 s stands. It is the first thing to measure again.
 
 A move also spent a synced round on each 2,000 records that it scanned, even if a twelfth of them moved. It now gathers a page, and scans on while the target takes it.
