@@ -1,5 +1,7 @@
 package dev.leasehold;
 
+import java.time.Duration;
+
 /** The limits on input. A call that passes one is refused at once and changes nothing. */
 public final class Limits {
   /** The most UTF-8 bytes in a key. */
@@ -28,6 +30,9 @@ public final class Limits {
 
   /** The most watches that one member has open. */
   public static final int MAX_WATCHES = 100_000;
+
+  /** The longest time to live, which is 100 years. */
+  public static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_525);
 
   private Limits() {}
 }

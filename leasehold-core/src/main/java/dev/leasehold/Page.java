@@ -1,6 +1,8 @@
 package dev.leasehold;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,5 +23,10 @@ public record Page<T>(List<T> items, @Nullable String next) {
      * @throws CodecException if the stored bytes cannot be decoded; other items are not affected
      */
     V value();
+
+    /** Returns when the key expires, or nothing if it is permanent. */
+    default Optional<Instant> expiresAt() {
+      return Optional.empty();
+    }
   }
 }

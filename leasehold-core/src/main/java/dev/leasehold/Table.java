@@ -42,6 +42,23 @@ public interface Table<V> {
   Table<V> failFast();
 
   /**
+   * Returns a view of this table whose writes give a key this time to live, counted from that
+   * write. That holds for each call that sets a value, and for transactions on this view's {@link
+   * #key keys}. Without such a view, {@code put} makes a key permanent, and other writes leave its
+   * expiry time as it is. Reads never renew a key.
+   *
+   * <p>Once any call has found a key expired, no call finds that value again, whatever the clocks
+   * do. Expired keys leave the store by themselves while some process that has made such a view is
+   * running, so make one at start. It is cheap enough to make for one call too.
+   *
+   * <p>Its writes throw {@link NotAppliedException} until every coordinator and member runs release
+   * 0.6.0 or later. From then on the cluster admits no older member.
+   *
+   * @throws IllegalArgumentException unless the time is from 1 ms to 100 years
+   */
+  Table<V> expiringAfter(Duration timeToLive);
+
+  /**
    * Returns the key's value, from the heap if this process owns it.
    *
    * @throws NotAppliedException if no answer came in time

@@ -7,6 +7,7 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.runtime.Hooks;
 import dev.leasehold.internal.runtime.MemberProcess;
 import dev.leasehold.store.Store;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class EmbeddedCluster implements AutoCloseable {
-  private final Network network = new Network();
+  private final MovableClock clock = new MovableClock();
+  private final Network network = new Network(clock);
   private final AtomicReference<@Nullable Throwable> serverFailure = new AtomicReference<>();
   private final Map<Leasehold, Handle> members =
       Collections.synchronizedMap(new IdentityHashMap<>());
@@ -62,7 +64,7 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Returns a builder for this cluster. The caller closes its member, and no fault can name it. */
   public LeaseholdBuilder builder() {
-    LeaseholdBuilder builder = Leasehold.builder().coordinators(coordinators());
+    LeaseholdBuilder builder = Leasehold.builder().coordinators(coordinators()).hooks(new Handle());
     return store == null ? builder : builder.store(store);
   }
 
@@ -103,6 +105,20 @@ public final class EmbeddedCluster implements AutoCloseable {
   /** Stops a member as a crash would. It gives up no key, so others wait for its lease to end. */
   public void kill(Leasehold member) {
     handle(member).process().abort();
+  }
+
+  /**
+   * Moves the time by which keys expire ahead, for every member that {@link #member} or {@link
+   * #builder} has made or will make. Reads see that at once, and watches within a second. Leases,
+   * timeouts and request ids keep the real time.
+   *
+   * @throws IllegalArgumentException if the time is negative
+   */
+  public void advanceTime(Duration time) {
+    if (time.isNegative()) {
+      throw new IllegalArgumentException("Time only moves ahead, not by " + time);
+    }
+    clock.aheadMillis.addAndGet(time.toMillis());
   }
 
   private Handle handle(Leasehold member) {

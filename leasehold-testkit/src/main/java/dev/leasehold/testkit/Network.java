@@ -14,6 +14,13 @@ import java.util.random.RandomGenerator;
 final class Network {
   private final List<BiPredicate<Address, Address>> losses = new CopyOnWriteArrayList<>();
 
+  private final Clock clock;
+
+  /** Every part of the cluster is given this clock. */
+  Network(Clock clock) {
+    this.clock = clock;
+  }
+
   /** Loses each message whose sender and receiver match. */
   Fault lose(BiPredicate<Address, Address> loss) {
     losses.add(loss);
@@ -51,7 +58,7 @@ final class Network {
 
       @Override
       public Clock clock() {
-        return env.clock();
+        return clock;
       }
 
       @Override

@@ -26,4 +26,15 @@ public interface Clock {
 
   /** Returns the wall time, which may jump either way. */
   long wallMillis();
+
+  /** Returns the wall time by which keys expire. The test kit moves it alone, to spare leases. */
+  default long expiryMillis() {
+    return wallMillis();
+  }
+
+  /** Returns the present readings, for code that runs on another thread than its actor's. */
+  default Clock stopped() {
+    record Stopped(long nanos, long wallMillis, long expiryMillis) implements Clock {}
+    return new Stopped(nanos(), wallMillis(), expiryMillis());
+  }
 }

@@ -13,7 +13,6 @@ import dev.leasehold.Watch;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.key.Entries;
 import dev.leasehold.internal.key.Entry;
-import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.value.Value;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,14 +38,15 @@ final class BlockingTable<V> implements Table<V> {
   private final LongAdder localReads;
   private final AsyncTable<V> async;
 
-  BlockingTable(Gate gate, Codec<V> codec, OwnedTable table) {
+  BlockingTable(Gate gate, TableCalls<V> calls) {
     this.gate = gate;
-    this.codec = codec;
-    owned = table.entries;
-    copies = table.copies;
+    this.calls = calls;
+    codec = calls.codec;
+    owned = calls.table.entries;
+    copies = calls.table.copies;
     localReads = gate.calls.localReads;
     clock = gate.clock;
-    calls = new TableCalls<>(gate, table, codec);
+
     async = new FutureTable<>(gate, calls, this::local);
   }
 
@@ -107,12 +107,21 @@ final class BlockingTable<V> implements Table<V> {
 
   @Override
   public Table<V> withTimeout(Duration timeout) {
-    return new BlockingTable<>(gate.withTimeout(timeout), codec, calls.table);
+    return through(gate.withTimeout(timeout));
   }
 
   @Override
   public Table<V> failFast() {
-    return new BlockingTable<>(gate.failFast(), codec, calls.table);
+    return through(gate.failFast());
+  }
+
+  private Table<V> through(Gate view) {
+    return new BlockingTable<>(view, calls.through(view));
+  }
+
+  @Override
+  public Table<V> expiringAfter(Duration timeToLive) {
+    return new BlockingTable<>(gate, calls.expiringAfter(timeToLive));
   }
 
   @Override
@@ -158,7 +167,7 @@ final class BlockingTable<V> implements Table<V> {
 
   @Override
   public <A, R> R apply(String key, Command<V, A, R> command, A argument, @Nullable RequestId id) {
-    return gate.await(calls.invoke("apply", command, List.of(calls.key(key)), argument, id));
+    return gate.await(calls.apply(key, command, argument, id));
   }
 
   @Override

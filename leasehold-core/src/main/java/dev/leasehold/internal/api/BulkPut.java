@@ -210,8 +210,7 @@ final class BulkPut {
       Put put = round.get(started);
       put.firstNanos = put.failure == null ? startNanos : put.firstNanos;
       try {
-        PreparedCall<Value, Void> call =
-            calls.set("putAll", calls.key(put.key), put.value.get(), put.id);
+        PreparedCall<Value, Void> call = calls.set(calls.key(put.key), put.value.get(), put.id);
         bytes += call.bytes();
         unanswered.incrementAndGet();
         gate.start(call)

@@ -14,6 +14,7 @@ import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
 import dev.leasehold.internal.call.OutcomeCall;
 import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.value.Value;
@@ -67,8 +68,8 @@ public final class Client implements Leasehold {
   @Override
   public <V> Table<V> table(String name, Codec<V> codec) {
     Text.check("A table's name", name, Limits.MAX_NAME_BYTES);
-    return new BlockingTable<>(
-        gate, codec, owned.open(name, Objects.requireNonNull(codec, "codec")));
+    OwnedTable table = owned.open(name, Objects.requireNonNull(codec, "codec"));
+    return new BlockingTable<>(gate, new TableCalls<>(gate, table, codec, 0));
   }
 
   @Override
@@ -115,7 +116,19 @@ public final class Client implements Leasehold {
       A argument,
       @Nullable RequestId id) {
     List<Key> keys = keys(named);
-    return calls(named.get(0)).through(gate).invoke("transact", procedure, keys, argument, id);
+    return calls(named.get(0))
+        .through(gate)
+        .invoke("transact", procedure, keys, lives(named), argument, id);
+  }
+
+  /** Returns the time to live of each key's view, or nothing if none has one. */
+  private List<Long> lives(List<? extends TableKey<?>> named) {
+    for (int i = 0; i < named.size(); i++) {
+      if (calls(named.get(i)).lifeMillis != 0) {
+        return named.stream().map(key -> calls(key).lifeMillis).toList();
+      }
+    }
+    return List.of();
   }
 
   @Override

@@ -116,7 +116,7 @@ final class FutureTable<V> implements AsyncTable<V> {
   @Override
   public <A, R> CompletableFuture<R> apply(
       String key, Command<V, A, R> command, A argument, @Nullable RequestId id) {
-    return gate.async(calls.invoke("apply", command, List.of(calls.key(key)), argument, id));
+    return gate.async(calls.apply(key, command, argument, id));
   }
 
   @Override

@@ -18,11 +18,14 @@ import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -39,9 +42,13 @@ final class TableCalls<V> {
   final OwnedTable table;
   final Codec<V> codec;
 
+  /** The time to live that these calls give a key, or 0. */
+  final long lifeMillis;
+
   private final Gate gate;
 
-  TableCalls(Gate gate, OwnedTable table, Codec<V> codec) {
+  TableCalls(Gate gate, OwnedTable table, Codec<V> codec, long lifeMillis) {
+    this.lifeMillis = lifeMillis;
     this.gate = gate;
     this.table = table;
     this.codec = codec;
@@ -49,7 +56,17 @@ final class TableCalls<V> {
 
   /** Returns these calls as another view of the member makes them. */
   TableCalls<V> through(Gate view) {
-    return view == gate ? this : new TableCalls<>(view, table, codec);
+    return view == gate ? this : new TableCalls<>(view, table, codec, lifeMillis);
+  }
+
+  /** Returns these calls with a time to live, and sees that the table is swept from now on. */
+  TableCalls<V> expiringAfter(Duration timeToLive) {
+    long millis = ExpiryHeader.lifeMillis(timeToLive);
+    if (!table.expires) {
+      table.expires = true;
+      gate.env.execute(() -> gate.entrance.router().expiry.findTables());
+    }
+    return new TableCalls<>(gate, table, codec, millis);
   }
 
   /** Decodes the value that was read for a key. */
@@ -81,7 +98,6 @@ final class TableCalls<V> {
 
   PreparedCall<Value, Void> put(String name, V value, @Nullable RequestId id) {
     return set(
-        "put",
         key(name),
         Value.encode(
             codec, Objects.requireNonNull(value, "A value must not be null; delete removes a key")),
@@ -89,7 +105,7 @@ final class TableCalls<V> {
   }
 
   PreparedCall<Value, Void> delete(String name, @Nullable RequestId id) {
-    return set("delete", key(name), Value.ABSENT, id);
+    return set(key(name), Value.ABSENT, id);
   }
 
   PreparedCall<Value, Void> erase(String name, @Nullable RequestId id) {
@@ -98,13 +114,19 @@ final class TableCalls<V> {
     return write("erase", "", Change.erasing(key, codec, stamp), unused -> null);
   }
 
-  PreparedCall<Value, Void> set(String call, Key key, Value value, @Nullable RequestId id) {
+  PreparedCall<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
+    String call = value.bytes() == null ? "delete" : "put";
     Stamp stamp = gate.stamp(id, "=set", List.of(key), codec, value);
     if (value.bytes() != null && codec.keepsUnknownFields()) {
       Change put = running(key, stamp, table.puts().put, value, Puts.putting(value));
       return write(call, "", put.resulting(Value.ABSENT, null), unused -> null);
     }
-    return write(call, "", Change.setting(key, codec, stamp, value), unused -> null);
+    if (lifeMillis == 0 || value.bytes() == null) {
+      return write(call, "", Change.setting(key, codec, stamp, value), unused -> null);
+    }
+    Value expiring = value.expiringAt(gate.clock.expiryMillis() + lifeMillis);
+    Change change = Change.setting(key, codec, stamp, expiring).living(List.of(lifeMillis));
+    return write(call, "", change, unused -> null);
   }
 
   PreparedCall<Value, Boolean> putIfAbsent(String name, V value, @Nullable RequestId id) {
@@ -144,17 +166,30 @@ final class TableCalls<V> {
         "update", "", running(key, stamp, null, Value.ABSENT, logic), value -> value.decode(codec));
   }
 
-  /** Calls a procedure whose first key is in this table. */
+  <A, R> PreparedCall<Value, R> apply(
+      String name, Procedure<A, R> command, A argument, @Nullable RequestId id) {
+    List<Long> lives = lifeMillis == 0 ? List.of() : List.of(lifeMillis);
+    return invoke("apply", command, List.of(key(name)), lives, argument, id);
+  }
+
+  /** Calls a procedure whose first key is in this table. {@code lives} is as in {@link Change}. */
   <A, R> PreparedCall<Value, R> invoke(
-      String call, Procedure<A, R> procedure, List<Key> keys, A argument, @Nullable RequestId id) {
+      String call,
+      Procedure<A, R> procedure,
+      List<Key> keys,
+      List<Long> lives,
+      A argument,
+      @Nullable RequestId id) {
     Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
     Value encoded = Value.encode(procedure.argument(), argument);
     Stamp stamp = gate.stamp(id, procedure.name(), keys, procedure.argument(), encoded);
     Signature signature = gate.hasNamesakeOf(procedure) ? null : Signature.of(procedure);
+    Change change =
+        Change.running(keys, codec, stamp, signature, encoded, Logic.of(procedure, encoded));
     return write(
         call,
         procedure.name(),
-        Change.running(keys, codec, stamp, signature, encoded, Logic.of(procedure, encoded)),
+        lives.isEmpty() ? change : change.living(lives),
         result -> result.decode(procedure.result()));
   }
 
@@ -182,7 +217,8 @@ final class TableCalls<V> {
                 ? null
                 : Text.check("The key to go on after", after, Limits.MAX_KEY_BYTES),
             limit,
-            values);
+            // Only a value says whether its key is due.
+            values || table.expires);
     return new PreparedCall<>(
         table.name,
         values ? "scan" : "keys",
@@ -213,6 +249,14 @@ final class TableCalls<V> {
     }
 
     @Override
+    public Optional<Instant> expiresAt() {
+      long millis = ExpiryHeader.millis(bytes);
+      return millis == ExpiryHeader.NEVER
+          ? Optional.empty()
+          : Optional.of(Instant.ofEpochMilli(millis));
+    }
+
+    @Override
     public String toString() {
       return key;
     }
@@ -238,7 +282,8 @@ final class TableCalls<V> {
 
   private Change running(
       Key key, Stamp stamp, @Nullable Signature procedure, Value argument, Logic logic) {
-    return Change.running(List.of(key), codec, stamp, procedure, argument, logic);
+    Change change = Change.running(List.of(key), codec, stamp, procedure, argument, logic);
+    return lifeMillis == 0 ? change : change.living(List.of(lifeMillis));
   }
 
   private <T> PreparedCall<Value, T> write(

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param argument of the procedure, or whatever else the write carries
  * @param ifApplied its result whenever it is applied; null if that depends on the value
  * @param ifRefused its result when it is refused; null if the caller gets an exception
+ * @param livesMillis empty, or each key's time to live, of which some may be 0
  */
 public record Change(
     List<Key> keys,
@@ -30,12 +31,14 @@ public record Change(
     Value argument,
     @Nullable Logic logic,
     @Nullable Value ifApplied,
-    @Nullable Value ifRefused) {
+    @Nullable Value ifRefused,
+    List<Long> livesMillis) {
 
   /** Sets or deletes a value, whatever the key holds. */
   public static Change setting(Key key, Codec<?> codec, Stamp stamp, Value value) {
     Ask.Swap swap = new Ask.Swap(stamp, 0, false, Receipt.Outcome.APPLIED, value, Value.ABSENT);
-    return new Change(List.of(key), codec, stamp, swap, null, value, null, Value.ABSENT, null);
+    return new Change(
+        List.of(key), codec, stamp, swap, null, value, null, Value.ABSENT, null, List.of());
   }
 
   public static Change erasing(Key key, Codec<?> codec, Stamp stamp) {
@@ -48,7 +51,8 @@ public record Change(
         Value.ABSENT,
         null,
         Value.ABSENT,
-        null);
+        null,
+        List.of());
   }
 
   /** Runs code, at the owner if it has {@code procedure}. */
@@ -59,11 +63,19 @@ public record Change(
       @Nullable Signature procedure,
       Value argument,
       Logic logic) {
-    return new Change(keys, codec, stamp, null, procedure, argument, logic, null, null);
+    return new Change(keys, codec, stamp, null, procedure, argument, logic, null, null, List.of());
   }
 
   /** Returns this change, as one whose outcome alone tells its result. */
   public Change resulting(Value applied, @Nullable Value refused) {
-    return new Change(keys, codec, stamp, plain, procedure, argument, logic, applied, refused);
+    return new Change(
+        keys, codec, stamp, plain, procedure, argument, logic, applied, refused, livesMillis);
+  }
+
+  /** Returns this change with times to live. A plain write's value must hold its own already. */
+  public Change living(List<Long> lives) {
+    Logic living = logic == null ? null : logic.living(lives);
+    return new Change(
+        keys, codec, stamp, plain, procedure, argument, living, ifApplied, ifRefused, lives);
   }
 }

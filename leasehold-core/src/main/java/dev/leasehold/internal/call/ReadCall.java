@@ -2,6 +2,7 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedTable;
@@ -105,7 +106,7 @@ public final class ReadCall extends PendingCall {
   void answered(Result result) {
     if (result instanceof Result.Found found) {
       table.saw(found.value());
-      foundByOwner = true;
+      foundByOwner = !answeredCaller;
       succeed(found.value());
     } else if (result == Result.Plain.NO_LEASE) {
       // An owner that has lost touch with a coordinator that is up is about to lose the key.
@@ -204,8 +205,17 @@ public final class ReadCall extends PendingCall {
   }
 
   private void answerCaller(Value value) {
-    if (!answeredCaller) {
-      answeredCaller = true;
+    if (answeredCaller) {
+      return;
+    }
+    answeredCaller = true;
+    Clock clock = router.context.env.clock();
+    if (value.isDue(clock)) {
+      // The removal rings the alarm before a watch knows of it.
+      foundByOwner = false;
+      long byMillis = Math.max(value.expiresMillis(), clock.expiryMillis());
+      ExpireCall.start(this, key, byMillis, completion, completion::succeed);
+    } else {
       completion.succeed(value);
     }
   }

@@ -50,6 +50,7 @@ public final class Router {
   public final Host host;
   public final Peers peers;
   public final SideThread sideThread;
+  public final Expiry expiry;
   final Context context;
   final Hints hints;
   final Map<Key, ReserveCall> reserving = new HashMap<>();
@@ -71,6 +72,7 @@ public final class Router {
     sideThread = new SideThread(context);
     order = new WriteOrder(context.lines);
     directReads = new DirectReads(context);
+    expiry = new Expiry(this);
     host = new Host(context, keys, peers, hints, sideThread, this::borrow);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
     reads = new Admission(context, this::start, callers);

@@ -1,11 +1,32 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.value.ExpiryHeader;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Row;
 import dev.leasehold.store.Scan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Asks the store for a page of a table. It takes no key, and no owner hears of it. */
+/**
+ * Asks the store for a page of a table. It takes no key, and no owner hears of it, except that keys
+ * which are due are removed before the page leaves them out.
+ */
 public final class ScanCall extends Inquiry<Scan.Page> {
+  /** A page ends after so many due keys, so that their removal holds up no other call. */
+  static final int MOST_DUE = 128;
+
   private final Scan scan;
+
+  /** No key that expires later is removed, whatever this member's clock says. */
+  long latestMillis = Long.MAX_VALUE;
+
+  /** How many keys of its page were due. */
+  int due;
+
+  private int removed;
 
   public ScanCall(Router router, Scan scan, Completion<Scan.Page> completion) {
     super(router, new Key(scan.table(), scan.prefix() + "*"), Waits.STORE, completion);
@@ -24,10 +45,55 @@ public final class ScanCall extends Inquiry<Scan.Page> {
       return;
     }
     try {
-      asked = router.context.store().scan(scan, this::succeed);
+      asked = router.context.store().scan(scan, this::found);
     } catch (UnsupportedOperationException e) {
       router.end(this);
       completion.fail(e);
     }
+  }
+
+  private void found(Scan.Page page) {
+    if (router.context.isAbandoned()) {
+      return;
+    }
+
+    long byMillis = Math.min(latestMillis, router.context.env.clock().expiryMillis());
+    List<Integer> places = new ArrayList<>();
+    int end = 0;
+    for (; end < page.items().size() && places.size() < MOST_DUE; end++) {
+      if (ExpiryHeader.millis(page.items().get(end).row().value()) <= byMillis) {
+        places.add(end);
+      }
+    }
+    due = places.size();
+    if (due == 0) {
+      succeed(page);
+      return;
+    }
+    asked = null;
+    router.end(this);
+    List<Scan.@Nullable Item> items = new ArrayList<>(page.items().subList(0, end));
+    String next = end < page.items().size() ? page.items().get(end - 1).name() : page.next();
+    for (int place : places) {
+      Scan.Item item = page.items().get(place);
+      ExpireCall.start(
+          this,
+          new Key(scan.table(), item.name()),
+          byMillis,
+          completion,
+          value -> {
+            items.set(place, holding(item, value));
+            if (++removed == due) {
+              completion.succeed(
+                  new Scan.Page(items.stream().filter(Objects::nonNull).toList(), next));
+            }
+          });
+    }
+  }
+
+  private static Scan.@Nullable Item holding(Scan.Item item, Value value) {
+    return value.bytes() == null
+        ? null
+        : new Scan.Item(item.name(), new Row(0, 0, new byte[0], value.bytes()));
   }
 }

@@ -5,6 +5,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.UpdateFailedException;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.member.Tuning;
@@ -138,6 +139,8 @@ public final class WriteCall extends PendingCall {
     }
     if (!router.context.joined()) {
       router.backOff(this);
+    } else if (awaitsExpiry()) {
+      router.expiry.holdBack(this);
     } else if (earlier != null
         && ((runsHere && !borrowsAll())
             || !earlier.isAt(Step.SENT)
@@ -170,6 +173,10 @@ public final class WriteCall extends PendingCall {
       key = earlier.key;
       sentBackNanos = Math.max(sentBackNanos, earlier.sentBackNanos);
     }
+  }
+
+  private boolean awaitsExpiry() {
+    return !change.livesMillis().isEmpty() && !router.expiry.isAllowed();
   }
 
   private void dropSwap() {
@@ -206,6 +213,7 @@ public final class WriteCall extends PendingCall {
         change.argument(),
         keys,
         keys.size() > 1 && !runsHere ? lendAhead(owner) : List.of(),
+        change.livesMillis(),
         runsHere ? change.logic() : null);
   }
 
@@ -238,9 +246,9 @@ public final class WriteCall extends PendingCall {
    */
   Value runOn(Member owner, long name, Value value, boolean endsReservation) {
     router.context.running = this;
-    Effect effect = effectOn(value);
+    Effect effect = effectOn(value, router.context.env.clock());
     router.context.running = null;
-    send(owner, name, effect, endsReservation);
+    send(owner, name, value, effect, endsReservation);
     return effect.values().get(0);
   }
 
@@ -252,11 +260,12 @@ public final class WriteCall extends PendingCall {
     if (step() == Step.BLOCKED) {
       goOnFrom(Step.BLOCKED);
     }
+    Clock now = router.context.env.clock().stopped();
     afterAttempt = then;
     Consumer<Effect> send =
         effect -> {
           if (router.context.joined()) {
-            send(owner, name, effect, true);
+            send(owner, name, value, effect, true);
           } else {
             attempt();
           }
@@ -266,22 +275,26 @@ public final class WriteCall extends PendingCall {
             key,
             change.stamp().id(),
             List.of(value),
-            () -> effectOn(value),
+            () -> effectOn(value, now),
             () -> !hasEnded(),
             send),
         false);
   }
 
-  private Effect effectOn(Value value) {
+  private Effect effectOn(Value value, Clock clock) {
     return change.logic() == null
         ? new Effect(Receipt.Outcome.APPLIED, List.of(change.argument()), Value.ABSENT, null)
-        : Effect.of(change.logic(), List.of(change.codec()), List.of(value));
+        : Effect.of(change.logic(), List.of(change.codec()), List.of(value), clock);
   }
 
-  private void send(Member owner, long name, Effect effect, boolean endsReservation) {
+  private void send(Member owner, long name, Value before, Effect effect, boolean endsReservation) {
     boolean applied = effect.outcome() == Receipt.Outcome.APPLIED;
-    Value unapplied = change.stamp().outlives(effect.cause()) ? Ask.Swap.NO_RECEIPT : Value.ABSENT;
-    Value after = applied ? effect.values().get(0) : unapplied;
+    Value left = effect.values().get(0);
+    Value after =
+        applied
+            ? left
+            : Ask.Swap.unapplied(
+                !change.stamp().outlives(effect.cause()), before.expires() && !left.expires());
     dropSwap();
     swap =
         new Ask.Swap(
@@ -402,6 +415,9 @@ public final class WriteCall extends PendingCall {
 
   @Override
   String awaited() {
+    if (awaitsExpiry() && router.context.joined()) {
+      return Expiry.AWAITED;
+    }
     WriteOrder.Place earlier = step() == Step.BLOCKED ? router.order.earlier(this) : null;
     if (earlier != null) {
       return "an earlier write of its thread, on " + earlier.runsAt();

@@ -6,6 +6,7 @@ import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
@@ -177,7 +178,9 @@ public final class Committer {
     }
     for (int i = 0; i < batch.jobs.size(); i++) {
       Job job = batch.jobs.get(i);
-      jobs.answer(job, Objects.requireNonNull(job.result));
+      // A removal ends a read, and the state just after it may not be one that was committed.
+      boolean reads = job.ask() instanceof Ask.Expire;
+      jobs.answer(job, reads ? new Result.Found(value) : Objects.requireNonNull(job.result));
     }
   }
 

@@ -42,7 +42,7 @@ public final class Entry {
 
   /**
    * The value for readers: those bytes, their shared decoding, or a {@link Value} that has checked
-   * them.
+   * them. One that expires is always a {@link Value}, so that no other read pays for expiry.
    */
   private volatile @Nullable Object ready;
 
@@ -124,7 +124,10 @@ public final class Entry {
     }
     used();
     if (!(shown instanceof byte[] encoded)) {
-      return shown instanceof Value checked ? checked.decode(codec) : shown;
+      if (shown instanceof Value checked) {
+        return checked.isDue(clock) ? HIDDEN : checked.decode(codec);
+      }
+      return shown;
     }
     Value value = Value.of(encoded);
     Object decoded = value.decode(codec);
@@ -174,7 +177,7 @@ public final class Entry {
   void keep(Value value) {
     bytes = value.bytes();
     flags = (byte) ((flags & LISTED_ABSENT) | value.traits());
-    ready = isReady(value.shared()) ? value.shared() : bytes;
+    ready = value.expires() ? value : isReady(value.shared()) ? value.shared() : bytes;
   }
 
   /** Limits how long the old value shows. It is called before a commit is first sent. */

@@ -110,7 +110,7 @@ final class IdleKeys {
       if (!segment.isUnchanged(changes)) {
         continue;
       }
-      if (value == null) {
+      if (value == null || value.isDue(clock)) {
         break;
       }
       // The clocks are read after the value, since a pause that ends the lease also stops any

@@ -9,6 +9,7 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,6 +67,14 @@ public final class OwnedKeys {
   public OwnedTable table(String name) {
     OwnedTable table = tables.get(name);
     return table != null ? table : tables.computeIfAbsent(name, key -> new OwnedTable(key, stower));
+  }
+
+  /** Returns the names of the tables that {@linkplain OwnedTable#expires expire}. */
+  public List<String> expiringTables() {
+    return tables.values().stream()
+        .filter(table -> table.expires)
+        .map(table -> table.name)
+        .toList();
   }
 
   public @Nullable Entry get(Key key) {

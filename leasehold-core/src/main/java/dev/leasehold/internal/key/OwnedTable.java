@@ -32,6 +32,9 @@ public final class OwnedTable {
   /** Whether keys that this member asks for tend to be free. */
   public final Tendency vacant = new Tendency();
 
+  /** Whether this process has made a view that gives keys a time to live. Any thread may set it. */
+  public volatile boolean expires;
+
   private final LikelySize size = new LikelySize();
   private final Map<String, LikelySize> resultSizes = new HashMap<>();
   private volatile @Nullable Codec<?> codec;

@@ -8,6 +8,7 @@ public final class CoordinatorMessages {
       DirectoryMessages.READER
           .or(LeaseMessages::read)
           .or(MarkMessages.READER)
+          .or(ExpiryMessages.READER)
           .or(GatewayMessages.READER);
 
   private CoordinatorMessages() {}

@@ -147,6 +147,25 @@ public final class Tuning {
   /** An owner forgets an alarm that nobody has asked about for this long. */
   public static final long ALARM_NANOS = 5000 * MS;
 
+  // Expiry.
+
+  /** How often a table's sweeper asks to keep its turn, and its least rest between two passes. */
+  public static final long SWEEP_NANOS = 2000 * MS;
+
+  /** That rest grows by this much for each page of the table, up to the longest. */
+  public static final long SWEEP_GAP_PER_PAGE_NANOS = 100 * MS;
+
+  public static final long LONGEST_SWEEP_GAP_NANOS = 300_000 * MS;
+
+  /** How long a page of a sweep may take. It outlasts a dead owner's lease. */
+  public static final long SWEEP_PAGE_NANOS = 5000 * MS;
+
+  /** How often each other member offers to sweep. A sweeper that is quiet this long is replaced. */
+  public static final long SWEEP_OFFER_NANOS = 8000 * MS;
+
+  /** How often a watch looks at the clock while its key has a time to live. */
+  public static final long EXPIRY_LOOK_NANOS = 1000 * MS;
+
   // The member.
 
   /** The least time between two warnings about the same thing. */

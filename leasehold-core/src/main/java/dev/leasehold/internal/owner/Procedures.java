@@ -54,10 +54,10 @@ final class Procedures {
     }
     Registered registered = find(run);
     if (registered == null) {
-      return puts(run).logic(run.procedure(), run.argument());
+      return puts(run).logic(run.procedure(), run.argument()).living(run.livesMillis());
     }
     registered.runs = Math.min(PROVING_RUNS, registered.runs + 1);
-    return Logic.of(registered.procedure, run.argument());
+    return Logic.of(registered.procedure, run.argument()).living(run.livesMillis());
   }
 
   /** Whether a call's code may run in a turn that its caller's thread takes. */

@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Limits;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Borrowed;
 import dev.leasehold.internal.key.Committer;
@@ -128,6 +129,10 @@ final class Writer {
       return;
     }
     List<Draft> drafts = drafts(job, state);
+    if (write instanceof Ask.Expire expire) {
+      expire(job, expire, Objects.requireNonNull(state));
+      return;
+    }
     if (!repeats.isFirstRun(job, write.stamp(), drafts, state)) {
       return;
     }
@@ -155,11 +160,12 @@ final class Writer {
       if (state == null
           ? job.forward.retry() && !job.hasRunAside()
           : job.forward.retry() || large) {
-        runAside(job, state, values, () -> Effect.of(logic, codecs, values));
+        Clock now = context.env.clock().stopped();
+        runAside(job, state, values, () -> Effect.of(logic, codecs, values, now));
         return;
       }
       context.running = job;
-      effect = Effect.of(logic, codecs, values);
+      effect = Effect.of(logic, codecs, values, context.env.clock());
       context.running = null;
     }
     if (effect.cause() instanceof CodecException && !context.isSelf(job.from)) {
@@ -209,7 +215,7 @@ final class Writer {
       jobs.answer(job, Result.Plain.CONFLICT);
       return;
     }
-    Value value = swap.outcome() == Receipt.Outcome.APPLIED ? swap.value() : draft.value;
+    Value value = swap.replace(draft.value);
     Effect effect = new Effect(swap.outcome(), List.of(value), swap.result(), null);
     job.leavesReceipt = swap.leavesReceipt();
     record(job, List.of(draft), effect, state, Result.Plain.OK);
@@ -224,6 +230,17 @@ final class Writer {
     Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(Value.ABSENT), Value.ABSENT, null);
     Result done = new Result.Done(effect.outcome(), Value.ABSENT, null);
     record(job, List.of(state.draft()), effect, state, done);
+  }
+
+  /**
+   * It commits even if nothing is due, which shows that the value that it answers with is current.
+   */
+  private void expire(Job job, Ask.Expire expire, KeyState state) {
+    Draft draft = state.draft();
+    Value value = draft.value.expiresMillis() <= expire.byMillis() ? Value.ABSENT : draft.value;
+    Effect effect = new Effect(Receipt.Outcome.APPLIED, List.of(value), Value.ABSENT, null);
+    job.leavesReceipt = false;
+    record(job, List.of(draft), effect, state, Result.Plain.OK);
   }
 
   private void record(

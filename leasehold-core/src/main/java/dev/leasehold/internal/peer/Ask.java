@@ -1,5 +1,6 @@
 package dev.leasehold.internal.peer;
 
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
@@ -32,16 +33,18 @@ public sealed interface Ask {
   static Ask get(Buffer in) {
     int kind = in.readUnsignedByte();
     return switch (kind) {
-      case Run.KIND ->
+      case Run.KIND, Run.LIVING_KIND ->
           new Run(
               Stamp.get(in),
               Signature.get(in),
               Value.get(in),
               Wire.getList(in, Encodings::getKey),
               Wire.getList(in, Loan::get),
+              kind == Run.KIND ? List.of() : Wire.getList(in, Wire::getNumber),
               null);
       case Swap.KIND -> Swap.get(in);
       case Erase.KIND -> new Erase(Stamp.get(in));
+      case Expire.KIND -> new Expire(in.readLong());
       default -> Wire.getEnum(in.readerIndex(in.readerIndex() - 1), Plain.ALL);
     };
   }
@@ -81,6 +84,7 @@ public sealed interface Ask {
    *
    * @param keys all of its keys, in the caller's order, the forwarded one among them
    * @param loans those that the caller owns, lent ahead to save a round trip
+   * @param livesMillis empty, or each key's time to live, of which some may be 0
    * @param logic never encoded: the code itself, when a caller runs a transaction that the owner
    *     lacks
    */
@@ -90,17 +94,22 @@ public sealed interface Ask {
       Value argument,
       List<Key> keys,
       List<Loan> loans,
+      List<Long> livesMillis,
       @Nullable Logic logic)
       implements Write {
     static final int KIND = 64;
+    static final int LIVING_KIND = 67;
 
     @Override
     public void put(Buffer out) {
-      Stamp.put(out.writeByte(KIND), stamp);
+      Stamp.put(out.writeByte(livesMillis.isEmpty() ? KIND : LIVING_KIND), stamp);
       Signature.put(out, procedure);
       Value.put(out, argument);
       Wire.putList(out, keys, Encodings::putKey);
       Wire.putList(out, loans, Loan::put);
+      if (!livesMillis.isEmpty()) {
+        Wire.putList(out, livesMillis, Wire::putNumber);
+      }
     }
   }
 
@@ -109,7 +118,7 @@ public sealed interface Ask {
    *
    * @param after the key's newest write must be this one, or the swap conflicts; 0 for any
    * @param endsReservation whether it is the last that the caller computed from one reservation
-   * @param value the new value if the outcome is applied; otherwise absent, or {@link #NO_RECEIPT}
+   * @param value the new value if the outcome is applied; otherwise what {@link #unapplied} returns
    */
   record Swap(
       Stamp stamp,
@@ -121,14 +130,34 @@ public sealed interface Ask {
       implements Write {
     static final int KIND = 65;
 
+    private static final Value NO_RECEIPT = Value.of(new byte[0]);
+
     /**
-     * Marks a failure that its id {@linkplain Stamp#outlives outlives}. Up to 0.4.0, owners ignore
-     * it.
+     * Returns the marks of an outcome other than applied. Up to 0.4.0, owners ignore them.
+     *
+     * @param leavesReceipt false for a failure that its id {@linkplain Stamp#outlives outlives}
+     * @param foundDue whether the function was shown no value because its time was up
      */
-    public static final Value NO_RECEIPT = Value.of(new byte[0]);
+    public static Value unapplied(boolean leavesReceipt, boolean foundDue) {
+      if (foundDue) {
+        return Value.of(new byte[] {(byte) (leavesReceipt ? 1 : 0)});
+      }
+      return leavesReceipt ? Value.ABSENT : NO_RECEIPT;
+    }
 
     public boolean leavesReceipt() {
-      return outcome == Receipt.Outcome.APPLIED || value.bytes() == null;
+      byte[] marks = value.bytes();
+      return outcome == Receipt.Outcome.APPLIED
+          || marks == null
+          || (marks.length > 0 && marks[0] == 1);
+    }
+
+    /** Returns the key's value after this swap. */
+    public Value replace(Value before) {
+      if (outcome == Receipt.Outcome.APPLIED) {
+        return value;
+      }
+      return value.size() > 0 ? Value.ABSENT : before;
     }
 
     @Override
@@ -160,6 +189,26 @@ public sealed interface Ask {
     @Override
     public void put(Buffer out) {
       Stamp.put(out.writeByte(KIND), stamp);
+    }
+  }
+
+  /**
+   * Deletes the value if it expires by that time. The answer is the value that its commit leaves. A
+   * repeat does no harm, so it leaves no receipt and looks for none.
+   */
+  record Expire(long byMillis) implements Write {
+    static final int KIND = 68;
+
+    private static final Stamp NO_REQUEST = new Stamp(new RequestId("", -1, 0, 0), false, 0);
+
+    @Override
+    public Stamp stamp() {
+      return NO_REQUEST;
+    }
+
+    @Override
+    public void put(Buffer out) {
+      out.writeByte(KIND).writeLong(byMillis);
     }
   }
 }

@@ -57,6 +57,7 @@ public final class Puts {
 
   public static Logic putting(Value value) {
     return cells -> {
+      cells.dropExpiry(0);
       cells.put(0, value);
       return Value.ABSENT;
     };
@@ -75,7 +76,7 @@ public final class Puts {
   public Logic comparing(Value pair) {
     return cells -> {
       Buffer in = new Buffer(Objects.requireNonNull(pair.bytes()));
-      if (!cells.value(0).matches(codec, Value.get(in))) {
+      if (!cells.value(0).bare().matches(codec, Value.get(in))) {
         return NO;
       }
       cells.put(0, Value.get(in));

@@ -208,6 +208,7 @@ public final class Engine implements Actor {
     lastingRpc.findLeaders();
     rpc.findLeaders();
     context.become(new Context.Incarnation(lease, directory.client));
+    router.expiry.joined(lastingRpc, layout);
   }
 
   /** Drops everything that was held under the last lease. */

@@ -2,6 +2,7 @@ package dev.leasehold.internal.value;
 
 import dev.leasehold.Codec;
 import dev.leasehold.RefusedException;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.store.Receipt;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one run of a write did.
  *
- * @param values the keys' values afterwards, unchanged unless it was applied
+ * @param values the keys' values afterwards, unchanged unless it was applied or they were due
  * @param result the encoded result if it was applied, and otherwise the reason
  * @param cause what it threw, if it failed in this process
  */
@@ -19,11 +20,22 @@ public record Effect(
     Receipt.Outcome outcome, List<Value> values, Value result, @Nullable Throwable cause) {
   private static final int MAX_REASON_CHARS = 2000;
 
-  /** Runs user code on copies of the values. Whatever it throws fails this write alone. */
-  public static Effect of(Logic logic, List<? extends Codec<?>> codecs, List<Value> values) {
+  /**
+   * Runs user code on copies of the values. Whatever it throws fails this write alone. A value that
+   * is due is absent to the code, and so is absent afterwards too, however the code ends.
+   */
+  public static Effect of(
+      Logic logic, List<? extends Codec<?>> codecs, List<Value> stored, Clock clock) {
+    List<Value> values = stored;
+    for (int i = 0; i < stored.size(); i++) {
+      if (stored.get(i).isDue(clock)) {
+        values = new ArrayList<>(values);
+        values.set(i, Value.ABSENT);
+      }
+    }
     UserCode.setRunning(true);
     try {
-      ScratchCells cells = new ScratchCells(codecs, values);
+      ScratchCells cells = new ScratchCells(codecs, values, clock);
       Value result = logic.run(cells);
       List<Value> after = new ArrayList<>(values.size());
       for (int i = 0; i < values.size(); i++) {

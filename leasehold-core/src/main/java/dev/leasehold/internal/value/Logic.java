@@ -1,6 +1,7 @@
 package dev.leasehold.internal.value;
 
 import dev.leasehold.Procedure;
+import java.util.List;
 
 /** The user's code for one write, with its argument bound. */
 @FunctionalInterface
@@ -11,5 +12,15 @@ public interface Logic {
   /** Returns the logic of one call of a procedure. */
   static <A, R> Logic of(Procedure<A, R> procedure, Value argument) {
     return cells -> cells.call(procedure, argument);
+  }
+
+  /** Returns this logic with a time to live for each key, unless the list is empty. */
+  default Logic living(List<Long> livesMillis) {
+    return livesMillis.isEmpty()
+        ? this
+        : cells -> {
+          cells.allowExpiry(livesMillis);
+          return run(cells);
+        };
   }
 }

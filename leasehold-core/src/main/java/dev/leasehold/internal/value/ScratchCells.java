@@ -5,9 +5,11 @@ import dev.leasehold.Cells;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Procedure;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.FieldCarrier;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** The scratch copy of some keys that user code works on, so that a throw changes nothing. */
 public final class ScratchCells implements Cells {
   private final Scratch<?>[] cells;
+  private final Clock clock;
 
-  ScratchCells(List<? extends Codec<?>> codecs, List<Value> values) {
+  ScratchCells(List<? extends Codec<?>> codecs, List<Value> values, Clock clock) {
+    this.clock = clock;
     cells = new Scratch<?>[values.size()];
     for (int i = 0; i < cells.length; i++) {
       cells[i] = new Scratch<>(codecs.get(i), values.get(i));
@@ -47,7 +51,20 @@ public final class ScratchCells implements Cells {
         cells[index].encode(isMoved(cells[index]));
       }
     }
-    return cells[index].stored;
+    return cells[index].whole(clock);
+  }
+
+  /** Gives each key the time to live of its caller's view, or 0 for none. */
+  void allowExpiry(List<Long> livesMillis) {
+    for (int i = 0; i < cells.length; i++) {
+      cells[i].lifeMillis = livesMillis.get(i);
+      cells[i].mayExpire = livesMillis.get(i) != 0;
+    }
+  }
+
+  /** Forgets when a key was to expire, as a put does. */
+  public void dropExpiry(int index) {
+    cells[index].expiresMillis = ExpiryHeader.NEVER;
   }
 
   /** Replaces a key's value with one that a build with the same model has encoded. */
@@ -166,7 +183,20 @@ public final class ScratchCells implements Cells {
 
   private static final class Scratch<V> implements Cell<V> {
     private final Codec<V> codec;
+
+    /** The encoded value, without its expiry time. */
     private Value stored;
+
+    /** The same with that time, or null if either has changed since. */
+    private @Nullable Value whole;
+
+    private long expiresMillis;
+
+    /** How long the key is to live if it is changed; 0 leaves its expiry time as it is. */
+    private long lifeMillis;
+
+    /** Whether the caller has made sure that the cluster allows expiry. */
+    private boolean mayExpire;
 
     /** What the code got from the stored value, if anything. */
     private @Nullable V read;
@@ -182,7 +212,31 @@ public final class ScratchCells implements Cells {
 
     Scratch(Codec<V> codec, Value stored) {
       this.codec = codec;
-      this.stored = stored;
+      this.stored = stored.bare();
+      whole = stored;
+      expiresMillis = stored.expiresMillis();
+    }
+
+    @Override
+    public void expireAfter(@Nullable Duration timeToLive) {
+      if (timeToLive == null) {
+        lifeMillis = 0;
+        expiresMillis = ExpiryHeader.NEVER;
+      } else if (mayExpire) {
+        lifeMillis = ExpiryHeader.lifeMillis(timeToLive);
+      } else {
+        throw new IllegalStateException(
+            "To give a key a time to live, make the call through table.expiringAfter(...)");
+      }
+      whole = null;
+    }
+
+    Value whole(Clock clock) {
+      if (whole == null) {
+        whole =
+            stored.expiringAt(lifeMillis == 0 ? expiresMillis : clock.expiryMillis() + lifeMillis);
+      }
+      return whole;
     }
 
     @Override
@@ -269,6 +323,7 @@ public final class ScratchCells implements Cells {
 
     private void become(Value value) {
       stored = value;
+      whole = null;
       replacement = null;
       replaced = false;
     }

@@ -3,6 +3,7 @@ package dev.leasehold.internal.value;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Limits;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -111,6 +112,14 @@ public final class Value {
   }
 
   private static Value sized(byte[] bytes) {
+    if (ExpiryHeader.startsWithMark(bytes)) {
+      throw new IllegalArgumentException(
+          "An encoded value must not start with the 12 bytes that mark a time to live");
+    }
+    return new Value(withinLimit(bytes), true);
+  }
+
+  private static byte[] withinLimit(byte[] bytes) {
     if (bytes.length > Limits.MAX_VALUE_BYTES) {
       throw new IllegalArgumentException(
           "An encoded value may hold at most "
@@ -118,7 +127,7 @@ public final class Value {
               + " bytes, not "
               + bytes.length);
     }
-    return new Value(bytes, true);
+    return bytes;
   }
 
   /**
@@ -135,6 +144,38 @@ public final class Value {
 
   public int size() {
     return bytes == null ? 0 : bytes.length;
+  }
+
+  /** Returns when it expires, or {@link ExpiryHeader#NEVER}. */
+  public long expiresMillis() {
+    return ExpiryHeader.millis(bytes);
+  }
+
+  public boolean expires() {
+    return expiresMillis() != ExpiryHeader.NEVER;
+  }
+
+  /** Whether its time is up. Nobody may be told so until its removal has been committed. */
+  public boolean isDue(Clock clock) {
+    long millis = expiresMillis();
+    return millis != ExpiryHeader.NEVER && millis <= clock.expiryMillis();
+  }
+
+  /** Returns the same contents with another expiry time. */
+  public Value expiringAt(long millis) {
+    if (bytes == null || millis == expiresMillis()) {
+      return this;
+    }
+    byte[] encoded = ExpiryHeader.strip(bytes);
+    return restore(
+        millis == ExpiryHeader.NEVER ? encoded : withinLimit(ExpiryHeader.add(encoded, millis)),
+        decoded,
+        traits());
+  }
+
+  /** Returns the same contents with no expiry time, so that its bytes are the codec's alone. */
+  public Value bare() {
+    return expiringAt(ExpiryHeader.NEVER);
   }
 
   /**
@@ -184,14 +225,15 @@ public final class Value {
     if (bytes == null) {
       return null;
     }
+    byte[] encoded = ExpiryHeader.strip(bytes);
     V value;
     try {
       if (codec instanceof JsonCodec<V> json) {
-        JsonCodec.Reading<V> reading = json.read(bytes, knowledge == ALL_KNOWN);
+        JsonCodec.Reading<V> reading = json.read(encoded, knowledge == ALL_KNOWN);
         knowledge = reading.hasUnknown() ? HAS_UNKNOWN : ALL_KNOWN;
         value = reading.value();
       } else {
-        value = codec.decode(bytes);
+        value = codec.decode(encoded);
       }
     } catch (CodecException e) {
       throw e;

@@ -9,6 +9,7 @@ import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.AlarmMessages.Check;
 import dev.leasehold.internal.peer.AlarmMessages.Ring;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.HashMap;
@@ -31,6 +32,11 @@ public final class Watches {
 
     long alarm;
 
+    /** When the value that it last found expires. No alarm rings for that. */
+    long expiresMillis;
+
+    final Timer expiry = Timer.of(this::lookAtClock);
+
     Following(Watcher watcher) {
       this.watcher = watcher;
     }
@@ -50,8 +56,25 @@ public final class Watches {
         // The store answered, so only another read can tell of a change.
         context.timers.set(this, context.now() + Tuning.SLOW_SERVER_NANOS);
       }
-      watcher.found(value);
+      context.timers.cancel(expiry);
+      if (value.expires() && !watcher.isClosed()) {
+        expiresMillis = value.expiresMillis();
+        lookAtClock(context.now());
+      }
+      watcher.found(value.bare());
       return true;
+    }
+
+    private void lookAtClock(long nowNanos) {
+      long leftMillis = expiresMillis - context.env.clock().expiryMillis();
+      if (leftMillis > 0) {
+        long mostMillis = Tuning.EXPIRY_LOOK_NANOS / Timing.MILLISECOND_NANOS;
+        context.timers.set(
+            expiry, nowNanos + Math.min(leftMillis, mostMillis) * Timing.MILLISECOND_NANOS);
+      } else {
+        forgetAlarm(this);
+        context.timers.set(this, nowNanos);
+      }
     }
 
     @Override
@@ -100,6 +123,7 @@ public final class Watches {
     if (watcher.isClosed()) {
       all.remove(watcher);
       context.timers.cancel(following);
+      context.timers.cancel(following.expiry);
       forgetAlarm(following);
     } else if (!following.isSet()) {
       look(following, context.now());

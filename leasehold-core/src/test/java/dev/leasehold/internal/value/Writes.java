@@ -7,6 +7,7 @@ import dev.leasehold.Cell;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Procedure;
+import dev.leasehold.internal.actor.Clock;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -31,7 +32,8 @@ final class Writes {
           return cells.value(0);
         },
         List.of(codec),
-        List.of(stored));
+        List.of(stored),
+        Clock.SYSTEM);
   }
 
   static Effect put(Codec<?> codec, Value stored, Value value) {
@@ -41,12 +43,16 @@ final class Writes {
           return Value.ABSENT;
         },
         List.of(codec),
-        List.of(stored));
+        List.of(stored),
+        Clock.SYSTEM);
   }
 
   static Effect call(Procedure<?, ?> procedure, Value argument, Codec<?> codec, Value... stored) {
     return Effect.of(
-        Logic.of(procedure, argument), Collections.nCopies(stored.length, codec), List.of(stored));
+        Logic.of(procedure, argument),
+        Collections.nCopies(stored.length, codec),
+        List.of(stored),
+        Clock.SYSTEM);
   }
 
   /** Returns the keys' new values, and throws whatever failed the write. */

@@ -14,6 +14,7 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
   private static final int REVOKE = 3;
   private static final int END = 4;
   private static final int MARK = 5;
+  private static final int EXPIRY = 6;
 
   sealed interface Change {}
 
@@ -31,6 +32,9 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
 
   /** Replaces the external store's mark, if it is as expected. It needs the level of 0.4. */
   record ReplaceMark(byte[] expected, byte[] next) implements Change {}
+
+  /** Keys may expire, so no member of a release before 0.6.0 is admitted. It needs that level. */
+  record AllowExpiry() implements Change {}
 
   byte[] toBytes() {
     return Wire.toBytes(
@@ -61,6 +65,8 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
     } else if (change instanceof ReplaceMark mark) {
       Wire.putBytes(out.writeByte(MARK), mark.expected);
       Wire.putBytes(out, mark.next);
+    } else if (change instanceof AllowExpiry) {
+      out.writeByte(EXPIRY);
     }
   }
 
@@ -72,6 +78,7 @@ record LeaseEntry(long wallMillis, List<Change> changes) {
       case REVOKE -> new StopRenewing(Wire.getNumber(in));
       case END -> new End(Wire.getNumber(in), in.readBoolean());
       case MARK -> new ReplaceMark(Wire.getBytes(in), Wire.getBytes(in));
+      case EXPIRY -> new AllowExpiry();
       default -> throw new MalformedException("a lease change of kind " + kind);
     };
   }

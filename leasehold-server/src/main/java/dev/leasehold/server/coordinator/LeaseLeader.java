@@ -2,6 +2,8 @@ package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
+import dev.leasehold.internal.lease.ExpiryMessages.ExpiryRefused;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
@@ -9,8 +11,10 @@ import dev.leasehold.internal.lease.LeaseMessages.Joined;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.coordinator.LeaseEntry.Admit;
 import dev.leasehold.server.coordinator.LeaseEntry.Change;
 import dev.leasehold.server.coordinator.LeaseEntry.End;
@@ -26,6 +30,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One term of leading the lease group: it admits, renews and expires members.
@@ -49,6 +56,8 @@ final class LeaseLeader {
   /** A fault in the directory's own links must not take the fleet down all at once. */
   private static final int MEMBERS_PER_REVOCATION = 10;
 
+  private static final Logger LOG = LoggerFactory.getLogger(LeaseLeader.class);
+
   private final Env env;
   private final ReplicatedLog<Runnable> log;
   private final Supplier<Layout> layout;
@@ -66,6 +75,9 @@ final class LeaseLeader {
   private boolean confirming;
   private long nextRoundNanos;
   private long nextScanNanos;
+  private final SweepTurns sweepTurns = new SweepTurns();
+  private boolean proposedExpiry;
+  private long nextWarningNanos;
 
   /** The highest id that an earlier coordinator's members have shown this leader. */
   private long highestEarlierMember;
@@ -77,6 +89,9 @@ final class LeaseLeader {
     int silencesBeingTakenBack;
     boolean revoked;
     boolean ending;
+
+    /** What the member can read; null until this leader has heard from it. */
+    @Nullable Level level;
   }
 
   LeaseLeader(
@@ -114,7 +129,8 @@ final class LeaseLeader {
   }
 
   void join(Caller caller, Join join) {
-    if (table.holders().size() >= MAX_MEMBERS || earlierLeasesMayHold()) {
+    Level level = env.level(caller.address());
+    if (table.holders().size() >= MAX_MEMBERS || earlierLeasesMayHold() || isTooOld(join, level)) {
       caller.busy(env);
       return;
     }
@@ -124,11 +140,23 @@ final class LeaseLeader {
         new Admit(lowestId, join.nonce(), join.address()),
         () -> {
           Holder holder = table.joinedWith(join.nonce());
-          if (holder != null) {
-            count(holder);
+          // Expiry may have been allowed while this entry was on its way.
+          if (holder != null && !isTooOld(join, level)) {
+            count(holder).level = level;
             caller.reply(env, new Joined(holder.member.id(), layout.get()));
           }
         });
+  }
+
+  private boolean isTooOld(Join join, Level level) {
+    boolean tooOld = (proposedExpiry || table.allowsExpiry()) && !level.has(Level.V0_6);
+    if (tooOld && env.clock().nanos() >= nextWarningNanos) {
+      nextWarningNanos = env.clock().nanos() + Tuning.LOG_GAP_NANOS;
+      LOG.warn(
+          "Refusing the member at {}: keys expire in this cluster, so it must run 0.6.0 or later",
+          join.address());
+    }
+    return tooOld;
   }
 
   /**
@@ -155,6 +183,7 @@ final class LeaseLeader {
       return;
     }
     count.heardNanos = clock.nanos();
+    count.level = env.level(caller.address());
     if (count.proposedSilenceNanos == 0 && count.silencesBeingTakenBack == 0) {
       afterConfirm.add(() -> grant(caller, count));
       return;
@@ -219,6 +248,35 @@ final class LeaseLeader {
     } else {
       propose(new LeaseEntry.ReplaceMark(swap.expected(), swap.next()), answer);
     }
+  }
+
+  /** Allows expiry, for good, the first time that it is wanted while every member honours it. */
+  void useExpiry(Caller caller, String tableName) {
+    Runnable allow =
+        () -> {
+          boolean sweeps = sweepTurns.offer(tableName, caller.address(), env.clock().nanos());
+          caller.reply(env, new ExpiryAllowed(sweeps, env.clock().expiryMillis()));
+        };
+    if (table.allowsExpiry()) {
+      allow.run();
+      return;
+    }
+    if (!log.level().has(Level.V0_6)) {
+      caller.reply(env, new ExpiryRefused("a coordinator, which may be down,"));
+      return;
+    }
+    for (Holder holder : table.holders()) {
+      Level level = count(holder).level;
+      if (level == null) {
+        caller.busy(env);
+        return;
+      } else if (!level.has(Level.V0_6)) {
+        caller.reply(env, new ExpiryRefused("the member at " + holder.member.address()));
+        return;
+      }
+    }
+    proposedExpiry = true;
+    propose(new LeaseEntry.AllowExpiry(), allow);
   }
 
   Members members(long renewals) {

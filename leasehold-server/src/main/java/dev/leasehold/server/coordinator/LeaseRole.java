@@ -3,6 +3,7 @@ package dev.leasehold.server.coordinator;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.CoordinatorMessages;
+import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
@@ -135,6 +136,8 @@ public final class LeaseRole implements Role<Runnable> {
       leader.leave(caller, leave.identity());
     } else if (body instanceof SwapMark swap) {
       leader.swapMark(caller, swap);
+    } else if (body instanceof UseExpiry use) {
+      leader.useExpiry(caller, use.table());
     } else {
       // The caller wants another group's leader, and must go on looking for it.
       env.send(caller.address(), new NotLeader(caller.call(), null));

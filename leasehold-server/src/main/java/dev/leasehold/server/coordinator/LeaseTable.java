@@ -38,6 +38,7 @@ final class LeaseTable {
   private long expiries;
   private byte[] storeMark = {};
   private long storeMarkedMillis;
+  private boolean allowsExpiry;
 
   /** A member that has a lease. */
   static final class Holder {
@@ -77,6 +78,8 @@ final class LeaseTable {
           && Arrays.equals(mark.expected(), storeMark)) {
         storeMark = mark.next();
         storeMarkedMillis = entry.wallMillis();
+      } else if (change instanceof LeaseEntry.AllowExpiry) {
+        allowsExpiry = true;
       }
     }
     audit.flush();
@@ -134,6 +137,10 @@ final class LeaseTable {
     return storeMarkedMillis;
   }
 
+  boolean allowsExpiry() {
+    return allowsExpiry;
+  }
+
   Roster roster() {
     return new Roster(rosterVersion, nextMember, List.copyOf(holders.keySet()));
   }
@@ -148,6 +155,9 @@ final class LeaseTable {
       Member.put(out, holder.member);
       Wire.putNumber(out.writeLong(holder.nonce), holder.silentNanos);
       out.writeBoolean(holder.revoked);
+    }
+    if (allowsExpiry) {
+      out.writeBoolean(true);
     }
     Buffer mark = new Buffer(256);
     if (storeMark.length > 0) {
@@ -181,6 +191,7 @@ final class LeaseTable {
         holder.revoked = in.readBoolean();
         table.add(holder);
       }
+      table.allowsExpiry = in.isReadable() && in.readBoolean();
       table.restoreMark(directory.resolve(MARK_FILE));
       return table;
     }

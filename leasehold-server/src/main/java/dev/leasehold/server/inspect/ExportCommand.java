@@ -96,7 +96,7 @@ public final class ExportCommand extends MemberCommand {
       after = page.next();
       coming = after == null ? null : fetch(table, start, after);
       for (Page.Item<byte[]> item : page.items()) {
-        JsonLines.write(out, item.key(), item.value());
+        JsonLines.write(out, item.key(), item.value(), item.expiresAt().orElse(null));
         keys++;
       }
       if (Clock.SYSTEM.nanos() - saidNanos >= Timing.SECOND_NANOS) {

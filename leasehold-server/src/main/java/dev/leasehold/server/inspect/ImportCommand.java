@@ -240,7 +240,7 @@ public final class ImportCommand extends MemberCommand {
         first.run();
       }
       if (lines.number() > lanes.get(ImportLane.of(read.key())).mark().line()) {
-        pump.add(new Line(lines.number(), read.key(), read.value()));
+        pump.add(new Line(lines.number(), read.key(), read.value(), read.expires()));
       }
       if (Clock.SYSTEM.nanos() - saidNanos >= Timing.SECOND_NANOS) {
         saidNanos = Clock.SYSTEM.nanos();

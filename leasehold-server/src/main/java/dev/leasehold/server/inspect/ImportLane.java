@@ -10,6 +10,8 @@ import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,8 +36,19 @@ final class ImportLane {
 
   static final int MOST_LINES = Limits.MAX_TRANSACTION_KEYS - 1;
 
+  private static final Duration SHORTEST_LIFE = Duration.ofMillis(1);
+
   /** A good line, with its number in the file. */
-  record Line(long number, String key, byte[] value) {}
+  record Line(long number, String key, byte[] value, @Nullable Instant expires) {
+    /** A line whose time has passed still replaces its key's value, and then expires. */
+    @Nullable Duration timeToLive() {
+      if (expires == null) {
+        return null;
+      }
+      Duration left = Duration.between(Instant.now(), expires);
+      return left.compareTo(SHORTEST_LIFE) < 0 ? SHORTEST_LIFE : left;
+    }
+  }
 
   /**
    * How far a lane has come.
@@ -96,9 +109,15 @@ final class ImportLane {
   void write(List<Line> lines, boolean ifAbsent) {
     List<TableKey<byte[]>> keys = new ArrayList<>(List.of(markKey));
     Map<String, Integer> cellOf = new HashMap<>();
+    // Each line that is written sets its own time. A file with none needs no cluster that has
+    // expiry.
+    Table<byte[]> view =
+        lines.stream().anyMatch(line -> line.expires != null)
+            ? table.expiringAfter(Limits.MAX_TIME_TO_LIVE)
+            : table;
     for (Line line : lines) {
       if (cellOf.putIfAbsent(line.key, keys.size()) == null) {
-        keys.add(table.key(line.key));
+        keys.add(view.key(line.key));
       }
     }
     // No member registers it, so it runs in this process, which has the lines.
@@ -126,6 +145,7 @@ final class ImportLane {
           at = new Mark(line.number, at.written, at.kept + 1);
         } else {
           cell.set(line.value);
+          cell.expireAfter(line.timeToLive());
           at = new Mark(line.number, at.written + 1, at.kept);
         }
       }

@@ -6,7 +6,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.leasehold.Codecs;
 import dev.leasehold.Limits;
+import dev.leasehold.internal.value.ExpiryHeader;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,13 +17,16 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lines that {@code export} writes and {@code import} reads. Each is an object of a key and one
  * of {@code value}, {@code text}, {@code int64} and {@code base64}, and gives the stored bytes
- * exactly.
+ * exactly. A key with a time to live also has {@code expires}.
  */
 final class JsonLines {
   /**
@@ -45,11 +51,12 @@ final class JsonLines {
   private static final int MOST_NUMBER_CHARS = 40;
   private static final long FIRST_INEXACT_FLOAT = 1L << 53;
 
-  record Line(String key, byte[] value) {}
+  record Line(String key, byte[] value, @Nullable Instant expires) {}
 
   private JsonLines() {}
 
-  static void write(OutputStream out, String key, byte[] value) throws IOException {
+  static void write(OutputStream out, String key, byte[] value, @Nullable Instant expires)
+      throws IOException {
     writeString(out, "{\"key\":", key);
     String text = Payload.asText(value);
     if (text != null && text.indexOf('\n') < 0 && text.indexOf('\r') < 0 && isDocument(value)) {
@@ -63,6 +70,9 @@ final class JsonLines {
       out.write(ascii(",\"base64\":\""));
       out.write(Base64.getEncoder().encode(value));
       out.write('"');
+    }
+    if (expires != null) {
+      writeString(out, ",\"expires\":", expires.toString());
     }
     out.write('}');
     out.write('\n');
@@ -110,6 +120,7 @@ final class JsonLines {
           "it must be one object, such as {\"key\":\"ada\",\"value\":{...}}");
       String key = null;
       byte[] value = null;
+      Instant expires = null;
       for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
         JsonToken token = parser.nextToken();
         if (field.equals("key")) {
@@ -118,6 +129,9 @@ final class JsonLines {
               token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT,
               "its key must be a string or a whole number");
           key = Text.check("its key", parser.getText(), Limits.MAX_KEY_BYTES);
+        } else if (field.equals("expires")) {
+          require(expires == null, "it expires twice");
+          expires = instant(parser.getText());
         } else {
           byte[] given = valueOf(field, parser, line);
           require(value == null, "it must have only one of " + FIELDS);
@@ -133,7 +147,9 @@ final class JsonLines {
       require(
           value.length <= Limits.MAX_VALUE_BYTES,
           "its value has over " + Limits.MAX_VALUE_BYTES + " bytes");
-      return new Line(key, value);
+      // What a write would refuse is a bad line, and must not stop the import.
+      Value.encode(Codecs.bytes(), value).expiringAt(expires == null ? ExpiryHeader.NEVER : 0);
+      return new Line(key, value, expires);
     } catch (JsonProcessingException e) {
       // Jackson's advice on its own settings is of no use here.
       String reason =
@@ -141,6 +157,19 @@ final class JsonLines {
       throw new IllegalArgumentException("it is not JSON of this form: " + reason, e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Instant instant(String text) {
+    try {
+      Instant time = Instant.parse(text);
+      require(
+          time.isBefore(Instant.now().plus(Limits.MAX_TIME_TO_LIVE)),
+          "it expires in over 100 years");
+      return time;
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException(
+          "its expires must be a time such as 2030-01-31T12:00:00Z", e);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.internal.value.ExpiryHeader;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -15,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 record Payload(int bytes, @Nullable String text, String base64) {
   private static final int SHOWN_CHARS = 2000;
 
-  static @Nullable Payload of(byte @Nullable [] bytes) {
-    return bytes == null
-        ? null
-        : new Payload(bytes.length, asText(bytes), Base64.getEncoder().encodeToString(bytes));
+  static @Nullable Payload of(byte @Nullable [] stored) {
+    if (stored == null) {
+      return null;
+    }
+    byte[] bytes = ExpiryHeader.strip(stored);
+    return new Payload(bytes.length, asText(bytes), Base64.getEncoder().encodeToString(bytes));
   }
 
   static @Nullable String asText(byte[] bytes) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.leasehold.Limits;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Row;
 import java.io.IOException;
@@ -63,7 +64,13 @@ public abstract class RepairCommand extends MemberCommand {
         inquiry,
         key.table(),
         table -> {
-          Effect effect = change.make(table, key, inquiry.read(key));
+          Row row = inquiry.read(key);
+          byte[] value = Value.of(row.value()).bare().bytes();
+          Effect effect =
+              change.make(
+                  table,
+                  key,
+                  new Row(row.version(), row.newestRequestMillis(), row.ledger(), value));
           return new Repaired(Names.of(key), Terminal.word(effect), effect.sentence);
         });
   }

@@ -88,6 +88,17 @@ class CoordinatorFormatsTest {
   }
 
   @Test
+  void thatExpiryIsAllowedInTheLogAndInASnapshot() throws IOException {
+    LeaseTable table = LeaseTable.restore(SAMPLES);
+    assertThat(table.allowsExpiry()).isFalse();
+    table.apply(LeaseEntry.of(HexFormat.of().parseHex("01070106")), Audit.NONE);
+    table.snapshot().writeTo(folder);
+
+    assertThat(folder.resolve("leases")).hasBinaryContent(sample("expiry/leases"));
+    assertThat(LeaseTable.restore(SAMPLES.resolve("expiry")).allowsExpiry()).isTrue();
+  }
+
+  @Test
   void directorySnapshot() throws IOException {
     DirectoryTable table = DirectoryTable.restore(SAMPLES, MEMORY, Script.holdings());
     assertThat(table.find(NORTH)).isEqualTo(new Placement(ADA, 41, false));

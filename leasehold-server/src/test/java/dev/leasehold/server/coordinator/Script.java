@@ -5,6 +5,7 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.Answer;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.FakeEnv;
 import dev.leasehold.server.replication.ReplicatedLog;
@@ -28,6 +29,8 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   final ArrayDeque<Runnable> entries = new ArrayDeque<>();
   final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
   final Role<Runnable> role;
+  Level clientLevel = Level.CURRENT;
+  Level groupLevel = Level.CURRENT;
   private final Map<Long, List<Message>> answers = new HashMap<>();
   private long calls;
 
@@ -90,6 +93,16 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   @Override
   public void confirm(Runnable then) {
     confirmations.add(then);
+  }
+
+  @Override
+  public Level level(Address peer) {
+    return clientLevel;
+  }
+
+  @Override
+  public Level level() {
+    return groupLevel;
   }
 
   @Override

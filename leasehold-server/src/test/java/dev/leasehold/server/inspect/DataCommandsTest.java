@@ -18,6 +18,7 @@ import dev.leasehold.server.inspect.TestCluster.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -75,6 +76,42 @@ class DataCommandsTest {
         .usingRecursiveComparison()
         .isEqualTo(values);
     assertThat(folder.toFile().list()).containsExactly("from.jsonl");
+  }
+
+  @Test
+  void theCommandsShowCopyAndRepairAKeyWithATimeToLive() throws IOException {
+    game.table("mail", Codecs.json(Purse.class))
+        .expiringAfter(Duration.ofDays(1))
+        .put("ada", new Purse(5));
+    Instant expires = Instant.parse(cluster.json("get", "mail/ada").get("expires").asText());
+    assertThat(cluster.run("get", "mail/ada").out()).contains("{\"gold\":5}", expires.toString());
+    Path file = folder.resolve("mail.jsonl");
+    cluster.run("export", "mail", file.toString());
+    String line = "{\"key\":\"ada\",\"value\":{\"gold\":5},\"expires\":\"" + expires + "\"}";
+    assertThat(Files.readAllLines(file)).containsExactly(line);
+
+    Files.write(
+        file,
+        List.of(
+            line,
+            "{\"key\":\"kept\",\"value\":{}}",
+            "{\"key\":\"past\",\"value\":{},\"expires\":\"2001-01-01T00:00:00Z\"}",
+            "{\"key\":\"bad\",\"value\":{},\"expires\":\"soon\"}"));
+    assertThat(cluster.run("import", "mail2", file.toString()).err())
+        .contains("Line 4 is left out: its expires");
+    assertThat(game.table("mail2", Codecs.bytes()).getAll(List.of("ada", "kept", "past", "bad")))
+        .containsOnlyKeys("ada", "kept");
+    assertThat(cluster.json("get", "mail2/kept").has("expires")).isFalse();
+    var copy = cluster.json("get", "mail2/ada");
+    assertThat(Instant.parse(copy.get("expires").asText()))
+        .isBetween(expires.minusSeconds(1), expires.plusSeconds(60));
+
+    assertThat(
+            cluster
+                .run("put", "mail2/ada", "{}", "--if-version", copy.get("version").asText())
+                .status())
+        .isZero();
+    assertThat(cluster.json("get", "mail2/ada").get("expires")).isEqualTo(copy.get("expires"));
   }
 
   @Test

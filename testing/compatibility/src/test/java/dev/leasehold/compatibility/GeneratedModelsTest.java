@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.HeapGauge;
@@ -121,7 +122,8 @@ class GeneratedModelsTest {
               return Value.ABSENT;
             },
             List.of(older, older),
-            stored);
+            stored,
+            Clock.SYSTEM);
     String name = edits.size() == 1 ? edits.get(0).name : "several";
     counts.computeIfAbsent(name, unused -> new int[2])[effect.cause() == null ? 0 : 1]++;
     if (effect.cause() != null) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import java.io.IOException;
@@ -162,7 +163,8 @@ class GeneratedShapesTest {
               return Value.ABSENT;
             },
             List.of(codec),
-            List.of(Value.of(stored)));
+            List.of(Value.of(stored)),
+            Clock.SYSTEM);
     if (effect.cause() instanceof CodecException e) {
       throw e;
     }

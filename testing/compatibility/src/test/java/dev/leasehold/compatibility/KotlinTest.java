@@ -9,6 +9,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Identity;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import java.io.ByteArrayOutputStream;
@@ -128,7 +129,8 @@ class KotlinTest {
               return Value.ABSENT;
             },
             List.of(codecOf(call("player"))),
-            List.of(json(player.formatted(item.formatted(2), "null"))));
+            List.of(json(player.formatted(item.formatted(2), "null"))),
+            Clock.SYSTEM);
     assertThat(effect.cause()).isNull();
     assertThat(new String(effect.values().get(0).bytes(), UTF_8).replace('"', '\''))
         .isEqualTo(player.formatted("", item.formatted(1)));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.leasehold.Cell;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
+import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Logic;
@@ -82,7 +83,7 @@ public class CodecBenchmark {
   /** A checked change of one field, which leaves the value ready for readers. */
   @Benchmark
   public Value writeAtOwner() {
-    stored = Effect.of(EARN, List.of(codec), List.of(stored)).values().get(0);
+    stored = Effect.of(EARN, List.of(codec), List.of(stored), Clock.SYSTEM).values().get(0);
     return stored;
   }
 

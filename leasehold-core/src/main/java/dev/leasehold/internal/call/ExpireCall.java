@@ -1,0 +1,57 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import java.util.function.Consumer;
+
+/**
+ * Removes a key that a read has found due, and gets the value to show instead: none, unless the key
+ * has been written meanwhile. It is a write like any other, so no clock can bring the key back.
+ */
+final class ExpireCall extends PendingCall {
+  private final Ask.Expire ask;
+  private final Completion<?> read;
+  private final Consumer<Value> then;
+
+  private ExpireCall(
+      Router router, Key key, long byMillis, Completion<?> read, Consumer<Value> then) {
+    super(router, key);
+    this.ask = new Ask.Expire(byMillis);
+    this.read = read;
+    this.then = then;
+  }
+
+  /** Starts it with the time that {@code finder} has left. If that runs out, {@code read} fails. */
+  static void start(
+      PendingCall finder, Key key, long byMillis, Completion<?> read, Consumer<Value> then) {
+    finder.router.start(
+        new ExpireCall(finder.router, key, byMillis, read, then), finder.deadlineNanos);
+  }
+
+  @Override
+  Ask ask(Member owner) {
+    return ask;
+  }
+
+  @Override
+  void answered(Result result) {
+    if (!(result instanceof Result.Found found)) {
+      throw unexpected(result);
+    } else if (found.value().expiresMillis() <= ask.byMillis()) {
+      attempt();
+    } else {
+      router.end(this);
+      then.accept(found.value());
+    }
+  }
+
+  @Override
+  void giveUp(String reason) {
+    read.fail(
+        new NotAppliedException(reason + ". The key's time is up, and it must be removed first"));
+  }
+}

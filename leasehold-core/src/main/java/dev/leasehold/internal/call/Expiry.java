@@ -1,0 +1,106 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
+import dev.leasehold.internal.lease.ExpiryMessages.ExpiryRefused;
+import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.rpc.ReplicaGroup;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Message;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps asking the coordinator about each table that this process gives a time to live: whether the
+ * cluster allows that, and whether it is this member's turn to {@linkplain Sweeper sweep}. A
+ * process with no such table never asks.
+ */
+public final class Expiry {
+  static final String AWAITED =
+      "the coordinator to allow expiry, which needs every coordinator and member at 0.6.0 or later";
+
+  private final Router router;
+  private final Context context;
+  private final Map<String, Asking> tables = new HashMap<>();
+  private @Nullable Supplier<ReplicaGroup> dial;
+  private @Nullable ReplicaGroup coordinators;
+  private boolean allowed;
+  private @Nullable String behind;
+
+  Expiry(Router router) {
+    this.router = router;
+    context = router.context;
+  }
+
+  public void joined(Rpc rpc, Layout layout) {
+    dial = () -> rpc.group(layout.coordinators());
+    findTables();
+  }
+
+  /** Starts to ask about the tables that are new. */
+  public void findTables() {
+    for (String table : router.host.keys.expiringTables()) {
+      if (dial != null && !tables.containsKey(table)) {
+        coordinators = coordinators != null ? coordinators : dial.get();
+        Asking asking = new Asking(coordinators, table);
+        tables.put(table, asking);
+        asking.due(context.now());
+      }
+    }
+  }
+
+  boolean isAllowed() {
+    return allowed;
+  }
+
+  /** Deals with a write that brings a time to live before that is allowed. */
+  void holdBack(WriteCall write) {
+    if (behind == null) {
+      findTables();
+      router.backOff(write);
+    } else {
+      router.giveUp(
+          write,
+          "Keys cannot expire until every coordinator and member runs 0.6.0 or later, and "
+              + behind
+              + " does not");
+    }
+  }
+
+  private final class Asking extends Timer {
+    private final ReplicaGroup group;
+    private final UseExpiry question;
+    private final Sweeper sweeper;
+
+    Asking(ReplicaGroup group, String table) {
+      this.group = group;
+      question = new UseExpiry(table);
+      sweeper = new Sweeper(router, table);
+    }
+
+    @Override
+    protected void due(long nowNanos) {
+      group.call(question, this::heard);
+    }
+
+    private void heard(Message answer) {
+      if (context.isAbandoned()) {
+        return;
+      }
+      long pauseNanos = Tuning.SWEEP_NANOS;
+      if (answer instanceof ExpiryAllowed terms) {
+        allowed = true;
+        sweeper.heard(terms);
+        pauseNanos = terms.sweeps() ? pauseNanos : Tuning.SWEEP_OFFER_NANOS;
+      } else if (answer instanceof ExpiryRefused refusal) {
+        behind = refusal.behind();
+      }
+      context.timers.set(this, context.now() + pauseNanos);
+    }
+  }
+}

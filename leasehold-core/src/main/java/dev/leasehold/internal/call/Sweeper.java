@@ -1,0 +1,84 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.store.Scan;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scans a table over and over while that is this member's turn, since a {@link ScanCall} removes
+ * the keys that it finds due. Two sweepers at once would only waste work. Its timer starts a page.
+ */
+final class Sweeper extends Timer {
+  private static final int LONGEST_PAGE = 1024;
+
+  private final Router router;
+  private final Context context;
+  private final String table;
+  private ExpiryAllowed terms = new ExpiryAllowed(false, 0);
+  private @Nullable Page out;
+  private @Nullable String after;
+  private int limit = ScanCall.MOST_DUE;
+
+  /** What this pass has added to the rest after it. A slow store must not, so it counts pages. */
+  private long gapNanos;
+
+  Sweeper(Router router, String table) {
+    this.router = router;
+    this.table = table;
+    context = router.context;
+  }
+
+  void heard(ExpiryAllowed newest) {
+    terms = newest;
+    if (out == null && !isSet()) {
+      due(context.now());
+    }
+  }
+
+  @Override
+  protected void due(long nowNanos) {
+    if (terms.sweeps() && router.host.member() != 0) {
+      Page page = new Page();
+      out = page;
+      // One wrong clock must not empty the table.
+      page.call.latestMillis = terms.nowMillis();
+      router.start(page.call, nowNanos + Tuning.SWEEP_PAGE_NANOS);
+    }
+  }
+
+  private final class Page implements Completion<Scan.Page> {
+    final ScanCall call = new ScanCall(router, new Scan(table, "", after, limit, true), this);
+
+    /** It rests for as long as the page took, so a busy cluster slows it down. */
+    @Override
+    public boolean succeed(Scan.Page page) {
+      long restNanos = context.now() - call.startNanos;
+      after = page.next();
+      // The rest of a page that was cut short is read again.
+      limit = call.due == ScanCall.MOST_DUE ? call.due : Math.min(LONGEST_PAGE, 2 * limit);
+      gapNanos += call.due == ScanCall.MOST_DUE ? 0 : Tuning.SWEEP_GAP_PER_PAGE_NANOS;
+      if (after == null) {
+        restNanos =
+            Math.min(Tuning.LONGEST_SWEEP_GAP_NANOS, Math.max(Tuning.SWEEP_NANOS, gapNanos));
+        gapNanos = 0;
+      }
+      return rest(restNanos);
+    }
+
+    /** Each of the page's removals may report a failure. */
+    @Override
+    public boolean fail(RuntimeException failure) {
+      return Objects.equals(out, this) && rest(Tuning.SWEEP_NANOS);
+    }
+
+    private boolean rest(long nanos) {
+      out = null;
+      context.timers.set(Sweeper.this, context.now() + nanos);
+      return true;
+    }
+  }
+}
