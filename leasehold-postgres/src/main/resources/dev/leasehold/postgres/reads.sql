@@ -71,3 +71,15 @@ BEGIN
     || coalesce((SELECT string_agg(p, '') FROM unnest(parts) p), '');
   COMMIT;
 END $$;
+
+-- For the view. A value with a time to live starts with a mark of 12 bytes, and 8 for that time.
+CREATE OR REPLACE FUNCTION leasehold.as_json(bytes bytea) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT
+AS $$
+BEGIN
+  IF substring(bytes FOR 12) = '\xffc0a7e25d19b4f6c38e0001'::bytea THEN
+    bytes := substring(bytes FROM 21);
+  END IF;
+  RETURN convert_from(bytes, 'UTF8')::jsonb;
+EXCEPTION WHEN data_exception OR program_limit_exceeded THEN
+  RETURN NULL;
+END $$;

@@ -8,14 +8,6 @@ EXCEPTION WHEN data_exception THEN
   RETURN encode(bytes, 'escape');
 END $$;
 
-CREATE FUNCTION leasehold.as_json(bytes bytea) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT
-AS $$
-BEGIN
-  RETURN convert_from(bytes, 'UTF8')::jsonb;
-EXCEPTION WHEN data_exception OR program_limit_exceeded THEN
-  RETURN NULL;
-END $$;
-
 -- The join also makes PostgreSQL refuse every write through this view.
 CREATE VIEW leasehold.entries AS
 SELECT leasehold.as_text(substring(r.key FOR split.at - 1)) AS table_name,

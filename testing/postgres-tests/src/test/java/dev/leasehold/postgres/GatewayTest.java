@@ -9,7 +9,10 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.server.gateway.Gateway;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +61,23 @@ class GatewayTest {
     direct.close();
 
     assertThat(gold(switched).get("bo")).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredKeysLeaveTheDatabaseAndReportsReadTheOthers(boolean direct) throws Exception {
+    if (!direct) {
+      servers.gateway(store);
+    }
+    Leasehold member = servers.start(direct ? servers.builder().store(store) : servers.builder());
+    Table<String> mail = member.table("mail", Codecs.string());
+    mail.expiringAfter(Duration.ofDays(1)).put("kept", "{\"gold\": 5}");
+    mail.expiringAfter(Duration.ofMillis(1)).putAll(Map.of("read", "{}", "unread", "{}"));
+    TestServer.await(() -> mail.get("read") == null);
+
+    TestServer.await(
+        () -> SERVER.sql("select count(*) from leasehold.entries").equals(List.of("1")));
+    assertThat(SERVER.sql("select value ->> 'gold' from leasehold.entries")).containsExactly("5");
   }
 
   @Test
