@@ -10,6 +10,7 @@ import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages;
 import dev.leasehold.server.store.ShardRole;
+import dev.leasehold.sim.check.Expiries;
 import dev.leasehold.sim.check.History;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
@@ -68,7 +69,8 @@ final class Cluster implements AutoCloseable {
   Cluster(World world, Mix mix, int gateways) {
     this.world = world;
     this.mix = mix;
-    oldReleases = mix.oldReleases();
+    // Once keys expire, an old member could not join.
+    oldReleases = mix.expiring() ? 0 : mix.oldReleases();
     requests = mix.bulky() ? Trails.FIRST_BULKY_REQUEST : 0;
     readsBeforeCopies =
         !mix.calls().isEmpty() && world.chance(0.5)
@@ -77,7 +79,9 @@ final class Cluster implements AutoCloseable {
     network = new Network(world, READER);
     servers = new Servers(world, network, mix, gateways);
     stalls = new Stalls(world);
-    history = new History(world, servers.durable);
+    history =
+        new History(
+            world, servers.durable, new Expiries(world, servers.durable, this::memberMachines));
     for (int i = 0; i < mix.members(); i++) {
       services.add(
           new Service(this, mix.newMachine(world, "m" + i), world.chance(mix.oldBuilds())));
@@ -157,7 +161,8 @@ final class Cluster implements AutoCloseable {
         List.of(keys),
         Collections.nCopies(keys.length, effect),
         temper,
-        null);
+        null,
+        Collections.nCopies(keys.length, 0L));
   }
 
   /** Makes a call, and runs the world until it has ended. */

@@ -55,6 +55,9 @@ public final class Main implements Callable<Integer> {
       description = "Make half of every seed's faults this one: ${COMPLETION-CANDIDATES}.")
   private Faults.@Nullable Kind fault;
 
+  @Option(names = "--expiry", description = "Give half of all writes a time to live.")
+  private boolean expiry;
+
   public static void main(String[] args) throws ReflectiveOperationException {
     // The warnings of members and servers are all about faults that the simulation made.
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
@@ -80,6 +83,7 @@ public final class Main implements Callable<Integer> {
         Simulation.run(
             seed,
             fault,
+            expiry,
             line -> {
               if (keys.isEmpty() || wanted.matcher(line).find()) {
                 System.out.println(line);
@@ -99,12 +103,15 @@ public final class Main implements Callable<Integer> {
         () -> {
           for (long seed;
               failed.get() < failures && (seed = next.getAndIncrement()) < first + seeds; ) {
-            Simulation.Result result = Simulation.run(seed, fault, null);
+            Simulation.Result result = Simulation.run(seed, fault, expiry, null);
             totals.merge("seeds", 1L, Long::sum);
             result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
             if (result.failure() != null) {
               failed.incrementAndGet();
-              System.out.println(result.report() + (fault == null ? "" : " --fault " + fault));
+              System.out.println(
+                  result.report()
+                      + (fault == null ? "" : " --fault " + fault)
+                      + (expiry ? " --expiry" : ""));
             }
           }
         };

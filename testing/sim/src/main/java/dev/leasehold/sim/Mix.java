@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param calls what sessions draw from; a kind that is listed twice is twice as likely
  * @param callerIds the share of writes that bring their own id
  * @param echoes the share of answers that a read at the owner follows at once
+ * @param expiring whether writes give keys a time to live
  */
 record Mix(
     int members,
@@ -52,12 +53,13 @@ record Mix(
     List<Request.Kind> calls,
     double callerIds,
     double echoes,
-    List<Faults.Kind> faults) {
+    List<Faults.Kind> faults,
+    boolean expiring) {
   static final Duration DAY = Duration.ofHours(24);
 
   private static final long TIMEOUT_NANOS = 3 * SECOND;
 
-  static Mix draw(World world, Faults.@Nullable Kind favourite) {
+  static Mix draw(World world, Faults.@Nullable Kind favourite, boolean expiring) {
     SplittableRandom random = world.random();
     List<Request.Kind> calls = some(world, Request.Kind.values(), 0.5);
     calls.addAll(
@@ -95,7 +97,8 @@ record Mix(
         calls,
         world.pick(List.of(0.0, 0.2, 0.8)),
         world.pick(List.of(0.0, 0.3, 1.0)),
-        faults);
+        faults,
+        expiring);
   }
 
   /** A plain cluster, for a scenario that brings its own traffic and faults. */
@@ -127,7 +130,8 @@ record Mix(
         List.of(),
         0,
         0,
-        List.of());
+        List.of(),
+        false);
   }
 
   /** Whether nothing goes wrong, so that every call must succeed. Always moving can starve one. */

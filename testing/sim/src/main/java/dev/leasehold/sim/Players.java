@@ -13,6 +13,7 @@ import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.World;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Players {
   private static final int MAX_SESSIONS = 30;
   private static final int THREADS = 6;
+  static final long LONGEST_LIFE_MILLIS = 4000;
   private static final List<Long> ROUNDING_MILLIS = List.of(10L, 100L, 1000L);
 
   private final World world;
@@ -219,14 +221,25 @@ final class Players {
     }
     boolean readOnly = kind == Kind.TRANSACTION && world.chance(0.4);
     List<Effect> effects =
-        keys.stream().map(key -> readOnly ? Effect.KEEP : drawEffect(kind)).toList();
+        new ArrayList<>(
+            keys.stream().map(key -> readOnly ? Effect.KEEP : drawEffect(kind)).toList());
+    List<Long> lives = new ArrayList<>(Collections.nCopies(width, 0L));
+    boolean procedure = kind == Kind.COMMAND || kind == Kind.TRANSFER || kind == Kind.TRANSACTION;
+    for (int i = 0; i < width && mix.expiring(); i++) {
+      lives.set(i, world.chance(0.5) ? world.between(1, LONGEST_LIFE_MILLIS) : 0);
+      if (procedure && effects.get(i) == Effect.EXTEND && world.chance(0.3)) {
+        boolean briefly = lives.get(i) != 0 && world.chance(0.8);
+        effects.set(i, briefly ? Effect.EXTEND_BRIEFLY : Effect.EXTEND_FOR_GOOD);
+      }
+    }
     return new Request(
         cluster.nextRequestNumber(),
         kind,
         keys,
         effects,
         world.chance(0.3) ? Temper.MOODY : Temper.WILLING,
-        kind == Kind.COMPARE_AND_SET ? lastSeen[keys.get(0)] : null);
+        kind == Kind.COMPARE_AND_SET ? lastSeen[keys.get(0)] : null,
+        lives);
   }
 
   private Effect drawEffect(Kind kind) {

@@ -27,6 +27,7 @@ import dev.leasehold.sim.world.Mishaps;
 import dev.leasehold.sim.world.Node;
 import dev.leasehold.sim.world.World;
 import dev.leasehold.store.Key;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -109,6 +110,14 @@ final class Service implements Observer {
     engine.onFailure(assembly::failed);
     engine.start(assembly.engine());
     keeper.start(assembly.keeper());
+    for (int key = 0; key < cluster.mix.keys() && cluster.mix.expiring() && !oldBuild; key++) {
+      sweep(key);
+    }
+  }
+
+  /** Makes a view with a time to live of a key's table, so that this member offers to sweep it. */
+  void sweep(int key) {
+    var unused = Request.open(leasehold(), key).table().expiringAfter(Duration.ofSeconds(1));
   }
 
   Machine machine() {

@@ -20,12 +20,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's run: a storm of traffic and faults, then a calm in which all must come right. */
 public final class Simulation {
   /** After the last fault, a lease must run out and a recall be answered, with time to spare. */
   private static final long RECOVERY_NANOS = 10 * SECOND;
+
+  /** A sweeper may have died, and another takes up to 16 s to get its turn. */
+  private static final long SWEEP_NANOS = 40 * SECOND;
 
   private static final int LATE_RETRIES = 12;
 
@@ -78,13 +83,17 @@ public final class Simulation {
 
   /** Runs one seed. It tells {@code trace}, if there is one, of all that happens. */
   public static Result run(long seed, @Nullable Consumer<String> trace) {
-    return run(seed, null, trace);
+    return run(seed, null, false, trace);
   }
 
   /** Runs one seed, in which half of the faults are {@code favourite} if there is one. */
-  static Result run(long seed, Faults.@Nullable Kind favourite, @Nullable Consumer<String> trace) {
+  static Result run(
+      long seed,
+      Faults.@Nullable Kind favourite,
+      boolean expiring,
+      @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
-    Mix mix = Mix.draw(world, favourite);
+    Mix mix = Mix.draw(world, favourite, expiring);
     world.trace(() -> "MIX " + mix);
     int gateways = seed % 6 == 3 ? world.random().nextInt(1, 4) : 0;
     try (Cluster cluster = new Cluster(world, mix, gateways)) {
@@ -92,6 +101,7 @@ public final class Simulation {
       simulation.storm(seed % 3 == 2);
       simulation.recover();
       simulation.retryLongAfterwards();
+      simulation.awaitSweeps();
       simulation.fallIdle();
       simulation.readEverythingAfresh();
       cluster.count("searches given up", cluster.history.check(mix.keys()) ? 0 : 1);
@@ -156,6 +166,7 @@ public final class Simulation {
         world.runUntil(operator::idle, 60 * SECOND),
         "recovery",
         () -> "a change of shape does not end");
+    awaitSweeps();
     watchers.finish(RECOVERY_NANOS);
     long deadlineNanos = world.now() + RECOVERY_NANOS;
     for (int key = 0; key < mix.keys(); key++) {
@@ -172,6 +183,27 @@ public final class Simulation {
           "recovery",
           () -> "no backup can be taken");
     }
+  }
+
+  /** Each key whose time is up, or nearly, leaves the store with nobody calling for it. */
+  private void awaitSweeps() {
+    if (!mix.expiring()) {
+      return;
+    }
+    // Old builds make a view only when they write through it.
+    IntStream.range(0, mix.keys()).forEach(cluster.services.get(0)::sweep);
+    long byMillis =
+        cluster.services.get(0).machine().peekWallMillis() + 2 * Players.LONGEST_LIFE_MILLIS;
+    LongSupplier left =
+        () ->
+            IntStream.range(0, mix.keys())
+                .filter(key -> cluster.servers.durable.expiresMillis(key) <= byMillis)
+                .count();
+    cluster.count("keys left to sweeps", left.getAsLong());
+    world.require(
+        world.runUntil(() -> left.getAsLong() == 0, SWEEP_NANOS),
+        "expiry",
+        () -> "an expired key is still in the store");
   }
 
   /** Makes new requests until one is answered. */

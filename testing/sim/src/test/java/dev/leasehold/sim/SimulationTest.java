@@ -13,6 +13,11 @@ class SimulationTest {
   }
 
   @Test
+  void everyPromiseHoldsWhileKeysExpire() throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", "1000", "--expiry")).isZero();
+  }
+
+  @Test
   void noOutcomeLiesWhereverATurnThrows() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", "500", "--fault", "THROW")).isZero();
   }

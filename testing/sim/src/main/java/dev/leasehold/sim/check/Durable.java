@@ -1,6 +1,7 @@
 package dev.leasehold.sim.check;
 
 import dev.leasehold.Limits;
+import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Trails;
 import dev.leasehold.sim.world.World;
@@ -130,6 +131,12 @@ public final class Durable {
       world.require(first, "P6", () -> "#" + request + " landed twice on " + key);
     }
     past.trail = trail;
+    long expiresMillis = ExpiryHeader.millis(past.value);
+    Long before = past.expiries.put(Trails.head(trail), expiresMillis);
+    world.require(
+        trail == null || before == null || before == expiresMillis,
+        "expiry",
+        () -> key + " went from expiring at " + before + " to " + expiresMillis + " with no write");
     past.trails.add(trail);
   }
 
@@ -147,6 +154,16 @@ public final class Durable {
   /** Returns the key's durable value. */
   public int @Nullable [] trail(int key) {
     return past(key).trail;
+  }
+
+  /** Returns when the key's durable value expires. */
+  public long expiresMillis(int key) {
+    return ExpiryHeader.millis(past(key).value);
+  }
+
+  /** Returns when a state was to expire, or null if it was overwritten within its commit. */
+  @Nullable Long expiresMillis(int key, int state) {
+    return past(key).expiries.get(state);
   }
 
   /** Returns the state that a request extended, or {@link Step#NONE} if no commit showed it. */
@@ -191,6 +208,7 @@ public final class Durable {
 
   private static final class Past {
     final Map<Integer, Integer> predecessors = new HashMap<>();
+    final Map<Integer, Long> expiries = new HashMap<>(Map.of(Step.ABSENT, ExpiryHeader.NEVER));
     final List<int @Nullable []> trails = new ArrayList<>(Collections.singletonList(null));
     byte @Nullable [] value;
     int @Nullable [] trail;

@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
 public final class History {
   private final World world;
   private final Durable durable;
+  private final Expiries expiries;
   private final ThreadOrder order = new ThreadOrder();
   private final Map<Integer, Story> stories = new LinkedHashMap<>();
 
   /** The requests that appear in some value that a caller saw. */
   private final Set<Integer> witnessed = new HashSet<>();
 
-  public History(World world, Durable durable) {
+  public History(World world, Durable durable, Expiries expiries) {
+    this.expiries = expiries;
     this.world = world;
     this.durable = durable;
   }
@@ -42,6 +44,8 @@ public final class History {
       story = new Story(request, durable.nextPosition(), world.now());
       stories.put(request.number(), story);
       order.started(request, thread);
+      expiries.started(request);
+      expiries.reached(story.start);
     } else if (story.answer == null) {
       order.retried(request);
     }
@@ -60,6 +64,7 @@ public final class History {
     }
     if (first == null) {
       story.end = durable.nextPosition();
+      expiries.reached(story.end);
     } else {
       world.require(
           (first.untold() || answer.untold())
@@ -143,6 +148,7 @@ public final class History {
                 durable.earlier(request.number())));
       }
     }
+    steps.addAll(expiries.among(steps));
     Serializer.Verdict verdict = Serializer.judge(steps, keys);
     if (verdict.objection() != null) {
       throw world.fail("P2/P7", verdict.objection());

@@ -7,9 +7,11 @@ import dev.leasehold.RequestId;
 import dev.leasehold.RequestOutcome;
 import dev.leasehold.TableKey;
 import dev.leasehold.store.Key;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param number positive, and its own
  * @param effects one for each key
  * @param expected the value that a compare-and-set expects
+ * @param livesMillis for each key, the time to live of the view that it is called through, or 0
  */
 public record Request(
     int number,
@@ -25,7 +28,8 @@ public record Request(
     List<Integer> keys,
     List<Rules.Effect> effects,
     Rules.Temper temper,
-    int @Nullable [] expected) {
+    int @Nullable [] expected,
+    List<Long> livesMillis) {
   /** The calls of the public API. */
   public enum Kind {
     GET,
@@ -60,7 +64,8 @@ public record Request(
 
   /** Makes the call. The future gives its result as text, in which {@code <...>} holds trails. */
   public CompletableFuture<String> call(Leasehold member, @Nullable RequestId id) {
-    List<TableKey<int[]>> all = keys.stream().map(index -> open(member, index)).toList();
+    List<TableKey<int[]>> all =
+        IntStream.range(0, keys.size()).mapToObj(at -> view(member, at)).toList();
     AsyncTable<int[]> table = all.get(0).table().async();
     String key = all.get(0).key();
     int[] fresh = {number};
@@ -85,6 +90,14 @@ public record Request(
       case RELEASE -> table.release(key).thenApply(done -> "done");
       case OWNER -> table.owner(key).thenApply(String::valueOf);
     };
+  }
+
+  private TableKey<int[]> view(Leasehold member, int at) {
+    TableKey<int[]> plain = open(member, keys.get(at));
+    long life = livesMillis.get(at);
+    return life == 0
+        ? plain
+        : plain.table().expiringAfter(Duration.ofMillis(life)).key(plain.key());
   }
 
   /** Asks what became of it. */
@@ -126,6 +139,7 @@ public record Request(
         + " "
         + keys.stream().map(Request::key).toList()
         + (kind.writes() ? " " + effects + " " + temper : "")
+        + (livesMillis.stream().anyMatch(life -> life != 0) ? " for " + livesMillis : "")
         + (kind == Kind.COMPARE_AND_SET ? " from " + Trails.print(expected) : "");
   }
 }

@@ -8,6 +8,7 @@ import dev.leasehold.Procedure;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -39,6 +40,8 @@ public final class Rules {
 
   public static final List<Procedure<int[], String>> ALL = List.of(COMMAND, TRANSFER, TRANSACTION);
 
+  public static final Duration BRIEF_LIFE = Duration.ofMillis(40);
+
   private static final List<Effect> EFFECTS = List.of(Effect.values());
 
   private Rules() {}
@@ -47,7 +50,11 @@ public final class Rules {
   public enum Effect {
     KEEP,
     EXTEND,
-    DELETE
+    DELETE,
+    /** Extends it, and lets it live for {@link #BRIEF_LIFE}. Only procedures can. */
+    EXTEND_BRIEFLY,
+    /** Extends it, and makes it permanent. Only procedures can. */
+    EXTEND_FOR_GOOD
   }
 
   /** Whether a procedure goes through. */
@@ -108,6 +115,9 @@ public final class Rules {
       Effect effect = EFFECTS.get(argument[2 + i]);
       if (effect != Effect.KEEP) {
         cell.set(effect == Effect.DELETE ? null : Trails.extend(trail, argument[0]));
+      }
+      if (effect == Effect.EXTEND_BRIEFLY || effect == Effect.EXTEND_FOR_GOOD) {
+        cell.expireAfter(effect == Effect.EXTEND_BRIEFLY ? BRIEF_LIFE : null);
       }
     }
     // It objects after it has made its changes, which must then be undone.

@@ -1,6 +1,7 @@
 package dev.leasehold.sim.game;
 
 import dev.leasehold.Codec;
+import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.sim.world.Mishaps;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -32,7 +33,9 @@ public final class Trails {
   }
 
   public static int @Nullable [] decode(byte @Nullable [] bytes) {
-    return bytes == null ? null : parse(new String(bytes, StandardCharsets.US_ASCII).strip());
+    return bytes == null
+        ? null
+        : parse(new String(ExpiryHeader.strip(bytes), StandardCharsets.US_ASCII).strip());
   }
 
   static int[] extend(int @Nullable [] trail, int request) {

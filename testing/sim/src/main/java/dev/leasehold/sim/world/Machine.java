@@ -17,6 +17,8 @@ public final class Machine implements Clock {
   private final double rate;
   private long offsetNanos;
   private long wallOffsetMillis;
+  private long highestWallMillis;
+  private long jumpedNanos = -1;
   private long pausedUntil;
   private long stalledUntil;
   private long stallNanos;
@@ -63,8 +65,20 @@ public final class Machine implements Clock {
 
   public void jumpWallClock(long millis) {
     world.trace(() -> "FAULT " + name + "'s wall clock jumps by " + millis + " ms");
+    highestWallMillis = highestWallMillis();
+    jumpedNanos = world.now();
     wallOffsetMillis += millis;
     keepSuspensionsVisible();
+  }
+
+  /** Returns the latest time that its wall clock has ever shown. */
+  public long highestWallMillis() {
+    return Math.max(highestWallMillis, peekWallMillis());
+  }
+
+  /** Returns when its wall clock last jumped, or -1. */
+  public long jumpedNanos() {
+    return jumpedNanos;
   }
 
   /** Stops every thread, while the clocks go on. */

@@ -1,0 +1,136 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.Watch;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
+import dev.leasehold.sim.game.Answer;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules.Effect;
+import dev.leasehold.sim.game.Rules.Temper;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ExpiryScenarioTest extends Stage {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  /** Extends key 0, and gives it a time to live. The member sweeps its table from then on. */
+  private Answer live(Service through, long millis) {
+    return cluster.await(
+        through,
+        new Request(
+            cluster.nextRequestNumber(),
+            Kind.COMMAND,
+            List.of(0),
+            List.of(Effect.EXTEND),
+            Temper.WILLING,
+            null,
+            List.of(millis)),
+        null);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GET", "LAMBDA"})
+  void whatAFastClockHasSeenExpiredStaysSoForEveryClock(Kind kind) {
+    live(a, HOUR_MILLIS);
+    b.machine().jumpWallClock(2 * HOUR_MILLIS);
+    world.runFor(SECOND);
+
+    assertThat(cluster.await(b, cluster.request(kind, Temper.REFUSING, 0), null).text())
+        .isEqualTo("<->");
+
+    b.machine().jumpWallClock(-2 * HOUR_MILLIS);
+    assertThat(stored()).isNull();
+    assertThat(List.of(a, b, c)).allSatisfy(member -> assertThat(read(member)).isNull());
+  }
+
+  @Test
+  void aSweeperWhoseClockIsAheadRemovesNothing() {
+    b.sweep(0);
+    world.runFor(SECOND);
+    live(a, HOUR_MILLIS);
+    b.machine().jumpWallClock(2 * HOUR_MILLIS);
+
+    world.runFor(30 * SECOND);
+
+    assertThat(stored()).isNotNull();
+  }
+
+  @Test
+  void aKeyThatIsWrittenAfterTheSweeperFoundItDueStays() {
+    b.sweep(0);
+    world.runFor(SECOND);
+    live(a, 100);
+    List<Object> removals = new ArrayList<>();
+    cluster.network.delay(
+        packet ->
+            packet.body() instanceof Forward forward
+                && forward.ask() instanceof Ask.Expire
+                && removals.add(forward),
+        200 * MILLISECOND,
+        30 * SECOND);
+    assertThat(world.runUntil(() -> !removals.isEmpty(), 10 * SECOND)).isTrue();
+    assertThat(stored()).isNotNull();
+    int commits = cluster.servers.durable.commits(0);
+
+    live(a, HOUR_MILLIS);
+    world.runFor(10 * SECOND);
+
+    assertThat(cluster.servers.durable.commits(0))
+        .as("the write and the removal")
+        .isEqualTo(commits + 2);
+    assertThat(read(c)).hasSize(1);
+  }
+
+  @Test
+  void aReadOfADueKeyFailsWhileItsRemovalCannotBeCommitted() {
+    live(a, 100);
+    cutOff(a, cluster.servers.storeMachines, 10 * SECOND);
+    world.runFor(200 * MILLISECOND);
+
+    Answer answer = cluster.await(a, cluster.request(Kind.GET, Temper.WILLING, 0), null);
+
+    assertThat(answer.outcome()).isEqualTo(Answer.Outcome.NOT_APPLIED);
+    assertThat(answer.text()).contains("must be removed first");
+  }
+
+  @Test
+  void aWatchHearsOfTheEndAtOnceWithNoSweeper() {
+    live(b, 5000);
+    b.crash();
+    Watch<int[]> watch = Request.open(c.leasehold(), 0).table().watch(Request.key(0).name());
+    assertThat(finished(watch.nextAsync()).join()).isNotNull();
+    CompletableFuture<int[]> next = watch.nextAsync();
+
+    assertThat(world.runUntil(next::isDone, 5100 * MILLISECOND)).isTrue();
+    assertThat(next.join()).isNull();
+  }
+
+  @Test
+  void expiryIsRefusedUntilTheLastMemberIsUpgradedAndThenNoOldOneJoins() {
+    c.crash();
+    cluster.oldReleases = 1;
+    Service old = cluster.replace(c, false);
+    assertThat(world.runUntil(old::up, 5 * SECOND)).isTrue();
+
+    Answer refusal = live(b, HOUR_MILLIS);
+    assertThat(refusal.outcome()).isEqualTo(Answer.Outcome.NOT_APPLIED);
+    assertThat(refusal.text()).contains("0.6.0", "the member at m2");
+    assertThat(read(old)).containsExactly(first);
+
+    old.crash();
+    world.runFor(6 * SECOND);
+    assertThat(live(b, HOUR_MILLIS).outcome()).isEqualTo(Answer.Outcome.APPLIED);
+
+    Service late = cluster.replace(old, false);
+    assertThat(world.runUntil(late::up, 10 * SECOND)).isFalse();
+  }
+}
