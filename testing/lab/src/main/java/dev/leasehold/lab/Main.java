@@ -6,6 +6,7 @@ import dev.leasehold.lab.audit.AuditCommand;
 import dev.leasehold.lab.micro.CallsCommand;
 import dev.leasehold.lab.micro.CodecCommand;
 import dev.leasehold.lab.micro.CoordinatorCommand;
+import dev.leasehold.lab.micro.ExpiryCommand;
 import dev.leasehold.lab.micro.ReadCommand;
 import dev.leasehold.lab.micro.TransportCommand;
 import dev.leasehold.lab.peers.PlotCommand;
@@ -51,6 +52,7 @@ public final class Main {
         TransportCommand.class,
         CallsCommand.class,
         CodecCommand.class,
+        ExpiryCommand.class,
         ReadCommand.class
       })
   static final class Lab {}

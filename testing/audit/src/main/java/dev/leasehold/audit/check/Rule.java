@@ -18,6 +18,12 @@ public enum Rule {
   NOT_CONSERVED,
   /** Two writes that one thread started on a key took effect in the other order (P9). */
   OVERTAKEN,
+  /** A call found a value that an earlier one had found expired (P10). */
+  RETURNED,
+  /** A key was gone before the time that its last write gave it (P10). */
+  EXPIRED_EARLY,
+  /** A call that began after a value's time found it (P10). */
+  EXPIRED_LATE,
   /** A call ended in a way that the documentation does not allow for it. */
   WRONG_OUTCOME,
 

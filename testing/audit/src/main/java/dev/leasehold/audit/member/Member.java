@@ -42,10 +42,16 @@ public final class Member {
   /** The line on standard input that has it make thousands of calls at once. */
   public static final String FLOOD = "flood";
 
+  /**
+   * The system property that has it make calls on keys that expire, which shuts old members out.
+   */
+  public static final String SESSIONS = "audit.sessions";
+
   private static final int FLOOD_CALLS = 8000;
   private static final int MOST_IN_FLIGHT = 2000;
   private static final int BLOCKING_THREADS = 2;
   private static final long TICK_MILLIS = 2;
+  private static final long SESSION_TICK_MILLIS = 4;
 
   private final Client client;
   private final Traffic traffic;
@@ -85,6 +91,9 @@ public final class Member {
       System.out.println(READY);
       SplittableRandom forFloods = random.split();
       member.play(Double.parseDouble(args[6]), random);
+      if (Boolean.getBoolean(SESSIONS) && Double.parseDouble(args[6]) > 0) {
+        member.visit(new Sessions(leasehold, Path.of(args[0]), process), forFloods.split());
+      }
       member.obey(leasehold, settings, forFloods);
     }
     for (int waits = 0; client.inFlight() > 0; waits++) {
@@ -104,7 +113,8 @@ public final class Member {
       builder.store(PostgresStore.at(url));
     }
     if (random.nextInt(6) > 0) {
-      builder.register(Game.TOUCH, Game.PAY, Game.THROW, Game.MARKET, Game.SNAPSHOT);
+      builder.register(
+          Game.TOUCH, Game.PAY, Game.THROW, Game.MARKET, Game.SNAPSHOT, Sessions.RENEW);
     }
     if (random.nextInt(5) == 0) {
       builder.maxMemoryBytes(1 << 20);
@@ -147,6 +157,16 @@ public final class Member {
     repeat(1000, () -> System.out.println(ANSWERED + client.takeAnswered()));
   }
 
+  private void visit(Sessions sessions, RandomGenerator random) {
+    repeat(
+        SESSION_TICK_MILLIS,
+        () -> {
+          if (!quiet) {
+            sessions.visit(random);
+          }
+        });
+  }
+
   private void playOne(Supplier<Request> request, boolean blocking) {
     open.readLock().lock();
     try {
@@ -168,6 +188,9 @@ public final class Member {
       } else if (line.equals(PROBE)) {
         new LimitProbe(leasehold).run();
         FieldProbe.run(leasehold, settings);
+        if (Boolean.getBoolean(SESSIONS)) {
+          Sessions.awaitSweep(leasehold, settings);
+        }
       } else if (line.equals(FLOOD)) {
         for (int i = 0; i < FLOOD_CALLS; i++) {
           client.call(traffic.next(random), false, traffic::learn);

@@ -1,9 +1,11 @@
 package dev.leasehold.lab.audit;
 
+import dev.leasehold.audit.check.SessionCheck;
 import dev.leasehold.audit.check.Verdict;
 import dev.leasehold.audit.check.WorldCheck;
 import dev.leasehold.audit.record.Records;
 import dev.leasehold.audit.record.Request;
+import dev.leasehold.audit.record.Visit;
 import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,6 +55,7 @@ public final class AuditCommand implements Callable<Integer> {
               records.read(world, "*", check::add);
               check.finish();
             });
+    SessionCheck.check(Visit.readAll(run.records()), verdict);
     run.note("checked\n" + verdict);
     boolean passed = verdict.broken().isEmpty();
     if (passed && !keep && earlier == null) {

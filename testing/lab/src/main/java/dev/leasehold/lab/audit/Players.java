@@ -142,6 +142,10 @@ final class Players implements AutoCloseable {
             "-XX:+UseSerialGC",
             "-Xms32m",
             "-Xmx512m",
+            "-D"
+                + Member.SESSIONS
+                + "="
+                + (build.equals(Build.OWN) || upgraded.containsAll(seats.keySet())),
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
     List<String> arguments = new ArrayList<>(cluster);

@@ -20,7 +20,7 @@ public final class Latencies {
   public record Packed(byte[] answerMicros, long failed, long longestMicros)
       implements Serializable {}
 
-  void record(long nanos, boolean answered) {
+  public void record(long nanos, boolean answered) {
     long micros = Math.max(0, nanos / 1000);
     longestMicros = Math.max(longestMicros, micros);
     if (answered) {
