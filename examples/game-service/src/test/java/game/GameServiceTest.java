@@ -11,6 +11,7 @@ import dev.leasehold.Table;
 import dev.leasehold.testkit.EmbeddedCluster;
 import dev.leasehold.testkit.Fault;
 import game.Rules.Guild;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,6 +103,19 @@ class GameServiceTest {
     assertThat(checkpoint("{'tick':8,'state':'behind'}")).hasStatus(409);
 
     assertShows("/matches/final", "{'tick':9,'state':'ahead'}");
+  }
+
+  @Test
+  void aMatchLastsWhileItsCheckpointsComeAndThenExpires() {
+    Duration most = MatchController.ABANDONED_AFTER.minusMinutes(1);
+    for (int tick = 100; tick < 103; tick++) {
+      assertThat(checkpoint("{'tick':" + tick + ",'state':'on'}")).hasStatus(200);
+      cluster.advanceTime(most);
+      assertShows("/matches/final", "{'tick':" + tick + "}");
+    }
+
+    cluster.advanceTime(most);
+    assertThat(http.get().uri("/matches/final")).hasStatus(404);
   }
 
   @Test
