@@ -155,4 +155,4 @@ The rule that sent a refused transaction to a key of its caller's is gone.
 
 Members still take turns at the lead, two commits each, so the key still moves to a member that has the procedure.
 Two things had rested on a commit for each. A repeat was answered from its receipt at once, which may now be in a batch that has not landed. And code that ran aside found its keys unchanged; now it runs aside only once.
-Both seeds pass on the simulation of their time, with this member. So do 6,000 fresh ones in which half or all of the members lack the procedures, and most calls are transfers in three of five.
+Both seeds pass with this member, which proves little, since any change moves a seed's course. So do 6,000 fresh ones in which half or all of the members lack the procedures, and most calls are transfers in three of five.

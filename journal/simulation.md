@@ -259,3 +259,8 @@ With both in, seeds 1 to 6,000 restored 50,739 backups, among 26,659 changes of 
 
 Two seeds could take no backup after the storm. Their cluster file listed a running shard whose addition had been refused. Such a shard answers nothing, so the command waits out its patience and blames that shard. It is right to fail,
 so the last backup now uses a file without it. Its message could be better.
+
+## 95,000 fresh seeds with backups and hidden suspensions
+
+Seeds 37,000,000 to 37,094,999 ran in batches, each on the newest code of its time, up to 1f2258c. Only the two above failed, 37007360 and 37007807, for the check's own fault.
+At one finding in 100,000, that is too few to say that none is left.
