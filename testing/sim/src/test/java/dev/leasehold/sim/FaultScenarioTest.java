@@ -82,7 +82,7 @@ class FaultScenarioTest extends Stage {
     cutOff(a, cluster.machines(), 20 * SECOND);
     world.runFor(SECOND);
     List<List<Answer>> calls =
-        Stream.generate(() -> start(b, purchase(), null)).limit(200).toList();
+        Stream.generate(() -> start(b, purchase(), null)).limit(900).toList();
     world.runFor(3 * SECOND);
     assertThat(calls).allMatch(answers -> answers.get(0).outcome() == Outcome.APPLIED);
   }
