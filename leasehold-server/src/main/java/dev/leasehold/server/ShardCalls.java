@@ -1,6 +1,10 @@
 package dev.leasehold.server;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.lease.CoordinatorMessages;
+import dev.leasehold.internal.lease.ExpiryMessages.ExpiryRefused;
+import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.rpc.Envelopes;
@@ -25,9 +29,12 @@ import java.util.concurrent.TimeUnit;
 final class ShardCalls implements Backups.Shards, AutoCloseable {
   private static final long PATIENCE_SECONDS = 60;
 
+  /** The lease group's place among the shards' numbers. */
+  private static final int LEASES = -1;
+
   private final Node node;
   private final Rpc rpc;
-  private final Map<Integer, ReplicaGroup> shards = new HashMap<>();
+  private final Map<Integer, ReplicaGroup> groups = new HashMap<>();
   private final ClusterFile cluster;
 
   ShardCalls(ClusterFile cluster) {
@@ -35,7 +42,9 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
     this.node =
         Node.bind(
             new NodeSettings(
-                    "shard-client", Envelopes.reader(ShardRole.READER.or(StartedGroups.READER)))
+                    "shard-client",
+                    Envelopes.reader(
+                        ShardRole.READER.or(StartedGroups.READER).or(CoordinatorMessages.READER)))
                 .clusterId(cluster.clusterId())
                 .security(cluster.protection().load()));
     this.rpc = new Rpc(node.env());
@@ -69,33 +78,51 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
   public Map<Integer, Message> call(Map<Integer, Message> requests) throws IOException {
     Map<Integer, CompletableFuture<Message>> replies = new HashMap<>();
     requests.forEach(
-        (shard, request) -> {
-          CompletableFuture<Message> reply = new CompletableFuture<>();
-          replies.put(shard, reply.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS));
-          node.env()
-              .execute(
-                  () ->
-                      shards
-                          .computeIfAbsent(shard, unused -> rpc.group(cluster.shards().get(shard)))
-                          .call(request, reply::complete));
-        });
+        (shard, request) -> replies.put(shard, send(cluster.shards().get(shard), shard, request)));
     Map<Integer, Message> answers = new HashMap<>();
     for (var reply : replies.entrySet()) {
       int shard = reply.getKey();
-      try {
-        answers.put(shard, reply.getValue().join());
-      } catch (CompletionException e) {
-        throw new IOException(
-            "Shard %d at %s did not answer within %d s%s"
-                .formatted(
-                    shard,
-                    cluster.shards().get(shard),
-                    PATIENCE_SECONDS,
-                    node.lastProblem().map(problem -> ". " + problem).orElse("")),
-            e);
-      }
+      answers.put(shard, await(reply.getValue(), "Shard " + shard, cluster.shards().get(shard)));
     }
     return answers;
+  }
+
+  @Override
+  public void allowExpiry() throws IOException {
+    List<Address> replicas = cluster.coordinators();
+    if (await(send(replicas, LEASES, new UseExpiry("")), "The coordinator", replicas)
+        instanceof ExpiryRefused refused) {
+      throw new IOException(
+          "The backup has keys that expire, and %s must first run 0.6.0 or later. Then restore again"
+              .formatted(refused.behind()));
+    }
+  }
+
+  private CompletableFuture<Message> send(List<Address> replicas, int group, Message request) {
+    CompletableFuture<Message> reply = new CompletableFuture<>();
+    node.env()
+        .execute(
+            () ->
+                groups
+                    .computeIfAbsent(group, unused -> rpc.group(replicas))
+                    .call(request, reply::complete));
+    return reply.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private Message await(CompletableFuture<Message> reply, String name, List<Address> replicas)
+      throws IOException {
+    try {
+      return reply.join();
+    } catch (CompletionException e) {
+      throw new IOException(
+          "%s at %s did not answer within %d s%s"
+              .formatted(
+                  name,
+                  replicas,
+                  PATIENCE_SECONDS,
+                  node.lastProblem().map(problem -> ". " + problem).orElse("")),
+          e);
+    }
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.Claimed;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.process.Server;
@@ -36,7 +37,7 @@ class BackupCommandTest {
   @Test
   void aBackupOfOneShardIsRestoredIntoTwo() throws IOException {
     List<Key> keys = IntStream.range(0, 8).mapToObj(i -> new Key("table", "key" + i)).toList();
-    Row row = new Row(1, 0, new byte[0], new byte[300_000]);
+    Row row = new Row(1, 0, new byte[0], Value.of(new byte[300_000]).expiringAt(1).bytes());
     try (ShardCalls old = start("old", 1)) {
       for (Key key : keys) {
         Commit commit = new Commit(1, 1, 0, List.of(new Commit.Write(key, 5, row, List.of())));

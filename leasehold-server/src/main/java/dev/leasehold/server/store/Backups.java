@@ -3,6 +3,7 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -219,7 +220,11 @@ public final class Backups {
             source,
             page -> {
               Map<Integer, List<Entry>> parts = new HashMap<>();
-              for (Entry entry : wholeRows.of(page)) {
+              List<Entry> whole = wholeRows.of(page);
+              if (whole.stream().anyMatch(Backups::expires)) {
+                shards.allowExpiry();
+              }
+              for (Entry entry : whole) {
                 int shard = Records.keyOf(entry.key()).slot(shardCount);
                 parts.computeIfAbsent(shard, unused -> new ArrayList<>()).add(renew(entry, jump));
               }
@@ -232,6 +237,11 @@ public final class Backups {
         shard ->
             new Load(origin.id, List.of(), Load.Stage.LAST, versionFloor, floors.horizonMillis));
     return contents.rows;
+  }
+
+  private static boolean expires(Entry entry) {
+    return Records.isRow(entry.key())
+        && ExpiryHeader.millis(RowRecord.of(entry.value()).row().value()) != ExpiryHeader.NEVER;
   }
 
   /**
@@ -310,6 +320,12 @@ public final class Backups {
   public interface Shards {
     /** Sends each numbered shard its request, all at once, and waits for their answers. */
     Map<Integer, Message> call(Map<Integer, Message> requests) throws IOException;
+
+    /**
+     * Has their coordinator, if they have one, turn away every member that would take an expiry
+     * time for part of a value.
+     */
+    default void allowExpiry() throws IOException {}
   }
 
   private interface Pages {

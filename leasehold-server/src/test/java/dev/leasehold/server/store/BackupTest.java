@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.store.BackupMessages.Cut;
 import dev.leasehold.server.store.BackupMessages.Load;
@@ -29,6 +30,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   private final TestShards source = new TestShards(2);
@@ -36,6 +39,7 @@ class BackupTest {
   private final Key a = source.claimed(0, "a");
   private final Key b = source.claimed(1, "b");
   private Path file;
+  private boolean allowsExpiry;
 
   @BeforeEach
   void nameTheFile(@TempDir Path folder) {
@@ -50,6 +54,17 @@ class BackupTest {
     assertThat(backups(source, request -> {}).write(file)).isEqualTo(2);
     backups(target, request -> {}).restore(file);
     assertThat(List.of(target.value(a), target.value(b))).containsExactly("v-1", "v3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreShutsOutOldMembersOnlyIfAKeyExpires(boolean expires) throws IOException {
+    Value value = Value.of(new byte[] {7});
+    byte[] stored = (expires ? value.expiringAt(1) : value).bytes();
+    source.commit(source.commitOf(new Row(1, 5, new byte[] {6}, stored), List.of(), a));
+    backups(source, request -> {}).write(file);
+    backups(target, request -> {}).restore(file);
+    assertThat(allowsExpiry).isEqualTo(expires);
   }
 
   @Test
@@ -189,14 +204,22 @@ class BackupTest {
   /** Calls one shard after another, and shows each request to {@code before} first. */
   private Backups backups(TestShards cluster, Consumer<Message> before) {
     Backups.Shards shards =
-        requests -> {
-          Map<Integer, Message> answers = new HashMap<>();
-          requests.forEach(
-              (shard, request) -> {
-                before.accept(request);
-                answers.put(shard, cluster.call(shard, request).join());
-              });
-          return answers;
+        new Backups.Shards() {
+          @Override
+          public Map<Integer, Message> call(Map<Integer, Message> requests) {
+            Map<Integer, Message> answers = new HashMap<>();
+            requests.forEach(
+                (shard, request) -> {
+                  before.accept(request);
+                  answers.put(shard, cluster.call(shard, request).join());
+                });
+            return answers;
+          }
+
+          @Override
+          public void allowExpiry() {
+            allowsExpiry = true;
+          }
         };
     String id = cluster.equals(source) ? "old" : "new";
     return new Backups(id, cluster.map(), shards, source.env().clock(), source.env().random());
