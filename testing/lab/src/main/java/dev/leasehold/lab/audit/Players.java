@@ -145,7 +145,8 @@ final class Players implements AutoCloseable {
             "-D"
                 + Member.SESSIONS
                 + "="
-                + (build.equals(Build.OWN) || upgraded.containsAll(seats.keySet())),
+                + (build.equals(Build.OWN)
+                    || (upgraded.contains(seat) && upgraded.containsAll(seats.keySet()))),
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS");
     List<String> arguments = new ArrayList<>(cluster);
