@@ -91,3 +91,28 @@ To the checker an expiry is a delete that nobody asked for, allowed once for eac
 
 Each of four rules was taken out in turn, and a seed failed by the 59th: the commit before a read says "absent", the mark on a refused lambda, the removal's condition, and the look at a stowed key's time.
 
+## Checked
+
+| Check | Result |
+|---|---|
+| `sim --expiry`, seeds 1 to 20,000, before the side thread's mend | Only that seed failed. 227 searches for an order were given up, far more than without expiry, so about 1% of the histories are judged only by the other checks |
+| After it: 1,000 of those seeds with that one, and 3,000 without expiry | None failed |
+| `audit` for 60 s with 4 members, on the bundled store and on PostgreSQL directly | No violation. 2,395 and 3,000 sessions were seen to end |
+| The same through gateways | 2,384 sessions, and one `LATE`: a new process's first command, on a key with no expiry, ended after 3.779 s. Its thread started its next call 0.779 s after it, so that time seems to have gone by before the call was submitted. All ran on 5 cores |
+| `audit --upgrade-from` 10fa530 | The first run crashed an old member, which the audit itself had told to use expiry. Nothing else was violated. With that mended, the same seed had no violation |
+
+## What a table without expiry pays
+
+Three alternating runs of a3942d6 and of this change, on 5 cores of a machine whose other cores were busy. The noise is far larger than any difference.
+
+| | Before | After |
+|---|---|---|
+| `ReadBenchmark.owner`, ns; neither allocates | 229, 335, 317 | 213, 242, 246 |
+| `CodecBenchmark.writeAtOwner`, µs | 4.1, 2.9, 2.3 | 2.0, 2.0, 2.9 |
+| The same, bytes allocated | 1,936 | 1,960 |
+| `tidewater` at 15,000 a second for 10 s: read p50, ms | 0.17, 0.16, 0.16 | 0.15, 0.16, 0.20 |
+| The same: write p50, ms | 4.5, 2.9, 4.1 | 3.9, 3.9, 4.4 |
+| The same: the members' cores | 0.76, 0.82, 0.81 | 0.82, 0.86, 1.01 |
+
+So a write that runs code allocates 24 bytes more. The members' CPU was higher in all three pairs, in which this change always ran second. In the third the unchanged store's was up by a third too, against the first run.
+That is not settled, and wants a quiet machine.
