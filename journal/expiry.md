@@ -87,6 +87,8 @@ To the checker an expiry is a delete that nobody asked for, allowed once for eac
   hides that state from the store, and watches and scans promise committed states. Ten of the first 354 seeds said so. It now answers with what its commit leaves.
 - **A rest that grew with an outage.** The sweeper first rested ten times as long as the store had taken to list the table. After a slow store, three of 6,000 seeds
   still had an expired key a minute into the calm. The rest now counts pages.
+- **Two false objections,** in seeds 38046657 and 38058458 of 60,000. In each, a write that got no answer was already due when a transfer in the same commit ran, so the transfer rightly found the key absent.
+  The order needs two uncertain steps in a row, which only the widest search tried, and that gave up. The narrow search now looks through a write to its expiry. It finds the second seed's order, and gives up later in the first, which was judged from its trace.
 - **A clock that was read on the side thread.** One seed in 20,000 stalled that thread there for 6 s, so a sound request failed as hung. The engine now reads the time before it hands the code over.
 
 Each of four rules was taken out in turn, and a seed failed by the 59th: the commit before a read says "absent", the mark on a refused lambda, the removal's condition, and the look at a stowed key's time.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ public final class Serializer {
   private final Set<Position> visited = new HashSet<>();
   private final Map<Integer, Integer> indexes = new HashMap<>();
   private final Map<Integer, List<Step>> followers = new HashMap<>();
+
+  /** By the request whose state they end. */
+  private final Map<Integer, List<Step>> expiries;
+
   private final Predicate<Step> triedAnywhere;
   private Position farthest;
 
@@ -42,6 +47,10 @@ public final class Serializer {
     certain =
         steps.stream().filter(Step::certain).sorted(Comparator.comparingLong(Step::start)).toList();
     uncertain = steps.stream().filter(step -> !step.certain()).toList();
+    expiries =
+        uncertain.stream()
+            .filter(Step::isExpiry)
+            .collect(Collectors.groupingBy(step -> step.accesses().get(0).saw()));
     for (int i = 0; i < certain.size(); i++) {
       indexes.put(certain.get(i).request(), i);
       for (Step.Access access : certain.get(i).accesses()) {
@@ -150,13 +159,27 @@ public final class Serializer {
           && tried.add(List.of(step.accesses(), followers(step)))) {
         int[] next = step.after(position.states);
         if (triedAnywhere.test(step)
-            || ready.stream()
-                .flatMap(index -> certain.get(index).accesses().stream())
-                .anyMatch(access -> !access.fits(position.states) && access.fits(next))) {
+            || letsOneFit(ready, position.states, next)
+            || letsOneFit(ready, position.states, afterExpiries(step, next))) {
           open.push(new Position(position.placed, with(position.used, i), next));
         }
       }
     }
+  }
+
+  private boolean letsOneFit(List<Integer> ready, int[] before, int[] after) {
+    return ready.stream()
+        .flatMap(index -> certain.get(index).accesses().stream())
+        .anyMatch(access -> !access.fits(before) && access.fits(after));
+  }
+
+  /** Only guides the search: an unanswered write may matter through its expiry alone. */
+  private int[] afterExpiries(Step write, int[] states) {
+    int[] after = states;
+    for (Step expiry : expiries.getOrDefault(write.request(), List.of())) {
+      after = expiry.after(after);
+    }
+    return after;
   }
 
   /** Returns the unplaced steps that started before any unplaced one ended. */

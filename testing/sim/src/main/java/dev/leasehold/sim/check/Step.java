@@ -43,6 +43,11 @@ public record Step(
     return true;
   }
 
+  /** Whether no request made it; see {@link Expiries}. */
+  boolean isExpiry() {
+    return request < 0;
+  }
+
   boolean writes() {
     for (Access access : accesses) {
       if (access.wrote != NONE) {
