@@ -51,6 +51,122 @@ torn transactions, 9 requests applied twice, and swords both doubled and lost. T
 build that let a key change while its function ran on the second thread, and kept the stale result, gave 52 forks and 9
 torn transactions in 30 s. Servers of 0.1.0 on empty folders became ready, and gave 17,249 impossible orders.
 
+## The check of 0.6.0, on ce20556
+
+Another reader, who had written none of the product, read the changes since 3f84482, tried what no earlier check had, and repeated the runs with fresh seeds. **The reading found one wrong answer, which was mended before ce20556. The runs found no other.**
+Two audits failed on late calls, two on a fault of the audit's own, and one run of the lab on the share of writes under a slow store.
+
+### A restore let an old member misread a value
+
+That a cluster uses expiry is known only to its lease group, and a restore makes a new one. So a member of 0.5.0 was admitted, and read 23 bytes where 3 had been put: the header and the value.
+Since afd1db6 a restore tells the coordinator, and the same program finds that member refused. A rebuilt coordinator still forgets, which is now a known limit. The fault was never released.
+
+The reading also found P10 too wide. A scan is not held back, so it can miss a key that an owner with a slower clock still shows. P10 now says so. No run met that case.
+
+### Expiry, from outside
+
+A scratch program had four member processes create and renew 320 keys in every way that the API has, with lives of 0.15 to 7 s. Nothing was deleted, so absent meant expired. Keys were also seen through refusals, failures, transactions, scans, watches and read copies.
+One member had no procedures, one always moved keys, and libfaketime set two wall clocks off, one each way. Members and servers were killed and paused, members closed, keys moved, and a shard added.
+
+It checked that no value came back, none was lost before its time or outlived it by more than the clocks' spread, and no read was stale. At the end only the sweep ran, and then all servers were killed. A member whose clock was an hour behind found no expired key, and all 300 that had an hour to live.
+
+| Store, on ce20556 | Clocks' spread | Seed | Answers | Renewals | Violations |
+|---|---|---|---|---|---|
+| Bundled | 300 ms | 44200021 | 373,460 | 14,410 | |
+| Gateways | 300 ms | 44200022 | 418,388 | 18,179 | |
+| Gateways | 300 ms | 44200024 | 392,559 | 18,740 | |
+| PostgreSQL without gateways | None | 44200023 | 234,379 | 11,990 | |
+
+Five runs on drafts, with spreads of up to 2 s, were clean too. Told that the clocks of one had agreed, the checker reported 16,693 keys lost early and 7,847 kept late. Its rule that no value comes back was never made to fail.
+In two runs through gateways, retries with no pause ended as unknown 22,000 and 65,000 times. Two more runs that logged the reason did not show it. A member that was closing would explain it, but that is a guess.
+
+During a rolling upgrade, a write with a time to live was not applied until the last old coordinator and member had gone. It then worked on a shard of 0.5.0, and an old member stayed shut out after a crash of all servers.
+
+### The runs on ce20556
+
+Four jobs ran side by side, each on 3 to 5 cores, with load averages of 40 to 90. There were 4 members and 1,500 calls a second. A `p` marks `--partitions`, and an `r` a run that changed the cluster's shape. The lab's counts include errors.
+
+| Run | Seed | Answers | Violations |
+|---|---|---|---|
+| Audit, 2 shards, TLS, p, r | 44200001 | 331,479 | **1 late call** |
+| Audit, gateways, TLS, p, r | 44200002 | 242,805 | |
+| Audit, from 10fa530, 2 shards | 44200003 | 318,794 | **A member crashed** |
+| Audit, from 10fa530, gateways, r | 44200004 | 264,494 | **A member crashed** |
+| Those two on c0efa0f, whose product is the same | The same | 345,871 and 262,930 | |
+| Audit, 3 shards, r | 44200005 | 300,452 | |
+| `trades`, `mixed`, 2 shards, TLS, r; only three other faults | 44200011 | 790,095 | |
+| `trades`, `mixed`, 2 shards, r | 44200015 | 3,922,543 | |
+| `trades`, `mixed`, gateways, TLS, r | 44200013 | 2,325,230 | |
+| `trades`, `mixed`, from 10fa530, 2 shards | 44200012 | 4,915,876 | |
+| `trades`, `mixed`, from 10fa530, gateways | 44200014 | 296,498 | |
+| `trades`, `mixed`, from 0.4.0, 2 shards | 44200016 | 2,465,580 | |
+| Simulation | 1,000 from 44400000 | | |
+| Simulation with `--expiry` | 1,000 from 44300000 | | None. 13 searches for an order were given up |
+
+All 54 programs that once showed a fault passed. The one that needs 0.3.0 was not run.
+
+**The crashes** were the audit's own. Its first member called `expiringAfter` on the old jars, which cc87f98 mends.
+
+**The late call** took 3.84 s. It was one of its JVM's first, while two other members were flooded. An earlier audit on 1f2258c (seed 44100053, TLS, 4 cores) had 57. The 37 that were traced were one member's reads, begun as a shard's servers restarted; the five that were printed took 3.50 to 3.51 s.
+Both look like the known limit that a deadline needs a thread. Neither was run again.
+
+**`twobanks` under a slow store** failed on 942f0f9, with two shards on 4 cores (seed 44100042). Of its writes 99.8% succeeded at 100 ms and all at 600 ms, but 2% at 1,200 ms, where the lab asks for 10%. That ends a run before its check.
+Six other faults on that workload gave no wrong answer. After a shard's outage it went on failing calls for 2 to 7 s, against 4 to 9 s on 10fa530, and for about 17 s in the run where six more servers were starting.
+
+### What had not been tried before
+
+| Trial | Result |
+|---|---|
+| Folders, a backup and a PostgreSQL database that 9ee0334 (0.3.0) wrote before it was killed | Each opened with all 4,000 keys right, and 1,200 retried transfers got their first results |
+| `--accept-loss` on one of three shards that died under transfers. Two of its disks were empty, or all were old, or all empty; half of the time the other shards crashed too | In 14 rounds on three builds, nothing among the other two shards was lost or torn, nothing ran twice, and every key took a transfer afterwards. With one good disk, no answered transfer lost a part on those shards |
+| The same, with no good disk | Up to 5 answered transfers a round lost their part on a healthy shard too, as [the manual](../docs/replication.md#when-a-group-has-lost-most-of-its-disks) allows |
+| Backups while shards were added and removed, under transfers | Of 28 on four builds, one failed, said why and left no file. Each of the others was restored whole, with its 60,000 other keys, and 200 or more retries changed nothing |
+
+### Availability on ce20556
+
+The lab's figures mix in the calls of the member that is harmed. So a scratch program called from a healthy one alone, about 190 times a second for each kind of call, on another's 200 keys. Its writes to a harmed owner had a timeout of 30 s. One run; an earlier one agreed.
+
+| Fault | Longest read | Longest write | A watch saw the next write after |
+|---|---|---|---|
+| A member closes | 17 ms | 27 ms | 47 ms |
+| An owner is killed | 15 ms | 2.8 s | 3.1 s |
+| An owner is frozen | 103 ms | 2.9 s | 3.0 s |
+| All that an owner sends is lost | 104 ms | 2.5 s | 3.0 s |
+| Only what it sends the coordinator is | 3 ms | 102 ms | 36 ms |
+| An owner renews, but answers no member | 134 ms | 2.3 s | 3.0 s |
+| A function never returns; that request ended as unknown | 103 ms | 6.8 s | 7.1 s |
+| The holder of a read copy is killed | | 178 ms, once | |
+| The shard's leader is killed; no lease ended | 4 ms | 624 ms | |
+| The coordinator is down | 14 ms | 16 ms; none to a new key succeeded | |
+| The shard is down | 35 ms, of owned keys | None succeeded | |
+
+The lab measured two more rows on 3f84482, on 8 cores. With each gateway killed, paused and cut off under 4,000 calls a second, the longest call took 297 ms. With a shard and a partition added and removed under 6,000, it took 136 ms. None failed. So each of these rows holds.
+
+### What was read for 0.6.0
+
+| Change | What could go wrong | Why it does not |
+|---|---|---|
+| Expiry | A refusal or a failed lambda says "absent", and the value stays | Each commits the removal with its outcome |
+| | A lambda's result passes a removal | A removal gives the state a new name, like any write |
+| Shared loans of a lead | A batch commits on top of one that failed, or a retry is answered from one | One is out at a time, the next is dropped with it, and a retry waits for the newest |
+| The index of names is asked first (f4875b7) | A receipt has no entry there, so its request runs again | Commits, moves and restores all add one, and the short cut waits until an old snapshot is indexed |
+| The worker keeps the rows in memory (15befad) | A read finds an older row there | The buffers are searched first, and one is dropped only after its rows are kept |
+| A move reads ahead | A change passes its page, or the seal passes both | They wait in one list, which is empty before the seal |
+| Two clocks; polling; TLS; the gateways' gaps | | They only end a lease sooner, or decide when something is sent |
+
+| Test | Verdict |
+|---|---|
+| `Serializer` (6d4022b) | As strict. It tries more orders under the same rules, so it may give up a little more often |
+| `Leaks` | The same without `--expiry`. With it, it allows a sweep's messages and 40 turns |
+| The simulation's faults | Stricter: backups, and suspensions together with steps of the wall clock. With `--expiry` it has no old members |
+| `TwoBanksTest`, `FaultScenarioTest`, `BackupTest` | Stricter: more cases, and 900 calls for 200 |
+| `BackupCommandTest` | As strict. Its rows now expire, and `BackupTest` restores both kinds |
+| All others | Only additions, a shared fake, changed signatures and the procedures' revision |
+
+### Not run on ce20556
+
+Power loss, several machines, more than 6 members, groups of five, `replace`, `rebuild-coordinator`, a wall clock that steps in a real process, a change of shape on the bundled store during an upgrade, and the row for overload. The audit ran without gateways only on 942f0f9, where it was clean.
+
 ## The check of the one-round commit, on 6fc9cb0
 
 Another reader, who had written none of the product, read the changes since afb8584 and made new runs with fresh seeds. **The reading found one wrong answer, which was mended before 6fc9cb0. The runs found none.**
