@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -121,17 +122,14 @@ final class Site implements AutoCloseable {
   /** Returns a table's JSON by key, read from the database with plain SQL. */
   Map<String, String> stored(String table) throws SQLException {
     try (Connection connection = DriverManager.getConnection(postgres.url("game"))) {
-      ResultSet rows =
-          connection
-              .createStatement()
-              .executeQuery(
-                  "select encode(key, 'escape'), convert_from(value, 'UTF8') from leasehold.rows where value is not null");
+      PreparedStatement query =
+          connection.prepareStatement(
+              "select key, value::text from leasehold.entries where table_name = ?");
+      query.setString(1, table);
+      ResultSet rows = query.executeQuery();
       Map<String, String> values = new HashMap<>();
-      String prefix = table + "\\377";
       while (rows.next()) {
-        if (rows.getString(1).startsWith(prefix)) {
-          values.put(rows.getString(1).substring(prefix.length()), rows.getString(2));
-        }
+        values.put(rows.getString(1), rows.getString(2));
       }
       return values;
     }
