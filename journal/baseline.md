@@ -117,3 +117,18 @@ So the ratios take the 250,000 that it has held at best.
 | `hotbank` | 150,000 | **50,000** |
 
 [What keeps reads over 2 ms](read-tail.md), [the fleet's CPU](short-path.md#the-fleet-shape-on-32-cores), [the cold start](cold-fleet.md) and [the hot bank](hot-keys.md) have the profiles and the designs tried.
+
+## 0.6.0
+
+Three sweeps of `tidewater` with 16 members on ce20556, at 500,000, 750,000 and 2,000,000 a second. They did not alternate with the peer. A machine was used only if its host withheld under 1% of the CPU in a probe of 4 s,
+which turned one down. The first run lost two cores to its host all the same.
+
+| | Read p99 | Read p99.9 | Write p99 |
+|---|---|---|---|
+| 500,000 | 3.90, 1.53, 1.40 | 9.2, 4.6, 4.0 | 14.4, 5.9, 5.4 |
+| 750,000 | 3.41, 1.05, 1.09 | 8.5, 4.0, 3.9 | 14.7, 5.6, 5.6 |
+| 2,000,000 | 19.2, 3.92, 4.58 | 63, 16, 23 | 78.8, 17.3, 21.9 |
+
+Against the 250,000 that PostgreSQL has held at best, that is 3 at the tight limits and 8 at the loose, in two runs of three. No higher rate was tried there.
+Three things changed since 0.5.0: [polling](read-tail.md#staying-awake), [cheaper commits](commit-cost.md), and the lab's [groups of processes](cold-fleet.md#what-was-tried). The first two were measured alone, and the third was not,
+so some of the gain may be the lab's and may hold for the peer too.

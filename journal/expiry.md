@@ -118,3 +118,10 @@ Three alternating runs of a3942d6 and of this change, on 5 cores of a machine wh
 
 So a write that runs code allocates 24 bytes more. The members' CPU was higher in all three pairs, in which this change always ran second. In the third the unchanged store's was up by a third too, against the first run.
 That is not settled, and wants a quiet machine.
+
+## A table without expiry, again
+
+Members had seemed to use more CPU with expiry built in. So the builds before and after it (eb58bb0's parent and 19dfffb) ran at the same time on the same 7 cores, in three pairs of `tidewater`
+with 4 members at 20,000 calls a second. The members took 1.51, 1.47 and 1.53 cores before, and 1.53, 1.49 and 1.51 after. The earlier gap was the machine's drift.
+
+The rolling deploy's own test then failed, since it decoded PostgreSQL's raw values as text. That is the price of the header: a query on raw bytes must know of it, and only the view's `value` hides it.
