@@ -132,3 +132,6 @@ which turned one down. The first run lost two cores to its host all the same.
 Against the 250,000 that PostgreSQL has held at best, that is 3 at the tight limits and 8 at the loose, in two runs of three. No higher rate was tried there.
 Three things changed since 0.5.0: [polling](read-tail.md#staying-awake), [cheaper commits](commit-cost.md), and the lab's [groups of processes](cold-fleet.md#what-was-tried). The first two were measured alone, and the third was not,
 so some of the gain may be the lab's and may hold for the peer too.
+
+One pair then ran back to back on the development machine, with the new lab. Neither side held the tight limits there. Leasehold's read and write p99 were 5.7 and 18.8 at 500,000, 3.6 and 14.3 at 750,000, 2.3 and 9.2 at 1,000,000,
+and 3.3 and 14.5 at 1,250,000. PostgreSQL's were 2.8 and 11.6 at 200,000, 3.1 and 78 at 250,000, and 3.5 and 241 at 300,000; its record was not checked. So the new groups did not visibly help the peer.
