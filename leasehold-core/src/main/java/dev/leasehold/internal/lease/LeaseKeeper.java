@@ -9,6 +9,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Joined;
 import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
+import dev.leasehold.internal.lease.LeaseMessages.TimeBetween;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
@@ -97,13 +98,22 @@ public final class LeaseKeeper implements Actor {
   @Override
   public void receive(Address from, Message message) {
     beginStep();
-    if (!(message instanceof TimeIs time)) {
+    if (message instanceof TimeIs time) {
+      told(time.millis(), time.millis());
+    } else if (message instanceof TimeBetween times) {
+      told(times.earliestMillis(), times.latestMillis());
+    } else {
       rpc.receive(from, message);
-    } else if (waiting != null) {
-      // After an outage the request is old, though the answer is not.
-      membership.toldTime(time.millis(), Math.min(env.clock().nanos() - askedNanos, RENEWAL_NANOS));
     }
     midStep = false;
+  }
+
+  private void told(long earliestMillis, long latestMillis) {
+    if (waiting != null) {
+      // After an outage the request is old, though the answer is not.
+      long ageNanos = Math.min(env.clock().nanos() - askedNanos, RENEWAL_NANOS);
+      membership.toldTime(earliestMillis, latestMillis, ageNanos);
+    }
   }
 
   @Override

@@ -88,13 +88,22 @@ public final class LeaseMessages {
 
   /**
    * The time of day. The leader sends the group's just before it grants or renews a lease, and each
-   * follower sends its own to the leader.
+   * replica sends its own to the others.
    */
   @Tag(169)
   public record TimeIs(long millis) implements Message {
     @Override
     public @Nullable Message at(Level level) {
       return level.has(Level.V0_7) ? this : null;
+    }
+  }
+
+  /** Sent in place of {@link TimeIs} while the leader knows only two clocks, and they differ. */
+  @Tag(170)
+  public record TimeBetween(long earliestMillis, long latestMillis) implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_7_1) ? this : null;
     }
   }
 }

@@ -13,8 +13,11 @@ public interface Membership {
   /** A renewal was granted. */
   void renewed(Lease lease);
 
-  /** The coordinator has told its time of day, which it read at most {@code ageNanos} ago. */
-  default void toldTime(long millis, long ageNanos) {}
+  /**
+   * The coordinator has told its time of day, which it read at most {@code ageNanos} ago. The two
+   * times differ only if its replicas' clocks have no majority.
+   */
+  default void toldTime(long earliestMillis, long latestMillis, long ageNanos) {}
 
   /** The coordinator has expired the lease, which has been ended. The keeper joins again. */
   void expired(Lease lease);

@@ -22,9 +22,10 @@ public final class CheckedClock implements Clock {
    * The coordinator's time.
    *
    * @param aheadMillis how far it is ahead of the monotonic clock, at least
-   * @param doubtMillis how much further it may be
+   * @param doubtMillis how much further it may be, by the delay of the message
+   * @param disputeMillis how much further another replica's clock is, if neither has a majority
    */
-  private record Told(long aheadMillis, long doubtMillis) {}
+  private record Told(long aheadMillis, long doubtMillis, long disputeMillis) {}
 
   private final Clock machine;
 
@@ -37,12 +38,21 @@ public final class CheckedClock implements Clock {
     this.machine = machine;
   }
 
-  /** Takes the coordinator's time, which it read at most {@code ageNanos} ago. */
-  public void told(long millis, long ageNanos) {
+  /**
+   * Takes the coordinator's time, which it read at most {@code ageNanos} ago. A time that a
+   * majority gave is not given up for one that is in dispute: then this returns false.
+   */
+  public boolean told(long millis, long latestMillis, long ageNanos) {
+    Told last = told;
+    if (latestMillis > millis && last != null && last.disputeMillis == 0) {
+      return false;
+    }
     long nowNanos = machine.nanos();
     // Each of the two clocks is read in whole milliseconds.
     long doubtMillis = ageNanos / Timing.MILLISECOND_NANOS + 3;
-    told = new Told(millis - 1 - nowNanos / Timing.MILLISECOND_NANOS, doubtMillis);
+    told =
+        new Told(
+            millis - 1 - nowNanos / Timing.MILLISECOND_NANOS, doubtMillis, latestMillis - millis);
 
     long offMillis = machine.wallMillis() - millis;
     if (Math.abs(offMillis) > WARNING_MILLIS && nowNanos >= nextWarningNanos) {
@@ -52,6 +62,7 @@ public final class CheckedClock implements Clock {
           Math.abs(offMillis) / 1000,
           offMillis > 0 ? "ahead of" : "behind");
     }
+    return true;
   }
 
   @Override
@@ -81,7 +92,8 @@ public final class CheckedClock implements Clock {
   public long birthMillis() {
     Told last = told;
     long millis = wallMillis();
-    return advancedMillis() + (last == null ? millis : Math.max(millis, millisBy(last)));
+    return advancedMillis()
+        + (last == null ? millis : Math.max(millis, millisBy(last) + last.disputeMillis));
   }
 
   private long millisBy(Told last) {

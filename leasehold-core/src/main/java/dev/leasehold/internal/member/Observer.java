@@ -20,5 +20,5 @@ public interface Observer {
   default void renewed(Lease lease) {}
 
   /** The coordinator has told its time of day. Called on the lease keeper's thread. */
-  default void toldTime(long millis) {}
+  default void toldTime(long earliestMillis, long latestMillis) {}
 }

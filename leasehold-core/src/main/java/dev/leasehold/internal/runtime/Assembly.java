@@ -225,9 +225,10 @@ public final class Assembly {
     }
 
     @Override
-    public void toldTime(long millis, long ageNanos) {
-      checkedClock.told(millis, ageNanos);
-      settings.observer().toldTime(millis);
+    public void toldTime(long earliestMillis, long latestMillis, long ageNanos) {
+      if (checkedClock.told(earliestMillis, latestMillis, ageNanos)) {
+        settings.observer().toldTime(earliestMillis, latestMillis);
+      }
     }
 
     @Override

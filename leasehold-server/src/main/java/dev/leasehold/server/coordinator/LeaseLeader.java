@@ -16,6 +16,7 @@ import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.StoreMarks;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.LeaseEntry.Admit;
 import dev.leasehold.server.coordinator.LeaseEntry.Change;
 import dev.leasehold.server.coordinator.LeaseEntry.End;
@@ -66,7 +67,7 @@ final class LeaseLeader {
   private final LeaseTable table;
   private final Runnable countRenewal;
   private final ListeningClock clock;
-  final GroupClock groupClock;
+  private final GroupClock groupClock;
   private final long startedNanos;
   private final Map<Long, Count> counts = new HashMap<>();
 
@@ -104,6 +105,7 @@ final class LeaseLeader {
       Supplier<Layout> layout,
       Generation generation,
       LeaseTable table,
+      GroupClock groupClock,
       Runnable countRenewal) {
     this.env = env;
     this.log = log;
@@ -112,7 +114,7 @@ final class LeaseLeader {
     this.table = table;
     this.countRenewal = countRenewal;
     this.clock = new ListeningClock(env.clock());
-    this.groupClock = new GroupClock(env.clock());
+    this.groupClock = groupClock;
     this.startedNanos = env.clock().nanos();
     table.holders().forEach(this::count);
   }
@@ -135,7 +137,10 @@ final class LeaseLeader {
 
   void join(Caller caller, Join join) {
     Level level = env.level(caller.address());
-    if (table.holders().size() >= MAX_MEMBERS || earlierLeasesMayHold() || isTooOld(join, level)) {
+    if (table.holders().size() >= MAX_MEMBERS
+        || earlierLeasesMayHold()
+        || awaitsSecondClock()
+        || isTooOld(join, level)) {
       caller.busy(env);
       return;
     }
@@ -173,6 +178,11 @@ final class LeaseLeader {
     return generation.mayHavePredecessor()
         && table.isNew()
         && env.clock().nanos() - startedNanos < Timing.surelyAfter(Timing.LEASE_NANOS);
+  }
+
+  /** A new member has only its own clock until it is told the time. Older replicas tell none. */
+  private boolean awaitsSecondClock() {
+    return log.level().has(Level.V0_7) && groupClock.time(log.replicas()) == null;
   }
 
   void renew(Caller caller, Identity identity) {
@@ -213,7 +223,10 @@ final class LeaseLeader {
   }
 
   private void tellTime(Caller caller) {
-    env.send(caller.address(), groupClock.time(log.replicas()));
+    Message time = groupClock.time(log.replicas());
+    if (time != null) {
+      env.send(caller.address(), time);
+    }
   }
 
   void leave(Caller caller, Identity identity) {

@@ -62,6 +62,7 @@ public final class LeaseRole implements Role<Runnable> {
   private final Shape shape;
   private final Generation generation;
   private final Audit audit;
+  private final GroupClock groupClock;
   private final GatewayList gateways = new GatewayList();
   private AddressBook book = new AddressBook();
   private LeaseTable table = new LeaseTable();
@@ -89,6 +90,7 @@ public final class LeaseRole implements Role<Runnable> {
     this.shape = new Shape(layout, reshaped);
     this.generation = new Generation(generation);
     this.audit = audit;
+    this.groupClock = new GroupClock(env.clock());
   }
 
   /** Says whether a member that finds no gateway should wait for one. */
@@ -128,11 +130,11 @@ public final class LeaseRole implements Role<Runnable> {
     } else if (message instanceof ServersAre news && news.isAll()) {
       book.take(news);
       // The leader sends its followers this news every second.
-      if (from.equals(log.leader())) {
-        env.send(from, new TimeIs(env.clock().wallMillis()));
+      if (log.replicas().contains(from)) {
+        GroupClock.showOwnTime(env, log.replicas());
       }
-    } else if (message instanceof TimeIs time && leader != null) {
-      leader.groupClock.heard(from, time);
+    } else if (message instanceof TimeIs time) {
+      groupClock.heard(from, time);
     } else if (message instanceof ServersAre report) {
       book.takeReport(report, shape.layout());
       if (serverNews != null) {
@@ -233,7 +235,8 @@ public final class LeaseRole implements Role<Runnable> {
 
   @Override
   public void startedLeading() {
-    leader = new LeaseLeader(env, log, this::layout, generation, table, () -> renewals++);
+    leader =
+        new LeaseLeader(env, log, this::layout, generation, table, groupClock, () -> renewals++);
     shapeLeader = new ShapeLeader(env, log, shape, book);
     serverNews = new ServerNews(env, log, book, this::layout);
   }

@@ -79,6 +79,7 @@ final class ServerNews {
       toldReplicas.stream()
           .filter(replica -> !replica.equals(env.self()))
           .forEach(follower -> env.send(follower, all));
+      GroupClock.showOwnTime(env, toldReplicas);
     }
     return tellNanos;
   }

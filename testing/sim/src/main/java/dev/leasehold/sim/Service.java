@@ -300,8 +300,8 @@ final class Service implements Observer {
   }
 
   @Override
-  public void toldTime(long millis) {
-    cluster.expiries.told(machine, millis);
+  public void toldTime(long earliestMillis, long latestMillis) {
+    cluster.expiries.told(machine, earliestMillis, latestMillis);
   }
 
   @Override

@@ -124,6 +124,62 @@ class ExpiryScenarioTest extends Stage {
     assertThat(read(b)).isNull();
   }
 
+  /**
+   * Kills the lease group's leader. Both survivors take their turn at being the wrong one, so in
+   * one case it leads. If they restart too, they have forgotten the dead one's clock.
+   */
+  private void loseTheLeaderBesideAWrongClock(int survivor, int hours, boolean restart) {
+    var leases = cluster.servers.groups.get(0);
+    var leader = leases.leader();
+    var survivors = leases.replicas().stream().filter(each -> each != leader).toList();
+    survivors.get(survivor).machine().jumpWallClock(hours * HOUR_MILLIS);
+    b.machine().jumpWallClock(hours * HOUR_MILLIS);
+    world.runFor(2 * SECOND);
+    leader.crash();
+    if (restart) {
+      survivors.forEach(each -> each.crash());
+      survivors.forEach(each -> each.start());
+    }
+    world.runFor(5 * SECOND);
+  }
+
+  private Service restart(Service member) {
+    member.crash();
+    Service fresh = cluster.replace(member, false);
+    world.runFor(5 * SECOND);
+    return fresh;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "0,true", "1,true"})
+  void aFastMachineWithACoordinatorAndAMemberEndsNoKey(int survivor, boolean restart) {
+    live(a, HOUR_MILLIS);
+    loseTheLeaderBesideAWrongClock(survivor, 2, restart);
+
+    assertThat(read(b)).hasSize(2);
+    assertThat(read(restart(b))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "0,true", "1,true"})
+  void whatASlowMachineWithACoordinatorWritesLivesItsWholeTime(int survivor, boolean restart) {
+    loseTheLeaderBesideAWrongClock(survivor, -2, restart);
+    live(restart(b), 5000);
+
+    world.runFor(3900 * MILLISECOND);
+    assertThat(read(c)).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "0,true", "1,true"})
+  void aNewLeadersFastClockKeepsNoKey(int survivor, boolean restart) {
+    loseTheLeaderBesideAWrongClock(survivor, 2, restart);
+    live(restart ? a : restart(a), 5000);
+
+    world.runFor(6100 * MILLISECOND);
+    assertThat(read(c)).isNull();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"PUT", "LAMBDA", "COMMAND"})
   void aLifeDoesNotRunWhileItsWriteWaitsForADeadOwner(Kind kind) {

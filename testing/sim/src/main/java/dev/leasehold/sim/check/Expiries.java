@@ -39,6 +39,9 @@ public final class Expiries {
   /** The coordinator's time at each member, which the member counts on by its monotonic clock. */
   private final Map<Machine, Long> toldAheadMillis = new HashMap<>();
 
+  /** How much later a life counts from, at a member whose coordinators' clocks had no majority. */
+  private final Map<Machine, Long> disputeMillis = new HashMap<>();
+
   /** Each time that a member was told, in order. */
   private final List<Long> told = new ArrayList<>();
 
@@ -52,8 +55,9 @@ public final class Expiries {
   }
 
   /** Hears that the member on a machine has been told the coordinator's time. */
-  public void told(Machine machine, long millis) {
+  public void told(Machine machine, long millis, long latestMillis) {
     highestToldMillis = highestBirthMillis();
+    disputeMillis.put(machine, latestMillis - millis);
     toldAheadMillis.put(machine, millis - machine.peekNanos() / World.MILLISECOND);
     told.add(millis);
   }
@@ -71,7 +75,11 @@ public final class Expiries {
 
   /** A life may also count from the coordinator's time, but no key ends by that alone. */
   private long highestBirthMillis() {
-    long millis = members.get().stream().mapToLong(this::toldMillis).max().orElse(0);
+    long millis =
+        members.get().stream()
+            .mapToLong(each -> toldMillis(each) + disputeMillis.getOrDefault(each, 0L))
+            .max()
+            .orElse(0);
     return Math.max(highestToldMillis, millis);
   }
 
