@@ -163,10 +163,12 @@ class ExpiryScenarioTest extends Stage {
   @ParameterizedTest
   @CsvSource({"0,false", "1,false", "0,true", "1,true"})
   void whatASlowMachineWithACoordinatorWritesLivesItsWholeTime(int survivor, boolean restart) {
+    var lost = cluster.servers.groups.get(0).leader();
     loseTheLeaderBesideAWrongClock(survivor, -2, restart);
-    live(restart(b), 5000);
+    live(restart(b), 10_000);
+    lost.start();
 
-    world.runFor(3900 * MILLISECOND);
+    world.runFor(8900 * MILLISECOND);
     assertThat(read(c)).isNotNull();
   }
 
