@@ -409,7 +409,7 @@ public final class ReplicaGroup {
       for (Address replica : leader != null && leaderOnly ? List.of(leader) : candidates()) {
         rpc.env.send(replica, probe);
       }
-      if (leader == null || !leaderOnly) {
+      if (leader == null || !leaderOnly || heardNanos < probedNanos) {
         whenSilent.run();
       }
       probedNanos = now;

@@ -37,6 +37,7 @@ public final class Routes {
   private @Nullable ReplicaGroup[] groups = {};
   private @Nullable ReplicaGroup coordinator;
   private @Nullable Call asking;
+  private boolean askingLeader;
   private long nextAskNanos;
   private long askGapNanos = FIRST_ASK_GAP_NANOS;
 
@@ -139,15 +140,24 @@ public final class Routes {
     if (asking != null) {
       asking.cancel();
     }
-    asking =
-        coordinator.callAny(
-            new AskMap(tier),
-            answer -> {
-              // The stand-in servers of a warm-up answer anything with a mere acknowledgement.
-              if (answer instanceof MapIs newest) {
-                learn(newest.map());
-              }
-            });
+    // A follower's map may lag, and there may be no leader.
+    asking = coordinator.callAny(new AskMap(tier), this::answered);
+    if (!askingLeader) {
+      askingLeader = true;
+      coordinator.call(
+          new AskMap(tier),
+          answer -> {
+            askingLeader = false;
+            answered(answer);
+          });
+    }
+  }
+
+  private void answered(Message answer) {
+    // The stand-in servers of a warm-up answer anything with a mere acknowledgement.
+    if (answer instanceof MapIs newest) {
+      learn(newest.map());
+    }
   }
 
   /** Never takes an older map. One of the same version may name other addresses. */

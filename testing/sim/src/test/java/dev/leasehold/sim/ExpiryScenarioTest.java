@@ -165,7 +165,7 @@ class ExpiryScenarioTest extends Stage {
   void whatASlowMachineWithACoordinatorWritesLivesItsWholeTime(int survivor, boolean restart) {
     var lost = cluster.servers.groups.get(0).leader();
     loseTheLeaderBesideAWrongClock(survivor, -2, restart);
-    live(restart(b), 10_000);
+    live(restart(b), Kind.LAMBDA, 10_000);
     lost.start();
 
     world.runFor(8900 * MILLISECOND);
