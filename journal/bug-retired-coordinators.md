@@ -11,7 +11,7 @@ I first meant such a server to exit. But one shard with an old file could then h
 
 **Cost.** Empty coordinators on wholly new addresses need `rebuild-coordinator`. A first start waits, for up to 10 s, for shards' hosts that neither answer nor refuse.
 
-**What is left.** The witnesses are the shards in the retired hosts' file. If none of them can be reached, or the store is PostgreSQL, the second coordinator still begins.
+**What was left,** until [the next fix](bug-unwitnessed-coordinators.md). The witnesses are the shards in the retired hosts' file. If none of them can be reached, or the store is PostgreSQL, the second coordinator still begins.
 With the only shard paused, the same program showed the same stale reads. Waiting for one shard's answer would close that for the bundled store, but a new cluster's coordinators
 could then not be ready before its shards. A whole cure needs the store to know which coordinator granted an epoch, which I did not attempt.
 

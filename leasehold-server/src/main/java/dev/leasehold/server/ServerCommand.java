@@ -80,7 +80,7 @@ final class ServerCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "Give this server a folder with --data; only a gateway needs none");
     }
-    Server server = Server.start(cluster, listen, data, bindHost, audit);
+    Server server = Server.start(cluster, listen, data, bindHost, audit, config.path);
     if (monitor != null) {
       monitor.watch(server);
     }

@@ -342,6 +342,46 @@ class LostGroupTest {
   }
 
   @Test
+  void theNoteBesideTheClusterFileRemembersWhenEveryFolderIsEmpty() throws Exception {
+    startCluster(1, 0);
+    put("value");
+    stopAll();
+    startFromFile();
+    servers.values().forEach(server -> server.ready().join());
+    stopAll();
+    swapFolders(cluster.servers());
+    startFromFile();
+    servers.get(coordinator).ready().join();
+    assertRefuses("shard-0");
+
+    stopAll();
+    swapFolders(cluster.servers());
+    startFromFile();
+    assertThat(get()).isEqualTo("value");
+  }
+
+  @Test
+  void aNewClusterIsNotHeldBackByTheNoteOfAnEarlierOne() throws Exception {
+    Path note = Files.writeString(root.resolve("cluster.started"), "earlier shard-0\ntor");
+    startCluster(1, 0);
+    stopAll();
+    cluster = ClusterFile.create(List.of(coordinator), 1, List.of(shard));
+    swapFolders(cluster.servers());
+    startFromFile();
+    put("value");
+    while (!Files.readAllLines(note).contains(cluster.clusterId() + " shard-0")) {
+      Thread.sleep(20);
+    }
+  }
+
+  private void startFromFile() throws IOException {
+    for (Address server : cluster.servers()) {
+      servers.put(
+          server, Server.start(cluster, server, data(server), null, null, root.resolve("cluster")));
+    }
+  }
+
+  @Test
   void aPartitionThatIsLostWhileTheLeasesLiveGrantsNothing() throws Exception {
     startCluster(1, 0);
     stop(List.of(coordinator));

@@ -2,9 +2,11 @@ package dev.leasehold.server;
 
 import static dev.leasehold.server.inspect.TestCluster.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
+import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
@@ -73,7 +75,38 @@ class ReplaceCommandTest {
   }
 
   @Test
-  void retiredCoordinatorsThatComeBackEmptyBeginOnlyAfterARebuild() throws Exception {
+  void retiredCoordinatorsThatBeginWhileNoShardAnswersAdmitNobody() throws Exception {
+    ClusterFile retired = replaceEveryCoordinator();
+    servers.remove(shard).abort();
+    for (Address host : coordinators) {
+      servers.put(host, Server.start(retired, host, root.resolve("again-" + host.port())));
+    }
+    coordinators.forEach(host -> servers.get(host).ready().join());
+    assertAdmitsNobody(coordinators.get(0));
+
+    start(shard);
+    servers.get(shard).ready().join();
+    assertAdmitsNobody(coordinators.get(0));
+
+    // Had the shard passed on the rival's marks, the real ones would seem rolled back.
+    cluster.coordinators().forEach(real -> servers.remove(real).abort());
+    for (Address real : cluster.coordinators()) {
+      start(real);
+    }
+    cluster.coordinators().forEach(real -> servers.get(real).ready().join());
+  }
+
+  /** Waits for longer than a new coordinator keeps its first member waiting. */
+  private static void assertAdmitsNobody(Address coordinator) {
+    LeaseholdBuilder member =
+        Leasehold.builder()
+            .coordinators(coordinator.toString())
+            .startTimeout(Duration.ofSeconds(7));
+    assertThatThrownBy(() -> member.start().close()).hasMessageContaining("admit");
+  }
+
+  /** Returns the cluster file from before. */
+  private ClusterFile replaceEveryCoordinator() throws Exception {
     startCluster();
     ClusterFile retired = cluster;
     for (Address dead : coordinators) {
@@ -89,6 +122,12 @@ class ReplaceCommandTest {
                               && coordinators.stream()
                                   .noneMatch(old -> (line + ",").contains(old + ","))));
     }
+    return retired;
+  }
+
+  @Test
+  void retiredCoordinatorsThatComeBackEmptyBeginOnlyAfterARebuild() throws Exception {
+    ClusterFile retired = replaceEveryCoordinator();
     cluster.coordinators().forEach(real -> servers.remove(real).abort());
 
     for (Address host : coordinators) {

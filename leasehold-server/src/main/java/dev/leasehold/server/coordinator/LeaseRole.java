@@ -37,6 +37,7 @@ import dev.leasehold.server.reshape.PlanMessages.Reshape;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
@@ -65,6 +66,7 @@ public final class LeaseRole implements Role<Runnable> {
   private final GroupClock groupClock;
   private final GatewayList gateways = new GatewayList();
   private AddressBook book = new AddressBook();
+  private BooleanSupplier vouchedFor = () -> true;
   private LeaseTable table = new LeaseTable();
   private @Nullable LeaseLeader leader;
   private @Nullable ShapeLeader shapeLeader;
@@ -99,6 +101,16 @@ public final class LeaseRole implements Role<Runnable> {
       gateways.expect();
     }
     return this;
+  }
+
+  /** Has a group that never had a member keep to itself until it is known to be the only one. */
+  public LeaseRole vouchedForBy(BooleanSupplier condition) {
+    vouchedFor = condition;
+    return this;
+  }
+
+  private boolean mayBeRival() {
+    return table.isNew() && !vouchedFor.getAsBoolean();
   }
 
   /** Has the replica share its server's book. */
@@ -163,7 +175,7 @@ public final class LeaseRole implements Role<Runnable> {
     } else if (body instanceof ListGateways) {
       caller.reply(
           env, gateways.listFor(caller.address(), table.holders().size(), env.clock().nanos()));
-    } else if (leader.full()) {
+    } else if (leader.full() || (body instanceof Join && mayBeRival())) {
       caller.busy(env);
     } else if (body instanceof Renew renew && ours(renew.identity().clusterId())) {
       leader.renew(caller, renew.identity());
@@ -205,7 +217,8 @@ public final class LeaseRole implements Role<Runnable> {
       Roster roster = table.roster();
       layout().directories().forEach(group -> group.forEach(replica -> env.send(replica, roster)));
     }
-    return Math.min(Math.min(leader.endTurn(), shapeLeader.endTurn()), serverNews.endTurn());
+    return Math.min(
+        Math.min(leader.endTurn(), shapeLeader.endTurn()), serverNews.endTurn(!mayBeRival()));
   }
 
   @Override

@@ -62,6 +62,11 @@ final class CommitMarks {
     return lines.stream().filter(LINE.asMatchPredicate().negate()).toList();
   }
 
+  static boolean isOfCoordinator(String line) {
+    Matcher mark = LINE.matcher(line);
+    return mark.matches() && !mark.group(1).startsWith("shard-");
+  }
+
   List<String> lines() {
     return marks.entrySet().stream()
         .map(

@@ -42,6 +42,12 @@ public final class RivalCoordinator {
   /** Whether this is a coordinator whose replica of the lease group has yet to catch up. */
   private volatile boolean inDoubt;
 
+  /** Whether this is a coordinator of a cluster with shards, none of which has answered yet. */
+  private volatile boolean awaitsShard;
+
+  /** The same, until one has named any coordinators. A server that is still empty names none. */
+  private volatile boolean awaitsLine;
+
   private volatile boolean found;
 
   RivalCoordinator(ClusterFile cluster, Address self, AddressBook book) {
@@ -50,6 +56,8 @@ public final class RivalCoordinator {
     this.generation = cluster.generation();
     this.inDoubt = cluster.coordinators().contains(self);
     cluster.shards().forEach(unheard::addAll);
+    this.awaitsShard = inDoubt && !unheard.isEmpty();
+    this.awaitsLine = awaitsShard;
   }
 
   void startAsking() {
@@ -59,6 +67,29 @@ public final class RivalCoordinator {
   /** Notes that a server has answered, or cannot be reached. */
   void tried(Address server) {
     unheard.remove(server);
+  }
+
+  /** Notes an answer whose lines have been taken in. */
+  void answered(Address server, List<String> lines) {
+    if (!cluster.coordinators().contains(server) && !book.coordinators().contains(server)) {
+      awaitsShard = false;
+      if (!namedIn(lines).isEmpty()) {
+        awaitsLine = false;
+      }
+    }
+  }
+
+  boolean awaitsShard() {
+    return awaitsShard;
+  }
+
+  /**
+   * Whether a shard has answered, and none has named other coordinators. Those of a new cluster
+   * begin before its shards do, but until then they admit no first member, and tell no shard of
+   * themselves.
+   */
+  boolean isVouchedFor() {
+    return !awaitsShard && !found;
   }
 
   void leasesCaughtUp() {
@@ -88,29 +119,40 @@ public final class RivalCoordinator {
         .toList();
   }
 
-  /** Takes in another server's line, and returns the other lines. */
+  /**
+   * Takes in another server's line, and returns the other lines. A rival's marks of its own groups
+   * are left out, since the real coordinators would seem to have been rolled back from them.
+   */
   List<String> takeFrom(List<String> lines) {
     List<String> others = new ArrayList<>();
+    boolean rival = false;
     for (String line : lines) {
       Matcher list = LINE.matcher(line);
       if (list.matches()) {
-        heard(Integer.parseInt(list.group(1)), Address.parseList(list.group(2)));
+        rival |= heard(Integer.parseInt(list.group(1)), Address.parseList(list.group(2)));
       } else {
         others.add(line);
       }
     }
+    if (rival) {
+      others.removeIf(CommitMarks::isOfCoordinator);
+    }
     return others;
   }
 
-  private synchronized void heard(int theirGeneration, List<Address> coordinators) {
+  /** Returns whether these are other coordinators, and no successors of the known ones. */
+  private synchronized boolean heard(int theirGeneration, List<Address> coordinators) {
     if (!Collections.disjoint(coordinators, book.coordinators())) {
       generation = Math.max(generation, theirGeneration);
-    } else if (inDoubt && !found && theirGeneration >= cluster.generation()) {
+      return false;
+    }
+    if ((inDoubt || awaitsLine) && !found && theirGeneration >= cluster.generation()) {
       found = true;
       LOG.warn(
-          "Another server says that the coordinators are {}, so {} will not begin from empty folders. If this cluster file is an old one, stop this server. If those are gone for good, run rebuild-coordinator",
+          "Another server says that the coordinators are {}, so {} will not serve from empty folders. If this cluster file is an old one, stop this server. If those are gone for good, run rebuild-coordinator",
           coordinators,
           cluster.coordinators());
     }
+    return theirGeneration <= generation;
   }
 }

@@ -99,6 +99,7 @@ final class Roles {
                           partitionMap = map;
                           hosted.follow(map);
                         })
+                    .vouchedForBy(this.memory::isVouchedFor)
                     .expectingGateways(!cluster.gateways().isEmpty())
                     .using(book));
     replicas.add(0, leases);

@@ -37,7 +37,7 @@ public final class Server implements AutoCloseable {
 
   /** Starts a server that listens on the host that it is listed with, and keeps no audit. */
   public static Server start(ClusterFile cluster, Address self, Path data) throws IOException {
-    return start(cluster, self, data, null, null);
+    return start(cluster, self, data, null, null, null);
   }
 
   /**
@@ -45,9 +45,15 @@ public final class Server implements AutoCloseable {
    *
    * @param bindHost the interface to listen on, if not the host in {@code self}
    * @param audit a file to which every grant, claim and commit is added
+   * @param clusterFile where the settings were read, beside which the started shards are noted
    */
   public static Server start(
-      ClusterFile cluster, Address self, Path data, @Nullable String bindHost, @Nullable Path audit)
+      ClusterFile cluster,
+      Address self,
+      Path data,
+      @Nullable String bindHost,
+      @Nullable Path audit,
+      @Nullable Path clusterFile)
       throws IOException {
     List<Group> groups = cluster.groupsOf(self);
     if (groups.isEmpty()) {
@@ -61,7 +67,10 @@ public final class Server implements AutoCloseable {
     try {
       DataFolder folder = DataFolder.take(data, identity(cluster, self, groups.get(0)));
       server.files.push(folder);
-      ServerMemory memory = new ServerMemory(cluster, self, folder.path, server.failure::complete);
+      StartedNote note =
+          clusterFile == null ? null : new StartedNote(clusterFile, cluster.clusterId());
+      ServerMemory memory =
+          new ServerMemory(cluster, self, folder.path, note, server.failure::complete);
       server.files.push(memory);
       Roles roles =
           new Roles(cluster, network, memory, audit, server.files::push, server.failure::complete);

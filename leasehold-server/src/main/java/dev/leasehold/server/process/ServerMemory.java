@@ -72,6 +72,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   private final RivalCoordinator rival;
   private final Address self;
   private final Path file;
+  private final @Nullable StartedNote note;
   private final Node node;
   private final CommitMarks marks;
   private final Pattern remembered;
@@ -91,7 +92,12 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   private boolean newTerm;
   private long sendNanos;
 
-  ServerMemory(ClusterFile cluster, Address self, Path data, Consumer<Throwable> onFailure)
+  ServerMemory(
+      ClusterFile cluster,
+      Address self,
+      Path data,
+      @Nullable StartedNote note,
+      Consumer<Throwable> onFailure)
       throws IOException {
     this.cluster = cluster;
     this.book = new AddressBook(cluster.coordinators());
@@ -100,6 +106,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     this.directoryCount = new DirectoryCount(cluster, self);
     this.self = self;
     this.file = data.resolve(FILE);
+    this.note = note;
     // A coordinator may start again from nothing, provided that all of it does. So nobody vouches
     // for the lease group, and only the coordinators do for the partitions.
     boolean coordinator = cluster.coordinators().contains(self);
@@ -127,6 +134,10 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   private void load() throws IOException {
     started.addAll(TextFile.read(file, lines -> lines.stream().allMatch(this::remembers)));
     saved = started.size();
+    if (note != null) {
+      note.add(started);
+      started.addAll(note.read());
+    }
   }
 
   /** Begins to call the servers, this one among them. */
@@ -181,6 +192,11 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     return directoryCount.lines.isEmpty() || heardMostCoordinators();
   }
 
+  /** See {@link RivalCoordinator#isVouchedFor}. */
+  boolean isVouchedFor() {
+    return rival.isVouchedFor();
+  }
+
   private boolean isAskingForMarks() {
     return !heardMostCoordinators()
         || (Clock.SYSTEM.nanos() < marksWaitEndNanos && !heardAllServers());
@@ -215,13 +231,14 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
 
   /** A server that has seen no group start vouches for no coordinator. */
   private StartedGroups known() {
+    List<String> marked = marks.lines();
     return new StartedGroups(
         Stream.of(
                 shardCount.addedTo(started),
                 directoryCount.lines,
-                marks.lines(),
+                marked,
                 shardMap.lines(),
-                started.isEmpty() ? List.<String>of() : List.of(rival.line()))
+                started.isEmpty() && marked.isEmpty() ? List.<String>of() : List.of(rival.line()))
             .flatMap(List::stream)
             .toList());
   }
@@ -263,6 +280,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
         && agreesOnPartitions(from, heard.names())
         && takeIn(heard.names())) {
       shardCount.agreed(from);
+      rival.answered(from, heard.names());
       connected.add(from);
       if (answered.add(from) && answered.containsAll(book.coordinators())) {
         waitEndNanos = Math.min(waitEndNanos, Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS);
@@ -303,7 +321,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
       progressed.set(false);
       save(List.copyOf(started));
       StartedGroups known = known();
-      boolean asking = !started.containsAll(own) || isAskingForMarks();
+      boolean asking = !started.containsAll(own) || isAskingForMarks() || rival.awaitsShard();
       for (Group group : witnesses) {
         if (asking || newTerm || group.kind() == Group.Kind.LEASES) {
           serversOf(group).forEach(to -> node.env().send(to, new Request(0, group.id(), known)));
@@ -328,6 +346,9 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
         throw new UncheckedIOException(e);
       }
       saved = names.size();
+      if (note != null) {
+        note.add(names);
+      }
     }
   }
 
