@@ -51,6 +51,17 @@ final class FrameReader {
     return true;
   }
 
+  /** Returns the size of the pieces that have come of a message that is not yet whole. */
+  int pieceBytes() {
+    return pieceBytes;
+  }
+
+  /** Drops those pieces. */
+  void clear() {
+    pieces.clear();
+    pieceBytes = 0;
+  }
+
   private boolean fits(Frame kind, int length) {
     return switch (kind) {
       case PIECE -> length == Outbox.PIECE_BYTES && length <= Message.MAX_BYTES - pieceBytes;
@@ -64,8 +75,7 @@ final class FrameReader {
     pieceBytes += piece.length;
     if (last) {
       Buffer whole = Buffer.joining(pieces);
-      pieces.clear();
-      pieceBytes = 0;
+      clear();
       listener.message(decode(whole, whole.readableBytes()));
     }
   }

@@ -19,7 +19,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One connection: its hello, its frames, and the watch on whether it is idle or dead. */
-final class Link implements Connection.Listener, FrameReader.Listener {
+final class Link implements Connection.Listener, FrameReader.Listener, Intake.Source {
   // Times are counted in sweeps, so that a pause of this process is not blamed on the other end.
   private static final int HELLO_SWEEPS = 5;
 
@@ -43,6 +43,7 @@ final class Link implements Connection.Listener, FrameReader.Listener {
   private Level level = Level.OLDEST;
   private @Nullable Address peer;
   private @Nullable Buffer large;
+  private boolean inLine;
   private boolean greeted;
   private boolean closed;
   private boolean retiring;
@@ -108,6 +109,11 @@ final class Link implements Connection.Listener, FrameReader.Listener {
   }
 
   @Override
+  public int room() {
+    return linkTable.intake.room(this);
+  }
+
+  @Override
   public void received(Buffer in) {
     silence.heard();
     try {
@@ -117,6 +123,11 @@ final class Link implements Connection.Listener, FrameReader.Listener {
       boolean more = hello != null;
       while (more && !closed && in.isReadable()) {
         more = frames.read(in);
+      }
+      long heldBytes = (long) frames.pieceBytes() + in.readableBytes();
+      if (heldBytes > Intake.FREE_BYTES && !closed) {
+        inLine = true;
+        linkTable.intake.hold(this, heldBytes);
       }
     } catch (RuntimeException e) {
       if (hello == null && dialled == null) {
@@ -151,18 +162,48 @@ final class Link implements Connection.Listener, FrameReader.Listener {
   @Override
   public void message(Message message) {
     idleSweeps = 0;
+    if (frames.pieceBytes() == 0) {
+      leaveLine();
+    }
     linkTable.deliver(Objects.requireNonNull(peer), message);
+  }
+
+  private void leaveLine() {
+    if (inLine) {
+      inLine = false;
+      linkTable.intake.release(this);
+    }
+  }
+
+  @Override
+  public void resume() {
+    connection.resume();
+  }
+
+  @Override
+  public void keepWaiting() {
+    // The other end's pings, and its answers to this end's, are among the bytes that are not read.
+    silence.heard();
+    idleSweeps = 0;
+    pong();
+  }
+
+  @Override
+  public void stalled() {
+    failed(new IOException("the other end stalled in the middle of a message"));
+  }
+
+  /** An end that never reads must not make these pile up. */
+  private void pong() {
+    if (hello != null && connection.hasRoom()) {
+      sendSignal(Frame.PONG);
+    }
   }
 
   @Override
   public void signal(Frame kind) {
     switch (kind) {
-      case PING -> {
-        // An end that pings and never reads must not make the answers pile up.
-        if (connection.hasRoom()) {
-          sendSignal(Frame.PONG);
-        }
-      }
+      case PING -> pong();
       case RETIRE -> {
         otherRetired = true;
         retire();
@@ -308,7 +349,9 @@ final class Link implements Connection.Listener, FrameReader.Listener {
     if (!closed) {
       closed = true;
       large = null;
+      frames.clear();
       connection.close();
+      leaveLine();
       linkTable.closed(this, cause);
     }
   }

@@ -58,6 +58,7 @@ final class LinkTable {
   private long nextWarningNanos;
   private boolean leaving;
 
+  final Intake intake;
   final Set<Address> aliases;
   volatile String clusterId;
   volatile Level leastLevel = Level.OLDEST;
@@ -68,6 +69,7 @@ final class LinkTable {
     this.self = self;
     this.loop = loop;
     this.sockets = sockets;
+    this.intake = new Intake(settings.halfReadBytes);
     this.aliases = new HashSet<>(settings.aliases);
     this.clusterId = settings.clusterId;
     sockets.onAccept((channel, read) -> adopt(channel, null, read));
@@ -140,9 +142,10 @@ final class LinkTable {
       }
       peers.values().removeIf(peer -> unused(peer, now));
     }
+    long lookNanos = intake.look(now);
     return !toFlush.isEmpty()
         ? now
-        : links.isEmpty() && peers.isEmpty() ? Long.MAX_VALUE : sweepNanos;
+        : links.isEmpty() && peers.isEmpty() ? Long.MAX_VALUE : Math.min(sweepNanos, lookNanos);
   }
 
   private void flush(Peer peer, Link link, long now) {

@@ -22,6 +22,7 @@ public final class NodeSettings {
   boolean batchesPolls = true;
   Security security = Security.loopbackOnly();
   Consumer<Throwable> onFailure = failure -> {};
+  long halfReadBytes = Math.max(8 << 20, Runtime.getRuntime().maxMemory() / 32);
   long sweepNanos = 1000 * Timing.MILLISECOND_NANOS;
 
   /**

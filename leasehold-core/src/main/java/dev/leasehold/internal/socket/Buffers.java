@@ -48,6 +48,16 @@ public final class Buffers {
     return record.clear();
   }
 
+  /** Takes back a buffer, and returns its bytes in one with no room to spare. */
+  @Nullable Buffer trim(@Nullable Buffer buffer) {
+    if (buffer == null) {
+      return null;
+    }
+    Buffer exact = new Buffer(buffer.toArray());
+    give(buffer);
+    return exact;
+  }
+
   /** Returns a buffer if it has bytes left to read, or else takes it back and returns null. */
   @Nullable Buffer keepRest(Buffer buffer) {
     if (buffer.isReadable()) {

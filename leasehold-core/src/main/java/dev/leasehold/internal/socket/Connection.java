@@ -26,6 +26,9 @@ public final class Connection implements Poller.Handler {
     /** It may be written to from now on. */
     void opened();
 
+    /** Returns how many bytes may be read now. After 0, none is read until {@link #resume}. */
+    int room();
+
     /** Reads what it can. What it leaves is offered again, with what arrives next. */
     void received(Buffer in);
 
@@ -46,6 +49,7 @@ public final class Connection implements Poller.Handler {
   private @Nullable Buffer unread;
   private long unsentBytes;
   private boolean awaitsRoom;
+  private boolean paused;
   private volatile boolean closed;
 
   public Connection(Poller poller, SocketChannel channel, Listener listener) {
@@ -98,12 +102,18 @@ public final class Connection implements Poller.Handler {
 
   private void read() throws IOException {
     ByteBuffer transfer = buffers.transfer;
-    int length = Buffers.TRANSFER_BYTES;
-    for (int i = 0; i < MOST_READS_AT_ONCE && length == Buffers.TRANSFER_BYTES && !closed; i++) {
-      length = channel.read(transfer.clear());
+    boolean more = true;
+    for (int i = 0; i < MOST_READS_AT_ONCE && more && !closed; i++) {
+      int room = Math.min(listener.room(), Buffers.TRANSFER_BYTES);
+      if (room == 0) {
+        pause();
+        return;
+      }
+      int length = channel.read(transfer.clear().limit(room));
       if (length < 0) {
         throw new EOFException();
       }
+      more = length == room;
       Buffer in = unread != null ? unread : buffers.take();
       int at = in.extend(length);
       transfer.get(0, in.array(), at, length);
@@ -115,6 +125,29 @@ public final class Connection implements Poller.Handler {
         tls.received(in);
       }
     }
+  }
+
+  private void pause() {
+    paused = true;
+    unread = buffers.trim(unread);
+    if (tls != null) {
+      tls.trim();
+    }
+    watch();
+  }
+
+  /** Reads on, after the listener has had no room. */
+  public void resume() {
+    paused = false;
+    if (!closed) {
+      watch();
+    }
+  }
+
+  private void watch() {
+    poller.watch(
+        Objects.requireNonNull(key),
+        (paused ? 0 : SelectionKey.OP_READ) | (awaitsRoom ? SelectionKey.OP_WRITE : 0));
   }
 
   /** Takes over one of the {@link Buffers}, to be written by the next {@link #flush}. */
@@ -163,8 +196,7 @@ public final class Connection implements Poller.Handler {
     }
     if (full != awaitsRoom) {
       awaitsRoom = full;
-      poller.watch(
-          Objects.requireNonNull(key), SelectionKey.OP_READ | (full ? SelectionKey.OP_WRITE : 0));
+      watch();
     }
   }
 

@@ -102,6 +102,12 @@ final class Tls {
     advance();
   }
 
+  /** Lets go of the room that its buffers have to spare. */
+  void trim() {
+    encrypted = buffers.trim(encrypted);
+    decrypted = buffers.trim(decrypted);
+  }
+
   /** Does what the engine asks for, until it needs more bytes or a worker. */
   void advance() throws IOException {
     try {

@@ -127,7 +127,7 @@ final class DirectoryLeader {
     if (table.holdings().serves(key)) {
       return false;
     }
-    moves.handovers.redirect(caller.address(), caller.call(), () -> serve(caller, body));
+    moves.handovers.redirect(caller.address(), caller.call(), 0, () -> serve(caller, body));
     return true;
   }
 

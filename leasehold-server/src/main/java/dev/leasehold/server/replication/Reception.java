@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Probe;
@@ -31,6 +32,7 @@ final class Reception implements Actor {
   private static final long ELECTION_NANOS = 250 * Timing.MILLISECOND_NANOS;
 
   private static final int MOST_HELD = 20_000;
+  private static final long MOST_HELD_BYTES = 64 << 20;
   private static final long TELL_NANOS = 100 * Timing.MILLISECOND_NANOS;
 
   /** Completes, after {@link #leave}, once this replica does not lead and holds no call. */
@@ -42,6 +44,7 @@ final class Reception implements Actor {
   private final GroupMemory memory;
   private final Consumer<BeginHistory> beginHistory;
   private final ArrayDeque<Runnable> held = new ArrayDeque<>();
+  private long heldBytes;
   private boolean leaving;
   private LogPosition told = LogPosition.NONE;
   private long tellNanos;
@@ -79,7 +82,7 @@ final class Reception implements Actor {
     } else if (host.hasCaughtUp()) {
       boolean call = message instanceof Request || message instanceof Probe;
       if (call && holdsCalls() && held.size() < MOST_HELD) {
-        held.add(() -> pass(from, message));
+        hold(from, message);
       } else {
         pass(from, message);
       }
@@ -88,6 +91,18 @@ final class Reception implements Actor {
     } else if (message instanceof Probe probe) {
       env.send(from, probe.answer(false, host.leader()));
     }
+  }
+
+  private void hold(Address from, Message call) {
+    if (call instanceof Request request) {
+      long bytes = host.role().bytesIn(request.body());
+      if (bytes > 0 && heldBytes >= MOST_HELD_BYTES) {
+        env.send(from, new Busy(request.call()));
+        return;
+      }
+      heldBytes += bytes;
+    }
+    held.add(() -> pass(from, call));
   }
 
   private void pass(Address from, Message message) {
@@ -136,6 +151,7 @@ final class Reception implements Actor {
       while (!held.isEmpty()) {
         held.remove().run();
       }
+      heldBytes = 0;
       if (leaving && (!env.self().equals(host.leader()) || host.replicas().size() == 1)) {
         left.complete(null);
       }

@@ -1,6 +1,7 @@
 package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.snapshot.SnapshotCheck;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +31,11 @@ public interface Role<T> extends Actor, SnapshotCheck, AutoCloseable {
    */
   default long bytesPerSecond() {
     return ANY_RATE;
+  }
+
+  /** Returns about how much memory a request's values take, while it is kept from this role. */
+  default long bytesIn(Message request) {
+    return 0;
   }
 
   /** Returns the numbers to show to monitoring. It must be quick. */

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 /** A leader's part in moves, as their source and as their target, and its redirects. */
 public final class Handovers {
   private static final int MOST_HELD = 16_384;
+  private static final long MOST_HELD_BYTES = 64 << 20;
 
   /** A seal lasts longer only while the target has no leader. Callers then keep their requests. */
   private static final long LONGEST_HOLD_NANOS = 500 * Timing.MILLISECOND_NANOS;
@@ -50,6 +51,7 @@ public final class Handovers {
   private final Message removedGroupsAnswer;
   private Map<Asker, Runnable> held = new LinkedHashMap<>();
   private long heldSinceNanos;
+  private long heldBytes;
   private @Nullable Export export;
   private @Nullable Sweep sweep;
   private long seenVersion;
@@ -124,16 +126,20 @@ public final class Handovers {
   }
 
   /** Deals with a request for a key that is not served here: {@code retry} may handle it again. */
-  public void redirect(Address from, long call, Runnable retry) {
+  public void redirect(Address from, long call, long bytes, Runnable retry) {
     if (!holdings.isSealed()) {
       env.send(from, new Reply(call, new MapIs(tier, holdings.map())));
       return;
     }
     long now = env.clock().nanos();
     heldSinceNanos = held.isEmpty() ? now : heldSinceNanos;
-    if (held.size() >= MOST_HELD || now - heldSinceNanos >= LONGEST_HOLD_NANOS) {
+    heldBytes = held.isEmpty() ? 0 : heldBytes;
+    if (held.size() >= MOST_HELD
+        || heldBytes + bytes > MOST_HELD_BYTES
+        || now - heldSinceNanos >= LONGEST_HOLD_NANOS) {
       env.send(from, new Busy(call));
     } else {
+      heldBytes += bytes;
       held.put(new Asker(from, call), retry);
     }
   }

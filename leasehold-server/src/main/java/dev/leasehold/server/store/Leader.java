@@ -188,7 +188,14 @@ final class Leader implements Leadership {
   }
 
   private void redirect(Caller caller, Message request) {
-    handovers.redirect(caller.address(), caller.call(), () -> handle(caller, request));
+    handovers.redirect(
+        caller.address(), caller.call(), bytesIn(request), () -> handle(caller, request));
+  }
+
+  static long bytesIn(Message request) {
+    return request instanceof CommitWrites commit
+        ? Attempts.bytesIn(commit.commit())
+        : request instanceof Prepare prepare ? Attempts.bytesIn(prepare.part()) : 0;
   }
 
   @Override
@@ -307,7 +314,7 @@ final class Leader implements Leadership {
     if (state.summary.loading) {
       caller.busy();
     } else if (!state.holdings.serves(key)) {
-      handovers.redirect(caller.address(), caller.call(), () -> query(caller, key, answer));
+      handovers.redirect(caller.address(), caller.call(), 0, () -> query(caller, key, answer));
     } else if (blocker == null) {
       caller.reply(answer.get());
     } else if (!lockWaits.park(blocker, () -> answerUnlocked(caller, key, answer))) {

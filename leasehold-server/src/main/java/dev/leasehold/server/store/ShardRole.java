@@ -168,6 +168,11 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   }
 
   @Override
+  public long bytesIn(Message request) {
+    return Leader.bytesIn(request);
+  }
+
+  @Override
   public List<Figure> figures() {
     return leader == null ? List.of() : leader.figures();
   }

@@ -99,6 +99,11 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
   }
 
   @Override
+  public long bytesIn(Message request) {
+    return 4 << 20;
+  }
+
+  @Override
   public void startedLeading() {
     onLeading.run();
     leading = true;

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.server.FakeEnv;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
+import dev.leasehold.server.reshape.MoveMessages.Seal;
 import dev.leasehold.server.reshape.MoveMessages.Step;
 import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
@@ -29,13 +31,14 @@ class HandoversTest implements Leadership {
 
   private final FakeEnv env = new FakeEnv(SOURCE.get(0));
   private final Rpc rpc = new Rpc(env);
+  private final Holdings holdings = new Holdings(0, BASE);
   private final Handovers handovers =
       new Handovers(
           env,
           rpc,
           Tier.SHARDS,
           BASE::replicas,
-          new Holdings(0, BASE),
+          holdings,
           new HoldingsTest.Records(),
           this,
           MapMemory.NONE,
@@ -53,6 +56,16 @@ class HandoversTest implements Leadership {
     turn();
 
     assertThat(survey(null).moving()).isFalse();
+  }
+
+  @Test
+  void aSealHoldsOnlySoManyBytesOfRequests() {
+    holdings.apply(new Seal(1, MOVE), new HoldingsTest.Records());
+    for (int call = 0; call < 100; call++) {
+      handovers.redirect(COORDINATOR, call, 4 << 20, () -> {});
+    }
+    handovers.redirect(COORDINATOR, 100, 0, () -> {});
+    assertThat(env.sent).hasSize(100 - 16).allMatch(Busy.class::isInstance);
   }
 
   private Report survey(Move move) {
