@@ -89,6 +89,18 @@ class LabTest {
   }
 
   @Test
+  void aRunInWhichNearlyEveryCallFailsIsCheckedAndThenFails() throws IOException {
+    String run = "lab run saves --seconds 2 --folder ~/runs --json ~/figures.json";
+    String tooFast = SMALL.replaceFirst("--rate \\d+", "--rate 3000000");
+    assertThat(execute(run + tooFast + ONE_SHARD)).isOne();
+
+    JsonNode figures = new ObjectMapper().readTree(folder.resolve("figures.json").toFile());
+    assertThat(figures.get("missed_bars").toString()).contains("were answered");
+    assertThat(figures.get("operations_checked").asLong()).isPositive();
+    assertThat(figures.get("violations").asLong()).isZero();
+  }
+
+  @Test
   void theFloorGivesRightAnswers() throws IOException {
     passes("lab run logins --backend floor --seconds 2 --folder ~/runs" + SMALL);
   }

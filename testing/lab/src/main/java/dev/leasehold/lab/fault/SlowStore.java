@@ -58,7 +58,7 @@ final class SlowStore {
               .formatted(writes.answered(), all, step.delayMillis);
       double share = fleet.world().workload().isContended() ? step.contendedShare : step.share;
       if (writes.answered() < share * all) {
-        throw new IOException("Only " + result);
+        fleet.tally().missedBar("Only " + result + ".");
       }
       say.accept(result);
     }

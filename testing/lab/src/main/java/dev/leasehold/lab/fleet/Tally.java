@@ -5,6 +5,7 @@ import dev.leasehold.lab.measure.Series;
 import dev.leasehold.lab.measure.Span;
 import dev.leasehold.lab.measure.Timeline;
 import dev.leasehold.lab.member.Worker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 public final class Tally {
   private final Timeline timeline = new Timeline();
   private final Map<String, Long> counters = new TreeMap<>();
+  private final List<String> missedBars = new ArrayList<>();
   private Timeline recent = new Timeline();
 
   /**
@@ -28,6 +30,15 @@ public final class Tally {
       counters.merge(
           Span.FALSE_EXPIRIES, report.counters().getOrDefault("expiries", 0L), Long::sum);
     }
+  }
+
+  /** Notes why the run must fail. It goes on, so that its history is checked too. */
+  public synchronized void missedBar(String why) {
+    missedBars.add(why);
+  }
+
+  public synchronized List<String> missedBars() {
+    return List.copyOf(missedBars);
   }
 
   /** Returns how much the counters have grown since the last call. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 public final class Figures {
   private static final int WINDOW_SECONDS = 5;
   private static final double LOOSE_MILLIS = 25;
+  private static final double LEAST_ANSWERED_SHARE = 0.1;
 
   /** Threads that use less of a core are left out of the summary. */
   private static final double NOTABLE_CORES = 0.02;
@@ -205,6 +207,26 @@ public final class Figures {
     return value >= 100
         ? Math.rint(value)
         : new BigDecimal(value, new MathContext(3)).doubleValue();
+  }
+
+  /**
+   * Says so if nearly every call failed. With no faults, writes are also judged alone, since reads
+   * from the heap would hide their failure.
+   */
+  public Optional<String> collapse() {
+    Timeline timeline = new Timeline();
+    timeline.add(span.latencies());
+    Optional<String> all = collapse("calls", timeline.sum(0, span.seconds(), Series.values()));
+    return span.episodes().isEmpty()
+        ? all.or(() -> collapse("writes", timeline.writes(0, span.seconds())))
+        : all;
+  }
+
+  private static Optional<String> collapse(String kind, Latencies calls) {
+    long made = calls.answered() + calls.failed();
+    return calls.answered() < LEAST_ANSWERED_SHARE * made
+        ? Optional.of("Only %,d of %,d %s were answered.".formatted(calls.answered(), made, kind))
+        : Optional.empty();
   }
 
   public Map<String, Object> fields() {

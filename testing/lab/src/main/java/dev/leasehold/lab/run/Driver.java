@@ -117,7 +117,7 @@ final class Driver {
     long hottest = owners.claims(World.HOTTEST_KEY) - hottestBefore;
 
     if (!fleet.drain()) {
-      throw new IOException("Some calls were never answered, long after their deadline");
+      fleet.tally().missedBar("Some calls were never answered, long after their deadline.");
     }
     fleet.collect();
     Map<String, Long> counters = fleet.tally().takeCounters();

@@ -105,8 +105,9 @@ public final class HostCommand implements Callable<Integer> {
       Thread.sleep(MARGIN_MILLIS);
       fleet.end(!load.jvmOptions.isEmpty());
       System.out.println("\nThis host alone, and not yet checked:\n" + new Figures(span).summary());
+      fleet.tally().missedBars().forEach(System.out::println);
+      return fleet.tally().missedBars().isEmpty() ? 0 : 1;
     }
-    return 0;
   }
 
   private ClockOffset measureClock(Progress say) throws IOException {

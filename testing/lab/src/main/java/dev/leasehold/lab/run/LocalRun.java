@@ -10,6 +10,7 @@ import dev.leasehold.lab.history.Recorder;
 import dev.leasehold.lab.history.Verdict;
 import dev.leasehold.lab.load.Backend;
 import dev.leasehold.lab.load.World;
+import dev.leasehold.lab.measure.Figures;
 import dev.leasehold.lab.measure.Owners;
 import dev.leasehold.lab.member.Connector;
 import dev.leasehold.lab.member.Visit;
@@ -136,6 +137,11 @@ final class LocalRun implements AutoCloseable {
     }
   }
 
+  /** Has the run fail, once it has been checked, if nearly all of a span's calls did. */
+  void requireAnswers(Figures figures) {
+    figures.collapse().ifPresent(Objects.requireNonNull(fleet).tally()::missedBar);
+  }
+
   /** Shows that every key serves, reads each back from the store, and checks every operation. */
   Findings check() throws IOException {
     Fleet members = Objects.requireNonNull(fleet);
@@ -155,7 +161,9 @@ final class LocalRun implements AutoCloseable {
     }
     say.accept("checking");
     Verdict verdict = Checker.check(records, world.keys(), Duration.ZERO);
-    Findings findings = new Findings(verdict, Math.max(unserved, readBack.unserved()));
+    Findings findings =
+        new Findings(
+            verdict, Math.max(unserved, readBack.unserved()), members.tally().missedBars());
     passed = findings.passed();
     return findings;
   }

@@ -77,9 +77,11 @@ public final class MergeCommand implements Callable<Integer> {
     say.accept("checking");
     Clocks clocks = clocks(results);
     Verdict verdict = Checker.check(folder, world.keys(), clocks);
-    Findings findings = new Findings(verdict, readBack.unserved());
     List<Span> spans = results.stream().map(HostResult::span).filter(Objects::nonNull).toList();
     Optional<Figures> figures = spans.stream().reduce(Span::plus).map(Figures::new);
+    Findings findings =
+        new Findings(
+            verdict, readBack.unserved(), figures.flatMap(Figures::collapse).stream().toList());
     System.out.printf("%n%d of %d hosts finished.%n", spans.size(), results.size());
     figures.map(Figures::summary).ifPresent(System.out::println);
     double allowanceMillis = clocks.skew().toNanos() / 1e6;

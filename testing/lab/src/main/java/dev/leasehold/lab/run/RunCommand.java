@@ -47,6 +47,7 @@ public final class RunCommand implements Callable<Integer> {
     Findings findings;
     try (LocalRun run = new LocalRun(options, faults.any(), operations, new Progress())) {
       figures = new Figures(run.start().offer(load.rate, load.warmUp(), load.seconds, faults));
+      run.requireAnswers(figures);
       findings = run.check();
     }
     System.out.println("\n" + figures.summary() + "\n" + findings.report());

@@ -36,6 +36,18 @@ class FiguresTest {
   }
 
   @Test
+  void readsFromTheHeapDoNotHideThatNearlyEveryWriteFailed() {
+    record(850, Series.READ, 0, 0, true);
+    record(10, Series.WRITE, 0, 5, true);
+    record(140, Series.WRITE, 0, 0, false);
+    assertThat(figures(1).collapse()).contains("Only 10 of 150 writes were answered.");
+
+    record(30, Series.WRITE, 0, 5, true);
+    record(120, Series.WRITE, 0, 0, false);
+    assertThat(figures(1).collapse()).isEmpty();
+  }
+
+  @Test
   void anAnswerPastTheDeadlineIsAnError() {
     record(1, Series.READ, 0, 3001, true);
 
