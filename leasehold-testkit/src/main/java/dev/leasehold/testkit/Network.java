@@ -47,6 +47,11 @@ final class Network {
       }
 
       @Override
+      public boolean isBackedUp(Address peer) {
+        return env.isBackedUp(peer);
+      }
+
+      @Override
       public void runOrExecute(Runnable task) {
         env.runOrExecute(task);
       }

@@ -3,6 +3,7 @@ package dev.leasehold.internal.actor;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
@@ -29,6 +30,19 @@ public interface Env extends Executor {
    */
   default Level level(Address peer) {
     return Level.CURRENT;
+  }
+
+  /** Whether many bytes are still on their way to or from a peer. */
+  default boolean isBackedUp(Address peer) {
+    return false;
+  }
+
+  /**
+   * Whether a request of this age, or its answer, may just be queued. Another copy would then only
+   * make the queue longer. The age is limited, since a link may never be idle.
+   */
+  default boolean mayBeQueued(Address peer, long ageNanos) {
+    return ageNanos < TimeUnit.SECONDS.toNanos(10) && isBackedUp(peer);
   }
 
   /** Runs a task in one of the actor's turns, in order, and never inside this call. */

@@ -5,7 +5,11 @@ import java.util.TreeMap;
 
 /** The numbers that have come from a sender that counts upwards, in little space. */
 final class DuplicateFilter {
-  private static final int MAX_GAPS = 32;
+  /**
+   * Each large call that small ones pass leaves a gap until it comes. A sender holds up to 512 of
+   * them for one peer, and the sockets hold some more.
+   */
+  private static final int MAX_GAPS = 1024;
 
   /**
    * The runs of numbers below {@link #highest} that are still to come: first to last, inclusive.

@@ -43,6 +43,7 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
   private Level level = Level.OLDEST;
   private @Nullable Address peer;
   private @Nullable Buffer large;
+  private boolean midFrame;
   private boolean inLine;
   private boolean greeted;
   private boolean closed;
@@ -124,6 +125,7 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
       while (more && !closed && in.isReadable()) {
         more = frames.read(in);
       }
+      midFrame = in.isReadable();
       long heldBytes = (long) frames.pieceBytes() + in.readableBytes();
       if (heldBytes > Intake.FREE_BYTES && !closed) {
         inLine = true;
@@ -226,7 +228,7 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
       large = outbox.takeLarge();
     }
     if (large != null && connection.hasRoom()) {
-      addPiece(large);
+      addPiece(large, buffers.take());
     }
     idleSweeps = 0;
     Silence.Step step = silence.wrote(nowNanos);
@@ -237,11 +239,11 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
     return step != Silence.Step.TRY_ANOTHER;
   }
 
-  private void addPiece(Buffer message) {
+  private void addPiece(Buffer message, Buffer out) {
     int length = Math.min(message.readableBytes(), Outbox.PIECE_BYTES);
     boolean last = length == message.readableBytes();
-    connection.add(
-        header(last ? Frame.LAST_PIECE : Frame.PIECE, length).writeBytes(message, length));
+    Frame kind = last ? Frame.LAST_PIECE : Frame.PIECE;
+    connection.add(out.writeInt(kind.header(length)).writeBytes(message, length));
     if (last) {
       large = null;
     }
@@ -250,13 +252,19 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
   /** Writes the rest of a large message at once, since another link is taking over. */
   void finishMessage() {
     while (large != null) {
-      addPiece(large);
+      // A buffer that had to grow would take twice the room.
+      addPiece(large, new Buffer(Frame.HEADER_BYTES + Outbox.PIECE_BYTES));
     }
     connection.flush();
   }
 
   boolean midMessage() {
     return large != null;
+  }
+
+  /** Whether the socket is full, or a message is half-written or half-read. */
+  boolean isBackedUp() {
+    return !closed && (unsentBytes() > 0 || midFrame || frames.pieceBytes() > 0);
   }
 
   long unsentBytes() {

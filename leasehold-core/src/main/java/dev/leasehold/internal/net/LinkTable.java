@@ -235,6 +235,11 @@ final class LinkTable {
     return peer == null || peer.link == null ? null : peer.link.hello();
   }
 
+  boolean isBackedUp(Address address) {
+    Peer peer = peers.get(address);
+    return peer != null && peer.isBackedUp();
+  }
+
   Hello hello(String refusal) {
     return new Hello(clusterId, self, refusal);
   }
@@ -309,6 +314,9 @@ final class LinkTable {
       return;
     }
     earlier.finishMessage();
+    if (peer.draining == null || !peer.draining.isBackedUp()) {
+      peer.draining = earlier;
+    }
     // Of two crossed dials, the end with the higher address closes its own. Two inbound links may
     // come from a peer that knows this node by two names, so the earlier is left to fall idle.
     boolean crossed = dialled != (earlier.dialled != null);

@@ -224,6 +224,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public boolean isBackedUp(Address peer) {
+      return linkTable.isBackedUp(peer);
+    }
+
+    @Override
     public void runOrExecute(Runnable task) {
       loop.runOrExecute(task);
     }

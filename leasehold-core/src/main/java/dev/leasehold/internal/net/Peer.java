@@ -14,6 +14,9 @@ final class Peer {
   /** The connection before that one, which takes over if it closes. */
   @Nullable Link spare;
 
+  /** An earlier connection, which may still be writing what it was given. */
+  @Nullable Link draining;
+
   /** Whether a dial is under way, or is waiting out the pause after a failed one. */
   boolean dialling;
 
@@ -36,6 +39,12 @@ final class Peer {
 
   long unsentBytes() {
     return outbox.bytes() + (link == null ? 0 : link.unsentBytes());
+  }
+
+  boolean isBackedUp() {
+    return outbox.bytes() >= Outbox.PIECE_BYTES
+        || (link != null && link.isBackedUp())
+        || (draining != null && draining.isBackedUp());
   }
 
   /** Whether any of its messages has yet to be given to the socket. */

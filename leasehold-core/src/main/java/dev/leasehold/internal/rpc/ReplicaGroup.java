@@ -460,6 +460,10 @@ public final class ReplicaGroup {
     if (heardNanos <= call.sentNanos || guesses >= MOST_GUESSES) {
       return false;
     }
+    // Probes pass a large message, so their answers do not show that it has arrived.
+    if (call.sentTo != null && rpc.env.mayBeQueued(call.sentTo, now - call.sentNanos)) {
+      return false;
+    }
     if (call.kind == Kind.PARKED) {
       return guesses < MOST_EARLY_GUESSES || now - call.sentNanos > LONGEST_PAUSE_NANOS;
     }

@@ -30,6 +30,11 @@ record ClockedEnv(Env plain, Clock clock) implements Env {
   }
 
   @Override
+  public boolean isBackedUp(Address peer) {
+    return plain.isBackedUp(peer);
+  }
+
+  @Override
   public void execute(Runnable task) {
     plain.execute(task);
   }

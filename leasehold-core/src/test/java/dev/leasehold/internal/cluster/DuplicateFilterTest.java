@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DuplicateFilterTest {
@@ -14,6 +15,14 @@ class DuplicateFilterTest {
     DuplicateFilter seen = new DuplicateFilter();
     assertThat(List.of(1, 5, 3, 3, 5, 2, 4, 4).stream().map(seen::add))
         .containsExactly(true, true, true, false, false, true, true, false);
+  }
+
+  @Test
+  void takesAsManyOvertakenNumbersAsALinkCanHoldLargeMessages() {
+    DuplicateFilter seen = new DuplicateFilter();
+    assertThat(LongStream.rangeClosed(1, 700).filter(i -> seen.add(2 * i)).count()).isEqualTo(700);
+    assertThat(LongStream.rangeClosed(1, 700).filter(i -> seen.add(2 * i - 1)).count())
+        .isEqualTo(700);
   }
 
   @Test

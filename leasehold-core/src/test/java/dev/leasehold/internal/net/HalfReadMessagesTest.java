@@ -3,6 +3,7 @@ package dev.leasehold.internal.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,45 @@ class HalfReadMessagesTest {
       assertThat(Station.next(server.losses)).isEqualTo(new Address("sender", 0));
       assertThat(large.losses).isEmpty();
     }
+  }
+
+  @Test
+  void aLinkIsBackedUpWhileAMessageIsHalfRead() throws Exception {
+    byte[] frames = inPieces(new Note(0, new byte[1 << 20]));
+    int first = Frame.HEADER_BYTES + Outbox.PIECE_BYTES;
+    byte[] small = Wire.toBytes(out -> Messages.put(out, new Note(1)));
+    try (Station server = new Station(Station.server());
+        Socket sender = greeted(server, 0)) {
+      OutputStream out = sender.getOutputStream();
+      out.write(frames, 0, first);
+      out.write(Wire.toBytes(frame -> frame.writeInt(small.length).writeBytes(small)));
+      Address from = Station.next(server.arrivals).from();
+      assertThat(isBackedUp(server, from)).isTrue();
+
+      out.write(frames, first, frames.length - first);
+      server.nextNumber();
+      assertThat(isBackedUp(server, from)).isFalse();
+    }
+  }
+
+  @Test
+  void soIsItWhileThePeerDoesNotRead() throws Exception {
+    try (Station server = new Station(Station.server());
+        Socket reader = greeted(server, 0)) {
+      byte[] small = Wire.toBytes(out -> Messages.put(out, new Note(1)));
+      reader
+          .getOutputStream()
+          .write(Wire.toBytes(frame -> frame.writeInt(small.length).writeBytes(small)));
+      Address from = Station.next(server.arrivals).from();
+      server.send(from, new Note(2, new byte[30 << 20]));
+      assertThat(reader.getInputStream().readNBytes(1 << 20)).hasSize(1 << 20);
+      assertThat(isBackedUp(server, from)).isTrue();
+    }
+  }
+
+  private static boolean isBackedUp(Station station, Address peer) {
+    Env env = station.node.env();
+    return CompletableFuture.supplyAsync(() -> env.isBackedUp(peer), env).join();
   }
 
   private static Socket greeted(Station server, int number) throws IOException {

@@ -94,6 +94,7 @@ class RpcTest implements Env, Clock {
   private ReplicaGroup group = rpc.group(GroupId.LEASES, List.copyOf(replicas.keySet()));
   private long millis;
   private int replies;
+  private boolean backedUp;
 
   private Message reply = BODY;
 
@@ -303,6 +304,17 @@ class RpcTest implements Env, Clock {
   }
 
   @Test
+  void aRequestIsNotSentAgainIntoALinkThatIsBackedUpUntilItIsVeryOld() {
+    backedUp = true;
+    a.toLose = 1;
+    call();
+    run(9000);
+    assertThat(a.requests).isOne();
+    run(2000);
+    assertThat(replies).isOne();
+  }
+
+  @Test
   void aBusyLeaderIsAskedLessAndLessOften() {
     a.busy = true;
     call();
@@ -422,6 +434,11 @@ class RpcTest implements Env, Clock {
   @Override
   public void send(Address to, Message message) {
     after(1, () -> replicas.get(to).receive(message));
+  }
+
+  @Override
+  public boolean isBackedUp(Address peer) {
+    return backedUp;
   }
 
   @Override
