@@ -1,6 +1,7 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.member.Budgets;
+import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
@@ -30,6 +31,7 @@ final class DirectReads {
     final Key key;
     final long sentNanos;
     final long bytes;
+    final ByteBudget budget;
     final List<ReadCall> calls;
     List<ReadCall> next = List.of();
     @Nullable Call call;
@@ -38,6 +40,7 @@ final class DirectReads {
       this.calls = calls;
       key = calls.get(0).key;
       bytes = weight(calls.get(0));
+      budget = budgetFor(calls.get(0));
       sentNanos = context.now();
     }
 
@@ -79,14 +82,14 @@ final class DirectReads {
 
   DirectReads(Context context) {
     this.context = context;
-    budgets = new Budgets(context.settings);
+    budgets = new Budgets(context);
   }
 
   /** Arranges for {@link ReadCall#stored}, or returns false if there is no room now. */
   boolean read(ReadCall call) {
     Flight flight = flights.get(call.key);
     if (flight == null) {
-      if (!context.hasStore() || !budgets.forSize(weight(call)).hasRoom()) {
+      if (!context.hasStore() || !budgetFor(call).hasRoom()) {
         return false;
       }
       List<ReadCall> calls = new ArrayList<>(1);
@@ -106,7 +109,7 @@ final class DirectReads {
   private void send(List<ReadCall> calls) {
     Flight flight = new Flight(calls);
     flights.put(flight.key, flight);
-    budgets.forSize(flight.bytes).take(flight.bytes);
+    flight.budget.take(flight.bytes);
     context.timers.set(flight, flight.sentNanos + Tuning.RESEND_NANOS);
     context.count(Counters.Counter.DIRECT_READS);
     flight.call = context.store().read(flight.key, flight);
@@ -114,7 +117,7 @@ final class DirectReads {
 
   private void end(Flight flight) {
     flights.remove(flight.key);
-    budgets.forSize(flight.bytes).giveBack(flight.bytes);
+    flight.budget.giveBack(flight.bytes);
     context.timers.cancel(flight);
     if (!flight.next.isEmpty()) {
       flight.next.removeIf(each -> each.hasEnded());
@@ -122,6 +125,10 @@ final class DirectReads {
         send(flight.next);
       }
     }
+  }
+
+  private ByteBudget budgetFor(ReadCall call) {
+    return budgets.of(context.shards.of(call.key), weight(call));
   }
 
   private static long weight(ReadCall call) {

@@ -86,7 +86,11 @@ public final class Expiry {
 
     @Override
     protected void due(long nowNanos) {
-      group.call(question, this::heard);
+      if (sweeper.standsAside(nowNanos)) {
+        context.timers.set(this, nowNanos + Tuning.SWEEP_NANOS);
+      } else {
+        group.call(question, this::heard);
+      }
     }
 
     private void heard(Message answer) {

@@ -5,6 +5,7 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import java.util.Objects;
@@ -29,9 +30,19 @@ public final class FailFast extends Timer {
 
   /** Returns the write, which is looked at from now until it ends. */
   public static WriteCall guard(WriteCall write) {
+    write.failsFast = true;
     FailFast guard = new FailFast(write);
     guard.context.timers.set(guard, guard.context.now() + Tuning.FIRST_PAUSE_NANOS);
     return write;
+  }
+
+  /**
+   * Returns when a copy that is sent now must have started. If it is lost, the thread's next write
+   * waits until then, so it gets only the lease for which that one would wait anyway. A living
+   * owner that needs longer is sent the write again, with more time.
+   */
+  static long startByNanos(WriteCall write, long nowNanos) {
+    return nowNanos + Math.max(Timing.LEASE_NANOS, nowNanos - write.startNanos);
   }
 
   @Override

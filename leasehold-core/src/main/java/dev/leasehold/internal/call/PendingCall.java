@@ -52,6 +52,11 @@ public abstract class PendingCall extends Timer {
   /** Whether a copy got no answer at all, and so may still be on its way to an owner. */
   boolean hasLostCopy;
 
+  /** When no owner starts the last copy any more, and when none starts any that got no answer. */
+  long copyStartByNanos;
+
+  long lostStartByNanos;
+
   /** The last member that was sent a copy and then fell silent; 0 if none has. */
   long silentCallee;
 

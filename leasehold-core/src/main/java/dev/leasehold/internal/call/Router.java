@@ -113,9 +113,8 @@ public final class Router {
 
   /** Frees an ended write's place, once no owner would start a copy of it. */
   void leaveOrder(WriteCall write) {
-    long startByNanos = startByNanos(write);
-    if (write.hasLostCopy && context.now() < startByNanos) {
-      context.timers.set(Timer.of(unused -> order.remove(write)), startByNanos);
+    if (write.hasLostCopy && context.now() < write.lostStartByNanos) {
+      context.timers.set(Timer.of(unused -> order.remove(write)), write.lostStartByNanos);
     } else {
       order.remove(write);
     }
@@ -200,6 +199,9 @@ public final class Router {
       return;
     }
     Peer peer = context.isSelf(to.address()) ? null : peers.at(to.address());
+    if (peer != null && call instanceof WriteCall write && write.failsFast) {
+      startByNanos = Math.min(startByNanos, FailFast.startByNanos(write, nowNanos));
+    }
     int budgetMillis = (int) ((startByNanos - nowNanos) / Timing.MILLISECOND_NANOS);
     long after = 0;
     long startByMillis = PeerMessage.Forward.ANY_TIME;
@@ -219,6 +221,7 @@ public final class Router {
     Ask ask = call.ask(to);
     long number = context.nextNumber();
     call.sent(number, to, peer, nowNanos);
+    call.copyStartByNanos = startByNanos;
     out.put(number, call);
     setTimer(call);
     if (peer != null) {
@@ -233,7 +236,7 @@ public final class Router {
             to.id(),
             call.key,
             confirmed,
-            peer != null && host.wantsKey(ask, nowNanos),
+            peer != null && host.wantsKey(ask, call.slowNumber != 0, nowNanos),
             host.mover.reportedLoad(nowNanos),
             budgetMillis,
             ask,
@@ -373,6 +376,7 @@ public final class Router {
       stopWaiting(call);
       call.inDoubt = true;
       call.hasLostCopy = true;
+      call.lostStartByNanos = Math.max(call.lostStartByNanos, call.copyStartByNanos);
     }
   }
 

@@ -26,14 +26,26 @@ final class Sweeper extends Timer {
   /** What this pass has added to the rest after it. A slow store must not, so it counts pages. */
   private long gapNanos;
 
+  /** Until when it lets its turn lapse, since a page has failed; 0 if none has. */
+  private long asideUntilNanos;
+
   Sweeper(Router router, String table) {
     this.router = router;
     this.table = table;
     context = router.context;
   }
 
+  /**
+   * Whether it must not ask to keep its turn, so that a member which can reach the store gets it.
+   * It goes on trying meanwhile, since there may be no such member.
+   */
+  boolean standsAside(long nowNanos) {
+    return asideUntilNanos != 0 && nowNanos < asideUntilNanos;
+  }
+
   void heard(ExpiryAllowed newest) {
     terms = newest;
+    asideUntilNanos = 0;
     if (out == null && !isSet()) {
       due(context.now());
     }
@@ -58,6 +70,7 @@ final class Sweeper extends Timer {
     @Override
     public boolean succeed(Scan.Page page) {
       long restNanos = context.now() - call.startNanos;
+      asideUntilNanos = 0;
       after = page.next();
       // The rest of a page that was cut short is read again.
       limit = call.due == ScanCall.MOST_DUE ? call.due : Math.min(LONGEST_PAGE, 2 * limit);
@@ -73,6 +86,10 @@ final class Sweeper extends Timer {
     /** Each of the page's removals may report a failure. */
     @Override
     public boolean fail(RuntimeException failure) {
+      if (Objects.equals(out, this) && asideUntilNanos == 0) {
+        // One such time ends its turn, and every other member offers within the next.
+        asideUntilNanos = context.now() + 2 * Tuning.SWEEP_OFFER_NANOS + Tuning.SWEEP_NANOS;
+      }
       return Objects.equals(out, this) && rest(Tuning.SWEEP_NANOS);
     }
 

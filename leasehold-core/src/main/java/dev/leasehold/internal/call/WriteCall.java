@@ -43,6 +43,9 @@ public final class WriteCall extends PendingCall {
 
   long missedNumber;
 
+  /** Whether it may end {@linkplain FailFast long before its deadline} with a copy unanswered. */
+  boolean failsFast;
+
   private final Change change;
   private final Completion<Value> completion;
 
@@ -150,7 +153,8 @@ public final class WriteCall extends PendingCall {
     } else if (runsHere) {
       ReserveCall.join(router, this);
     } else {
-      if (keys.size() > 1) {
+      // A copy at another key would borrow this one, and need a commit after the slow copy's.
+      if (keys.size() > 1 && slowNumber == 0) {
         key = router.runnerChoice.choose(keys);
       }
       router.route(this);

@@ -10,7 +10,6 @@ import dev.leasehold.internal.copy.CopyMessage.Renew;
 import dev.leasehold.internal.copy.CopyMessage.Renewed;
 import dev.leasehold.internal.copy.CopyMessage.Revoke;
 import dev.leasehold.internal.copy.CopyMessage.Revoked;
-import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.KeyState;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The owner's side: it decides which keys get copies, grants their leases, and revokes them. */
@@ -41,9 +41,12 @@ public final class CopyGrants {
   private final Context context;
   private final OwnedKeys keys;
   private final Agenda agenda;
+  private final BiConsumer<Key, Member> mover;
   private int sharedKeys;
 
-  public CopyGrants(Context context, OwnedKeys keys, Agenda agenda) {
+  /** {@code mover} sends a key to another member, now or soon, unless that could not load it. */
+  public CopyGrants(Context context, OwnedKeys keys, Agenda agenda, BiConsumer<Key, Member> mover) {
+    this.mover = mover;
     this.context = context;
     this.keys = keys;
     this.agenda = agenda;
@@ -111,9 +114,10 @@ public final class CopyGrants {
             && context.settings.movePolicy() == MovePolicy.ADAPTIVE
             && context.hearsCoordinator(nowNanos);
     if (moves) {
-      agenda.open(key, keys.table(key.table()), entry).bequeath(gatherer, Reason.TRAFFIC);
+      mover.accept(key, gatherer);
     }
-    return moves;
+    KeyState state = entry.state();
+    return moves && state != null && state.heir() != null;
   }
 
   private void share(Key key, Entry entry, Address reader, long untilNanos) {

@@ -5,6 +5,7 @@ import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Observer;
+import dev.leasehold.internal.member.Quota;
 import dev.leasehold.internal.receipt.Ledger;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -27,10 +28,14 @@ public final class Agenda {
   private Consumer<KeyState> onRest = state -> {};
   private int size;
 
+  /** The keys with work under way. One that only has read copies has none, however long. */
+  private final Quota working;
+
   public Agenda(Context context, OwnedKeys keys) {
     this.context = context;
     this.keys = keys;
     observer = context.settings.observer();
+    working = new Quota(context.shards, 2L * context.settings.maxInFlight());
   }
 
   /** Sets what looks at a key when a time that {@link #lookBy} was given has come. */
@@ -74,7 +79,21 @@ public final class Agenda {
     KeyState state = new KeyState(this, key, table, entry, taking);
     entry.state = state;
     size++;
+    countWork(state, 1);
     return state;
+  }
+
+  int shardOf(Key key) {
+    return context.shards.of(key);
+  }
+
+  void countWork(KeyState state, int change) {
+    working.add(state.shard, change);
+  }
+
+  /** Whether so many keys have work under way that this one must not be taken now. */
+  public boolean isCrowded(Key key) {
+    return working.isFull(shardOf(key));
   }
 
   /** Gives a key a look in this turn. */
@@ -87,18 +106,16 @@ public final class Agenda {
 
   /** Gives a key a look once a budget has room. */
   public void wakeWithin(KeyState state, ByteBudget budget, Consumer<KeyState> look) {
-    if (state.inLine) {
+    if (state.leaveLine != null || !isUnderWay(state)) {
       return;
     }
-    state.inLine = true;
-    budget.await(
-        context.lines,
-        () -> {
-          state.inLine = false;
-          if (isUnderWay(state)) {
-            look.accept(state);
-          }
-        });
+    state.leaveLine =
+        budget.await(
+            context.lines,
+            () -> {
+              state.leaveLine = null;
+              look.accept(state);
+            });
   }
 
   /** Gives a key a look by this time, if it is still under way. */
@@ -143,6 +160,13 @@ public final class Agenda {
     state.entry.state = null;
     context.timers.cancel(state);
     size--;
+    if (state.sharing() == null) {
+      countWork(state, -1);
+    }
+    // A dead shard's line does not move, and would keep every key that had ever joined it.
+    if (state.leaveLine != null) {
+      state.leaveLine.run();
+    }
   }
 
   private static boolean isUnderWay(KeyState state) {

@@ -6,8 +6,10 @@ import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Batch {
   private static final int MAX_JOBS = 2048;
   private static final int MAX_BYTES = 4 << 20;
+
+  /** About what a write's numbers and lengths take in a commit, and what a receipt's do. */
+  private static final int FIXED_BYTES = 40;
 
   final List<Job> jobs = new ArrayList<>(1);
 
@@ -59,6 +64,11 @@ public final class Batch {
   /** Takes over a job's loans, and counts all that it now holds against the store's budget. */
   void grow(Job job, long resultBytes, int ownValueBytes, Budgets budgets) {
     bytes += resultBytes;
+    Stamp stamp = ((Ask.Write) job.ask()).stamp();
+    if (stamp.supplied()) {
+      // Its receipt is on each key. The limit on jobs bounds those on the owned one.
+      bytes += (long) job.loans.size() * (FIXED_BYTES + stamp.id().name().length());
+    }
     if (!job.loans.isEmpty()) {
       if (loans.isEmpty()) {
         loans = new ArrayList<>(job.loans.size());
@@ -72,7 +82,7 @@ public final class Batch {
     }
     leaveBudget();
     budgetBytes = bytes + ownValueBytes;
-    budget = budgets.forSize(ownValueBytes);
+    budget = budgets.of(job.shard, ownValueBytes);
     budget.take(budgetBytes);
   }
 
@@ -87,7 +97,11 @@ public final class Batch {
       hasVacantLoan |= borrowed.loan.vacant();
       promisedMillis = Math.min(promisedMillis, borrowed.loan.promisedMillis());
     }
-    borrowed.batchBytes = (long) borrowed.draft.value.size() + borrowed.loan.row().ledger().length;
+    Key key = borrowed.loan.key();
+    // A character takes three bytes at most, which a message has room for.
+    long keyBytes = (long) FIXED_BYTES + key.table().length() + key.name().length();
+    borrowed.batchBytes =
+        keyBytes + borrowed.draft.value.size() + borrowed.loan.row().ledger().length;
     bytes += borrowed.batchBytes;
   }
 

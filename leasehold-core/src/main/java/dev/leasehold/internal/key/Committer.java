@@ -142,7 +142,7 @@ public final class Committer {
                   if (context.isAbandoned()) {
                     return;
                   }
-                  ownership.storePace.answered(batch.sentNanos);
+                  ownership.storePace.answered(batch.jobs.get(0).shard, batch.sentNanos);
                   if (state == null) {
                     sentOnLoans.remove(lead);
                   }

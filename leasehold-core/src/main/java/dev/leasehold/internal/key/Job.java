@@ -68,6 +68,9 @@ public final class Job extends Timer {
   /** Cancels the look-up or the run that it is waiting for, should it be answered first. */
   public @Nullable Runnable onAnswer;
 
+  /** Whether its code is on the side thread, or in line for it. */
+  public boolean computing;
+
   /** Whether it has had its turn in the queue, and so comes back to the front. */
   public boolean resumed;
 
@@ -100,6 +103,9 @@ public final class Job extends Timer {
   /** What a large transaction has taken of the room for their keys. */
   long keysBytes;
 
+  /** The shard that it is counted for. */
+  final int shard;
+
   /** The size of its argument or value. */
   final int carriedBytes;
 
@@ -107,6 +113,12 @@ public final class Job extends Timer {
   private final Ask ask;
   private final boolean isTransaction;
   private final boolean borrowsAll;
+
+  /** All loans that it has had, including those that it has given back. */
+  private int loansSeen;
+
+  private long loanBytesSeen;
+
   private List<Value> sideInputs = List.of();
   private @Nullable Effect sideEffect;
 
@@ -116,6 +128,7 @@ public final class Job extends Timer {
     this.forward = forward;
     this.table = table;
     this.expiresNanos = expiresNanos;
+    shard = jobs.shardOf(forward.key());
     ask = forward.ask();
     Ask.Run run = ask instanceof Ask.Run asked ? asked : null;
     isTransaction = run != null && run.keys().size() > 1;
@@ -230,10 +243,22 @@ public final class Job extends Timer {
 
   /** Returns how many loans are likely to show that it is oversize. More would only clog links. */
   public long mostLoansAtOnce() {
+    return Limits.MAX_TRANSACTION_BYTES / Math.max(1, likelyLoanBytes()) + 1;
+  }
+
+  /** Its lead and its tables stand for its other keys only until it has seen some of those. */
+  private long likelyLoanBytes() {
+    if (loansSeen > 0) {
+      return loanBytesSeen / loansSeen;
+    }
     Entry lead = entry();
-    long likelyBytes =
-        Math.max(keysBytes / neededKeys().size(), lead != null && lead.loaded() ? lead.size() : 0);
-    return Limits.MAX_TRANSACTION_BYTES / Math.max(1, likelyBytes) + 1;
+    return Math.max(
+        keysBytes / neededKeys().size(), lead != null && lead.loaded() ? lead.size() : 0);
+  }
+
+  void sawLoan(int valueBytes) {
+    loansSeen++;
+    loanBytesSeen += valueBytes;
   }
 
   /** Returns the keys that it has yet to borrow. */

@@ -8,11 +8,13 @@ import dev.leasehold.internal.key.Job.Stage;
 import dev.leasehold.internal.key.Transition.Hold;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Quota;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
+import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,35 +53,47 @@ public final class Jobs {
   private final long[] ended = new long[ENDED_WRITES];
 
   private final Queue<Job> resumed = new ArrayDeque<>();
-  private final long mostJobs;
-  private final long mostBytes;
-  private int size;
-  private long bytes;
+  private final Quota count;
+  private final Quota bytes;
 
   public Jobs(Context context, Agenda agenda, Peers peers) {
     this.context = context;
     this.agenda = agenda;
     this.peers = peers;
     loans = new Loans(context);
-    mostJobs = 2L * context.settings.maxInFlight();
-    mostBytes = context.settings.bytesHeld();
-    roomForKeys = new ByteBudget(mostBytes / 2);
+    count = new Quota(context.shards, 2L * context.settings.maxInFlight());
+    bytes = new Quota(context.shards, context.settings.bytesHeld());
+    roomForKeys = new ByteBudget(context.settings.bytesHeld() / 2);
   }
 
-  /** Whether there is no room for another member's call. */
-  public boolean isFull() {
-    return size >= mostJobs || bytes >= mostBytes;
+  /** Whether there is no room for another member's call on a key. */
+  public boolean isFull(Key key) {
+    int shard = shardOf(key);
+    return count.isFull(shard) || bytes.isFull(shard);
+  }
+
+  /**
+   * Whether there is none for this member's own either. Those that are in flight have their own
+   * limit, but a write that has run stays here until its commit ends, long after its caller.
+   */
+  public boolean isOverrun(Key key) {
+    int shard = shardOf(key);
+    return count.isOverrun(shard) || bytes.isOverrun(shard);
+  }
+
+  int shardOf(Key key) {
+    return context.shards.of(key);
   }
 
   public boolean isEmpty() {
-    return size == 0;
+    return count.total() == 0;
   }
 
   /** Takes a call. Unless it is answered at once, {@link #expireIfWaiting} must follow. */
   public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
     Job job = new Job(this, from, forward, table, expiresNanos);
-    size++;
-    bytes += job.carriedBytes;
+    count.add(job.shard, 1);
+    bytes.add(job.shard, job.carriedBytes);
     if (job.ask() instanceof Ask.Write) {
       writes.put(forward.call(), job);
       if (forward.after() != 0) {
@@ -216,8 +230,8 @@ public final class Jobs {
     if (job.onAnswer != null) {
       job.onAnswer.run();
     }
-    size--;
-    bytes -= job.carriedBytes;
+    count.add(job.shard, -1);
+    bytes.add(job.shard, -job.carriedBytes);
 
     if (job.ask() instanceof Ask.Write) {
       writes.remove(job.forward.call());
@@ -255,20 +269,26 @@ public final class Jobs {
       job.loans = new ArrayList<>(2);
     }
     job.loans.add(borrowed);
-    weigh(job, 0);
+    job.sawLoan(borrowed.draft.value.size());
+    weigh(job, Value.ABSENT);
   }
 
   /** Returns a transaction's loans unused, but for its lead, once its values pass the limit. */
-  public void weigh(Job job, int ownValueBytes) {
-    long valueBytes = ownValueBytes;
+  public void weigh(Job job, Value own) {
+    long valueBytes = liveBytes(own);
     for (int i = 0; i < job.loans.size(); i++) {
       Borrowed borrowed = job.loans.get(i);
-      valueBytes += borrowed.closed ? 0 : borrowed.draft.value.size();
+      valueBytes += borrowed.closed ? 0 : liveBytes(borrowed.draft.value);
     }
     if (valueBytes > Limits.MAX_TRANSACTION_BYTES) {
       job.oversize = true;
       giveBack(job, key -> !key.equals(job.key()));
     }
+  }
+
+  /** A value that is due is absent to a write's code, and its commit removes it. */
+  private int liveBytes(Value value) {
+    return value.isDue(context.env.clock()) ? 0 : value.size();
   }
 
   /** Keeps a job's own key from being lent, and from resting. Other writes go on meanwhile. */
@@ -340,7 +360,7 @@ public final class Jobs {
             && nowNanos - job.lastKeyNanos >= Tuning.NEXT_KEY_NANOS + peers.slownessNanos(nowNanos)
             && job.isInTheWay();
     // One whose code is on the side thread keeps its keys, or the run would be void.
-    boolean computing = job.held != null && job.held.hold() == Hold.COMPUTING;
+    boolean computing = job.computing || (job.held != null && job.held.hold() == Hold.COMPUTING);
     if (!computing && (stuck || nowNanos - job.firstKeyNanos >= Tuning.ALL_KEYS_NANOS)) {
       giveBackKeys(job);
     } else {

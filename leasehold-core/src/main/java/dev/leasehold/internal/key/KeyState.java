@@ -41,10 +41,17 @@ public final class KeyState extends Timer {
   public final Entry entry;
   public final JobQueue queue = new JobQueue();
 
-  /** Whether it is on the agenda for this turn, and whether it is in line for a budget. */
+  /** The shard that its work is counted for. */
+  public final int shard;
+
+  /** Whether it is on the agenda for this turn. */
   boolean scheduled;
 
-  boolean inLine;
+  /** Takes it out of the line for a budget; null if it is in none. */
+  @Nullable Runnable leaveLine;
+
+  /** When a borrower last asked for more time. */
+  public long loanExtendedNanos = Long.MIN_VALUE;
 
   private final Agenda agenda;
   private Phase phase;
@@ -66,6 +73,7 @@ public final class KeyState extends Timer {
     this.table = table;
     this.entry = entry;
     this.taking = taking;
+    shard = agenda.shardOf(key);
     phase = taking == null ? Phase.IDLE : Phase.ACQUIRING;
     tenure = taking == null ? Tenure.GRANTED : Tenure.NONE;
     make(taking == null ? Transition.WAKE : Transition.ACQUIRE);
@@ -186,12 +194,14 @@ public final class KeyState extends Timer {
     Sharing begun = new Sharing();
     sharing = begun;
     make(Transition.SHARE);
+    agenda.countWork(this, -1);
     return begun;
   }
 
   public void endSharing() {
     sharing = null;
     make(Transition.END_SHARING);
+    agenda.countWork(this, 1);
   }
 
   // Commits.

@@ -167,6 +167,29 @@ public final class Loans {
     return borrowed.uses > 0 && context.now() - borrowed.sinceNanos > Tuning.OLD_LOAN_NANOS;
   }
 
+  /**
+   * Keeps asking for more time for a job's loans while its code runs, until that is taken to hang.
+   * Decoding and encoding a transaction's values can take longer than any loan lasts otherwise.
+   */
+  public void extendWhileComputing(Job job) {
+    extend(job, context.now() + Tuning.HUNG_NANOS);
+  }
+
+  private void extend(Job job, long untilNanos) {
+    long nowNanos = context.now();
+    if (!job.computing || job.loans.isEmpty() || nowNanos > untilNanos) {
+      return;
+    }
+    for (Borrowed borrowed : job.loans) {
+      if (!borrowed.closed && nowNanos - borrowed.sinceNanos >= Tuning.EXTEND_LOAN_NANOS) {
+        Loan loan = borrowed.loan;
+        context.send(borrowed.lender, new PeerMessage.ExtendLoan(loan.key(), loan.id()));
+      }
+    }
+    context.timers.set(
+        Timer.of(unused -> extend(job, untilNanos)), nowNanos + Tuning.EXTEND_LOAN_NANOS);
+  }
+
   /** Hears that a batch with a loan has landed, with this row for it. */
   void landed(Borrowed borrowed, Batch batch, Row row) {
     borrowed.landed(row);

@@ -182,7 +182,7 @@ public final class Ownership {
 
   private void claimWithinBudget(KeyState state) {
     int bytes = state.table.likelyBytes();
-    ByteBudget budget = budgets.forSize(bytes);
+    ByteBudget budget = budgets.of(state.shard, bytes);
     if (!budget.hasRoom()) {
       agenda.wakeWithin(state, budget, this::claimWithinBudget);
       return;
@@ -201,8 +201,8 @@ public final class Ownership {
       return;
     }
     Taking taking = taking(state);
-    endClaim(taking);
-    storePace.answered(taking.claimedNanos);
+    endClaim(state, taking);
+    storePace.answered(state.shard, taking.claimedNanos);
     Row row = claim.row();
     if (row == null) {
       boolean awaitsGrant = state.entry.standsIn();
@@ -225,8 +225,8 @@ public final class Ownership {
     agenda.wake(state);
   }
 
-  private void endClaim(Taking taking) {
-    budgets.forSize(taking.claimBytes).giveBack(taking.claimBytes);
+  private void endClaim(KeyState state, Taking taking) {
+    budgets.of(state.shard, taking.claimBytes).giveBack(taking.claimBytes);
     taking.claimBytes = 0;
     taking.claim = null;
   }
@@ -239,10 +239,18 @@ public final class Ownership {
     }
     boolean acquiring = state.phase() == Phase.ACQUIRING;
     boolean cutOff = !context.hearsCoordinator(nowNanos);
-    if (acquiring
-        && taking.wantsGrant
-        && taking.formerEpoch != 0
-        && (cutOff || nowNanos - taking.acquiredNanos >= Tuning.SLOW_SERVER_NANOS)) {
+    boolean late = acquiring && nowNanos - taking.acquiredNanos >= Tuning.SLOW_SERVER_NANOS;
+    boolean unanswered = late || (acquiring && cutOff);
+    if (late && handOverReleased(state)) {
+      return;
+    }
+    if (unanswered && taking.formerEpoch == 0 && taking.silentOwner == null) {
+      taking.formerEpoch = unowned.takeVacantEpoch(state.key);
+      if (taking.formerEpoch != 0) {
+        wantGrant(state);
+      }
+    }
+    if (unanswered && taking.wantsGrant && taking.formerEpoch != 0) {
       state.standIn(taking.formerEpoch);
       claimWithinBudget(state);
       return;
@@ -263,16 +271,38 @@ public final class Ownership {
     }
   }
 
+  /**
+   * Passes a key whose release has not reached the directory to a member that calls for it, and
+   * returns whether it did. The directory would go on naming this member, which may be the only one
+   * that cannot reach it.
+   */
+  private boolean handOverReleased(KeyState state) {
+    long epoch = context.incarnation().directory().releasingEpoch(state.key);
+    if (epoch != 0) {
+      for (Job job : state.queue.all()) {
+        if (job.forward.wantsKey() && !job.isAnswered()) {
+          handOver(state, epoch, job.caller(), Reason.RELEASED);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Stops serving a key, and lets another member acquire it in place of this epoch. */
   public void handOver(KeyState state, Member heir, Reason reason) {
+    handOver(state, state.entry.epoch, heir, reason);
+  }
+
+  private void handOver(KeyState state, long epoch, Member heir, Reason reason) {
     Entry entry = state.entry;
-    departures.note(state.key, entry.epoch, reason, heir.id());
+    departures.note(state.key, epoch, reason, heir.id());
     keys.remove(state.key, entry);
     // The offer goes first, so that the heir is taking the key by the time its calls come back.
     context.send(
         heir.address(),
         new PeerMessage.Offer(
-            state.key, entry.epoch, entry.traffic == null ? 0 : entry.traffic.recentCalls()));
+            state.key, epoch, entry.traffic == null ? 0 : entry.traffic.recentCalls()));
     turnAway(state.key, entry, heir, false);
     context.count(Counters.Counter.MOVES);
   }
@@ -341,6 +371,7 @@ public final class Ownership {
       }
     }
     alarms.ringAll();
+    unowned.forgetAll();
   }
 
   /** Ends an entry for good, and sends whoever waits for it to {@code next}. */
@@ -367,7 +398,7 @@ public final class Ownership {
       cancel(taking.acquire);
       cancel(taking.read);
       cancel(taking.claim);
-      endClaim(taking);
+      endClaim(state, taking);
     }
     for (Batch batch : new Batch[] {state.sent(), state.open()}) {
       if (batch != null) {

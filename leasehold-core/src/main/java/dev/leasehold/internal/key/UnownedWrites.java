@@ -4,6 +4,9 @@ import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Writes a key that nobody owns without taking it, in one synced round. The directory is asked
@@ -21,6 +24,11 @@ import dev.leasehold.store.Store;
 public final class UnownedWrites {
   /** A key that is still busy after so many commits is taken at once. */
   private static final int MOST_COMMITS = 2;
+
+  private static final int REMEMBERED_KEYS = 4096;
+
+  /** The epochs at which keys were lately found vacant, the oldest first. */
+  private final Map<Key, Long> vacantEpochs = new LinkedHashMap<>();
 
   private final Context context;
   private final Ownership ownership;
@@ -55,12 +63,33 @@ public final class UnownedWrites {
     Taking taking = Ownership.taking(state);
     taking.acquire = null;
     taking.formerEpoch = epoch;
+    remember(state.key, epoch);
     state.table.vacant.tried();
     state.table.vacant.succeeded();
     if (taking.read == null) {
       read(state, taking);
     }
     standInIfReady(state, taking);
+  }
+
+  private void remember(Key key, long epoch) {
+    vacantEpochs.remove(key);
+    vacantEpochs.put(key, epoch);
+    if (vacantEpochs.size() > REMEMBERED_KEYS) {
+      vacantEpochs.remove(vacantEpochs.keySet().iterator().next());
+    }
+  }
+
+  /**
+   * Returns, once, an epoch at which a key was lately vacant; or 0. The directory's answer is safe
+   * at any age, so a key that has just been written can be written again while that is away.
+   */
+  long takeVacantEpoch(Key key) {
+    return Objects.requireNonNullElse(vacantEpochs.remove(key), 0L);
+  }
+
+  void forgetAll() {
+    vacantEpochs.clear();
   }
 
   private void read(KeyState state, Taking taking) {

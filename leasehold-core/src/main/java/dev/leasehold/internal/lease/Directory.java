@@ -20,6 +20,8 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -75,6 +77,9 @@ public final class Directory {
 
   private int notices;
 
+  /** The epochs of the releases that have yet to be answered. */
+  private final Map<Key, Long> releasing = new HashMap<>();
+
   /**
    * Calls through {@code rpc}, which must be {@linkplain Rpc#close closed} with the incarnation.
    */
@@ -109,7 +114,7 @@ public final class Directory {
       if (waiting.getAndSet(false)) {
         parked.cancel();
         // On the acquires' own group, so that it cannot fall behind a later wait for this key.
-        tell(partitions, key, new StopWaiting(key, self.id(), terms.silentMember()));
+        tell(partitions, key, new StopWaiting(key, self.id(), terms.silentMember()), () -> {});
       }
     };
   }
@@ -133,7 +138,16 @@ public final class Directory {
 
   /** Frees a key if it is still at this epoch. The member must have stopped serving it. */
   public void release(Key key, long epoch) {
-    tell(noticePartitions, key, new Release(key, epoch));
+    if (tell(noticePartitions, key, new Release(key, epoch), () -> releasing.remove(key, epoch))) {
+      releasing.merge(key, epoch, Math::max);
+    }
+  }
+
+  /**
+   * Returns an epoch of the key whose release the directory has not confirmed; 0 if there is none.
+   */
+  public long releasingEpoch(Key key) {
+    return releasing.getOrDefault(key, 0L);
   }
 
   /** Handles what the directory sends unasked. An earlier member may have had this address. */
@@ -151,10 +165,19 @@ public final class Directory {
     return Objects.requireNonNull(((Placed) answer).placement());
   }
 
-  private void tell(Routes groups, Key key, Message notice) {
-    if (notices < MAX_NOTICES) {
-      notices++;
-      groups.call(key, notice, done -> notices--);
+  /** Returns whether there was room for the notice. */
+  private boolean tell(Routes groups, Key key, Message notice, Runnable answered) {
+    if (notices >= MAX_NOTICES) {
+      return false;
     }
+    notices++;
+    groups.call(
+        key,
+        notice,
+        done -> {
+          notices--;
+          answered.run();
+        });
+    return true;
   }
 }

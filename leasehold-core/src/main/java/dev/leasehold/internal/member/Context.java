@@ -27,6 +27,7 @@ public final class Context {
   public final Counters counters;
   public final TimerWheel timers = new TimerWheel();
   public final Lines lines = new Lines();
+  public final Shards shards = new Shards();
   public final SteadyClock steadyClock;
   public final Troubles troubles;
 

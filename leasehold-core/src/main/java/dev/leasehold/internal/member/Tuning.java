@@ -78,6 +78,9 @@ public final class Tuning {
   /** A borrower that still talks gets longer, so that a slow store does not fence every loan. */
   public static final long LONGEST_LOAN_NANOS = 1000 * MS;
 
+  /** How often a borrower has that time start anew, while its code works on large values. */
+  public static final long EXTEND_LOAN_NANOS = 200 * MS;
+
   /** How long a transaction keeps the keys that it has while it waits for the next. */
   public static final long NEXT_KEY_NANOS = 200 * MS;
 
@@ -106,6 +109,9 @@ public final class Tuning {
 
   /** The same for keys that are taken. A longer round's claims would hold up the store's reads. */
   public static final long TAKING_ROUND_MILLIS = 10;
+
+  /** Reads move a key only if its shard has answered within this time. */
+  public static final long SHARD_HEARD_NANOS = 100 * MS;
 
   /** How often the owner of a busy key looks at how late its timers run. */
   public static final long SLOWNESS_SAMPLE_NANOS = 100 * MS;

@@ -337,7 +337,7 @@ final class Dispatcher {
    */
   private boolean hasRoomToCommit(KeyState state) {
 
-    ByteBudget budget = budgets.forSize(state.entry.size());
+    ByteBudget budget = budgets.of(state.shard, state.entry.size());
     boolean fits =
         (state.open() != null || state.wasJustLoaded()) ? !budget.isOverrun() : budget.hasRoom();
     if (!fits) {

@@ -73,7 +73,7 @@ public final class Host implements Directory.Listener {
     this.context = context;
     this.keys = keys;
     this.hints = hints;
-    Budgets budgets = new Budgets(context.settings);
+    Budgets budgets = new Budgets(context);
     alarms = new Alarms(context);
     keys.ringOnChange(alarms);
     agenda = new Agenda(context, keys);
@@ -83,11 +83,13 @@ public final class Host implements Directory.Listener {
     mover = new Mover(context, keys, agenda, ownership);
     evictor = new Evictor(context, keys, ownership, alarms);
     coldKeys = new ColdKeys(context, keys, ownership, hints);
-    copyGrants = new CopyGrants(context, keys, agenda);
+    copyGrants = new CopyGrants(context, keys, agenda, mover::gather);
     inspector = new Inspector(context, keys, agenda, ownership, this::whenUnseen);
     procedures = new Procedures(context.settings.procedures(), keys);
     Committer committer = new Committer(context, keys, agenda, jobs, ownership, budgets);
-    Writer writer = new Writer(context, keys, agenda, jobs, procedures, committer, sideThread);
+    Repeats repeats = new Repeats(context, jobs, committer, ownership.storePace, mover);
+    Writer writer =
+        new Writer(context, keys, agenda, jobs, procedures, committer, sideThread, repeats);
     dispatcher =
         new Dispatcher(
             context,
@@ -243,9 +245,16 @@ public final class Host implements Directory.Listener {
     if (forward.ask() instanceof Ask.Run run && !procedures.canRun(run)) {
       return Result.Plain.NO_PROCEDURE;
     }
-    return (!local && jobs.isFull()) || (entry == null && isCrowded())
-        ? Result.Plain.OVERLOADED
-        : null;
+    return hasRoom(forward, entry, local) ? null : Result.Plain.OVERLOADED;
+  }
+
+  private boolean hasRoom(PeerMessage.Forward forward, @Nullable Entry entry, boolean local) {
+    Key key = forward.key();
+    if (local ? jobs.isOverrun(key) : jobs.isFull(key)) {
+      // A read that is answered at once takes none.
+      return forward.ask().reads() && entry != null && entry.peek(context.env.clock()) != null;
+    }
+    return entry != null || !agenda.isCrowded(key);
   }
 
   /**
@@ -304,16 +313,19 @@ public final class Host implements Directory.Listener {
 
   /** Starts to take a key if nobody has it, or once {@code silentOwner} has lost it. */
   public void take(Key key, @Nullable Member silentOwner) {
-    if (keys.get(key) == null && !isCrowded()) {
+    if (keys.get(key) == null && !agenda.isCrowded(key)) {
       ownership.take(key, silentOwner);
     }
   }
 
-  /** Whether this member could serve a key, and the calls like this one that others make on it. */
-  public boolean wantsKey(Ask ask, long nowNanos) {
+  /**
+   * Whether this member could serve a key, and the calls like this one that others make on it. Once
+   * the call is overdue the first is enough, since the owner may have lost its store.
+   */
+  public boolean wantsKey(Ask ask, boolean overdue, long nowNanos) {
     return !leaving
         && mover.canTakeKeys(nowNanos)
-        && !(ask instanceof Ask.Run run && !procedures.canRun(run));
+        && (overdue || !(ask instanceof Ask.Run run && !procedures.canRun(run)));
   }
 
   @Override
@@ -368,9 +380,5 @@ public final class Host implements Directory.Listener {
 
   public boolean hasJobs() {
     return !jobs.isEmpty();
-  }
-
-  private boolean isCrowded() {
-    return agenda.size() >= 2L * context.settings.maxInFlight();
   }
 }

@@ -6,9 +6,13 @@ import dev.leasehold.internal.key.Draft;
 import dev.leasehold.internal.key.Job;
 import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
+import dev.leasehold.internal.key.StorePace;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.placement.Mover;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.receipt.ArchiveCache;
 import dev.leasehold.internal.receipt.Receipts;
@@ -27,8 +31,12 @@ final class Repeats {
   private final Context context;
   private final Jobs jobs;
   private final Committer committer;
+  private final StorePace storePace;
+  private final Mover mover;
 
-  Repeats(Context context, Jobs jobs, Committer committer) {
+  Repeats(Context context, Jobs jobs, Committer committer, StorePace storePace, Mover mover) {
+    this.storePace = storePace;
+    this.mover = mover;
     this.context = context;
     this.jobs = jobs;
     this.committer = committer;
@@ -76,7 +84,7 @@ final class Repeats {
     for (int i = 0; i < drafts.size(); i++) {
       if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
         lookUps = lookUps == null ? new LookUps(job, stamp) : lookUps;
-        lookUps.start(drafts.get(i));
+        lookUps.start(drafts.get(i), state);
       }
     }
     if (lookUps != null && state != null) {
@@ -106,6 +114,7 @@ final class Repeats {
     private final Job job;
     private final Stamp stamp;
     private final List<Call> calls = new ArrayList<>(1);
+    private @Nullable Timer late;
     private int answers;
     private boolean tooLate;
 
@@ -115,16 +124,35 @@ final class Repeats {
       job.onAnswer = this::cancel;
     }
 
-    void start(Draft draft) {
+    void start(Draft draft, @Nullable KeyState state) {
       ArchiveCache archive = draft.ledger.archive();
       long mark = archive.mark();
+      KeyState own = state != null && state.key.equals(draft.key) ? state : null;
+      if (own != null) {
+        long sentNanos = context.now();
+        late = Timer.of(nowNanos -> mover.lookUpIsLate(job, own, sentNanos, nowNanos));
+        context.timers.set(late, sentNanos + Tuning.SLOW_SERVER_NANOS);
+      }
       calls.add(
-          context.store().findReceipt(draft.key, stamp.id(), found -> heard(found, archive, mark)));
+          context
+              .store()
+              .findReceipt(draft.key, stamp.id(), found -> heard(found, archive, mark, own)));
     }
 
-    private void heard(Store.Lookup found, ArchiveCache archive, long mark) {
+    private void stopWatching() {
+      if (late != null) {
+        context.timers.cancel(late);
+      }
+    }
+
+    private void heard(
+        Store.Lookup found, ArchiveCache archive, long mark, @Nullable KeyState own) {
       if (context.isAbandoned()) {
         return;
+      }
+      if (own != null) {
+        storePace.heard(own.shard);
+        stopWatching();
       }
       long wallMillis = context.env.clock().wallMillis();
       job.archived = found.receipt();
@@ -161,6 +189,7 @@ final class Repeats {
     private void cancel() {
       job.onAnswer = null;
       calls.forEach(Call::cancel);
+      stopWatching();
     }
   }
 }

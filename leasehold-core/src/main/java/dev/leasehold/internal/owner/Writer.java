@@ -52,7 +52,8 @@ final class Writer {
       Jobs jobs,
       Procedures procedures,
       Committer committer,
-      SideThread sideThread) {
+      SideThread sideThread,
+      Repeats repeats) {
     this.context = context;
     this.keys = keys;
     this.agenda = agenda;
@@ -60,7 +61,7 @@ final class Writer {
     this.procedures = procedures;
     this.committer = committer;
     this.sideThread = sideThread;
-    repeats = new Repeats(context, jobs, committer);
+    this.repeats = repeats;
   }
 
   /** Whether a job may start in a turn that a caller's thread takes, which it must not hold up. */
@@ -127,7 +128,7 @@ final class Writer {
       jobs.answer(job, Result.Plain.EXPIRED);
       return;
     }
-    jobs.weigh(job, state == null ? 0 : state.draft().value.size());
+    jobs.weigh(job, state == null ? Value.ABSENT : state.draft().value);
     List<Draft> drafts = drafts(job, state);
     if (write instanceof Ask.Expire expire) {
       expire(job, expire, Objects.requireNonNull(state));
@@ -159,11 +160,12 @@ final class Writer {
       Logic logic = procedures.logic(run);
       boolean large = SideThread.isLarge(bytesOf(values) + run.argument().size());
       // Nothing holds shared loans still meanwhile, so a second run aside could be void as well.
-      if (state == null
-          ? job.forward.retry() && !job.hasRunAside()
-          : job.forward.retry() || large) {
+      if ((job.forward.retry() || large) && (state != null || !job.hasRunAside())) {
         Clock now = context.env.clock().stopped();
         runAside(job, state, values, () -> Effect.of(logic, codecs, values, now));
+        if (large) {
+          jobs.loans.extendWhileComputing(job);
+        }
         return;
       }
       context.running = job;
@@ -195,7 +197,12 @@ final class Writer {
       jobs.answer(job, Result.Plain.TOO_LARGE);
       return;
     }
-    List<Value> unchanged = drafts.stream().map(draft -> draft.value).toList();
+    // Values that are due were not weighed, so the commit must not carry them.
+    Clock clock = context.env.clock();
+    List<Value> unchanged =
+        drafts.stream()
+            .map(draft -> draft.value.isDue(clock) ? Value.ABSENT : draft.value)
+            .toList();
     Effect failure = Effect.failed(Effect.TOO_LARGE, unchanged);
     record(job, drafts, failure, state, new Result.Done(failure.outcome(), failure.result(), null));
   }
@@ -206,6 +213,7 @@ final class Writer {
     Runnable goOn =
         () -> {
           job.onAnswer = null;
+          job.computing = false;
           if (state != null) {
             state.endComputing();
             agenda.wake(state);
@@ -216,6 +224,7 @@ final class Writer {
       state.compute();
     }
     job.onAnswer = goOn;
+    job.computing = true;
     Consumer<Effect> then =
         effect -> {
           goOn.run();

@@ -201,6 +201,17 @@ public sealed interface PeerMessage extends Message {
   @Tag(152)
   record WantedBack(Key key, @Fixed long loan) implements PeerMessage {}
 
+  /**
+   * Tells a lender that a transaction's code is still at work on large values, and needs longer.
+   */
+  @Tag(30)
+  record ExtendLoan(Key key, @Fixed long loan) implements PeerMessage {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_7_1) ? this : null;
+    }
+  }
+
   /** The caller has its answer and no other copy of the request exists, so its receipt can go. */
   record Settled(Key key, RequestId id) implements PeerMessage {
     static final int TAG = 20;

@@ -12,6 +12,7 @@ import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.Ownership;
 import dev.leasehold.internal.key.Taking;
 import dev.leasehold.internal.key.Traffic;
+import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
@@ -21,6 +22,7 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,7 @@ public final class Mover {
   private final Ownership ownership;
   private final Rounds rounds;
   private final Slowness slowness;
+  private final ShardProbes probes;
 
   /** The keys that leave in the next round, and for whom. */
   private final Map<Key, Member> earned = new LinkedHashMap<>();
@@ -79,6 +82,7 @@ public final class Mover {
     this.ownership = ownership;
     rounds = new Rounds(context, Tuning.ROUND_MILLIS, this::handOverEarned);
     slowness = new Slowness(context);
+    probes = new ShardProbes(context, ownership.storePace);
   }
 
   /** Returns the load to report with a call. */
@@ -142,6 +146,33 @@ public final class Mover {
     }
     Key key = forward.key();
     Member caller = new Member(forward.fromMember(), from);
+    if (forward.ask().reads() && entry.loaded() && !closing) {
+      whenLoadable(key, present -> move(key, present, caller, reason));
+    } else {
+      move(key, entry, caller, reason);
+    }
+  }
+
+  /** Sends a key to the member at which its readers gather their copies. */
+  public void gather(Key key, Member gatherer) {
+    whenLoadable(key, entry -> bequeath(key, entry, gatherer, Reason.TRAFFIC));
+  }
+
+  private void whenLoadable(Key key, Consumer<Entry> move) {
+    probes.whenAnswering(
+        key,
+        () -> {
+          Entry entry = keys.get(key);
+          if (entry != null
+              && entry.loaded()
+              && !entry.standsIn()
+              && context.hearsCoordinator(context.now())) {
+            move.accept(entry);
+          }
+        });
+  }
+
+  private void move(Key key, Entry entry, Member caller, Reason reason) {
     // One that is earned again before its round is too busy to wait for it.
     if (reason == Reason.TRAFFIC && earned.putIfAbsent(key, caller) == null) {
       rounds.joinNext();
@@ -277,6 +308,20 @@ public final class Mover {
           }
         });
     earned.clear();
+  }
+
+  /**
+   * Does as {@link #timeOut} for a job whose look-up of its receipt is late. It has no commit yet.
+   */
+  public void lookUpIsLate(Job job, KeyState state, long sentNanos, long nowNanos) {
+    unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
+    long waitedNanos = ownership.storePace.late(state.shard, sentNanos, nowNanos);
+    if (waitedNanos > Tuning.STUCK_STORE_NANOS && state.phase() == Phase.SERVING) {
+      context.troubles.storeIsLate(state.key, nowNanos - waitedNanos, nowNanos);
+      if (job.forward.wantsKey()) {
+        bequeath(state.key, state.entry, job.caller(), Reason.STUCK_STORE);
+      }
+    }
   }
 
   /**

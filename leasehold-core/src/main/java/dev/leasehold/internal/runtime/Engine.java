@@ -25,6 +25,7 @@ import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.RemoteStore;
 import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.shard.ShardedStore;
 import dev.leasehold.internal.watch.Watches;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Store;
@@ -139,6 +140,8 @@ public final class Engine implements Actor {
       host.receive(wanted);
     } else if (message instanceof PeerMessage.LoanEnd end) {
       host.lender.ended(end);
+    } else if (message instanceof PeerMessage.ExtendLoan extension) {
+      host.lender.extend(extension);
     } else if (message instanceof PeerMessage.Offer offer) {
       host.receive(offer);
     }
@@ -192,7 +195,11 @@ public final class Engine implements Actor {
   }
 
   Store bundledStore(Layout layout) {
-    return RemoteStore.of(lastingRpc, layout);
+    Store store = RemoteStore.of(lastingRpc, layout);
+    if (store instanceof ShardedStore sharded) {
+      context.shards.follow(sharded::map);
+    }
+    return store;
   }
 
   void joined(Lease lease, Layout layout) {

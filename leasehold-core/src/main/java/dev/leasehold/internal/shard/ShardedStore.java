@@ -1,6 +1,7 @@
 package dev.leasehold.internal.shard;
 
 import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
@@ -20,6 +21,11 @@ public final class ShardedStore extends RemoteStore {
   /** Calls through {@code rpc}, whose messages and turns the caller goes on passing to it. */
   public ShardedStore(Rpc rpc, Layout layout) {
     this.shards = new Routes(rpc, layout, Tier.SHARDS);
+  }
+
+  /** Returns the newest map that this member has heard of. */
+  public RangeMap map() {
+    return shards.map();
   }
 
   @Override

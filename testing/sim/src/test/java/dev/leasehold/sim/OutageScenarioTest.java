@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small faults, each of which could stop a key for as long as it lasts. */
 class OutageScenarioTest extends Stage {
@@ -45,6 +46,24 @@ class OutageScenarioTest extends Stage {
     world.runFor(15 * SECOND);
     write(b);
     assertThat(world.runUntil(() -> b.equals(cluster.ownerOf(0)), 100 * MILLISECOND)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  void aKeyThatWasWrittenWithNoOwnerIsStillWrittenOnceTheCoordinatorHasGone(int afterMillis) {
+    world.runFor(2 * SECOND);
+    for (Kind kind : List.of(Kind.PREFER, Kind.RELEASE, Kind.DELETE)) {
+      cluster.await(b, cluster.request(kind, Temper.WILLING, 0), null);
+      world.runFor(SECOND);
+    }
+    assertThat(cluster.ownerOf(0)).isNull();
+    cutOffCoordinator(20 * SECOND);
+    world.runFor(afterMillis * MILLISECOND);
+
+    for (int second = 0; second < 15; second++) {
+      assertThat(cluster.await(b, purchase(), null).outcome()).isEqualTo(Outcome.APPLIED);
+      world.runFor(SECOND);
+    }
   }
 
   /** An earlier loan of the same epoch could be in the borrower's commit too. */

@@ -1,0 +1,131 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.AsyncTable;
+import dev.leasehold.Codecs;
+import dev.leasehold.MovePolicy;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.sim.world.World;
+import dev.leasehold.store.Key;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One of two shards is out of reach. A member has room for 2,000 jobs, and for 4 MB of each kind.
+ */
+class DeadShardTest {
+  private static final byte[] SMALL = {1};
+  private static final byte[] LARGE = new byte[300 << 10];
+  private static final long OUTAGE_NANOS = 60 * SECOND;
+
+  private final World world = new World(1, null);
+  private final Cluster cluster = new Cluster(world, Mix.plain(2, 1, MovePolicy.NEVER_MOVE, true));
+  private final AsyncTable<byte[]> owner = table(0);
+  private final AsyncTable<byte[]> other = table(1);
+  private final List<String> dead = keysOf(0);
+  private final List<String> healthy = keysOf(1);
+
+  @AfterEach
+  void close() {
+    cluster.close();
+  }
+
+  @Test
+  void itsCommitsLeaveRoomForThoseOfOtherShards() {
+    own(healthy.get(0), LARGE);
+    dead.subList(0, 16).forEach(key -> own(key, SMALL));
+    killShard();
+    dead.subList(0, 16)
+        .forEach(key -> assertThat(ended(owner.put(key, LARGE))).isCompletedExceptionally());
+
+    succeeds(owner.put(healthy.get(0), LARGE));
+    succeeds(other.put(healthy.get(0), LARGE));
+
+    world.runFor(OUTAGE_NANOS);
+    dead.subList(0, 16).forEach(key -> succeeds(owner.put(key, SMALL)));
+  }
+
+  @Test
+  void writesThatHaveTimedOutLeaveRoomForOtherMembersCalls() {
+    own(healthy.get(0), SMALL);
+    dead.subList(0, 11).forEach(key -> own(key, SMALL));
+    succeeds(other.put(dead.get(10), SMALL));
+    killShard();
+    for (int i = 0; i < 2500; i++) {
+      var unused = owner.put(dead.get(i % 10), SMALL);
+      world.runFor(4 * MILLISECOND);
+    }
+    world.runFor(4 * SECOND);
+
+    succeeds(other.put(healthy.get(0), SMALL));
+    succeeds(other.get(dead.get(10)));
+  }
+
+  @Test
+  void keysThatCannotBeLoadedLeaveRoomToTakeOthers() {
+    killShard();
+    for (String key : dead.subList(0, 2200)) {
+      var unused = owner.put(key, SMALL);
+      world.runFor(SECOND / 320);
+    }
+
+    CompletableFuture<?> put = owner.put(healthy.get(0), SMALL);
+
+    world.runFor(100 * MILLISECOND);
+    assertThat(put).isCompleted();
+  }
+
+  /** Each stays in its commit, with its value, until the shard is back. */
+  @Test
+  void aMembersOwnWritesDoNotPileUpWithoutEnd() {
+    own(dead.get(0), SMALL);
+    killShard();
+    for (int i = 0; i < 40; i++) {
+      var unused = owner.put(dead.get(0), LARGE);
+      world.runFor(500 * MILLISECOND);
+    }
+
+    assertThat(ended(owner.put(dead.get(0), LARGE)).handle((done, failure) -> failure).join())
+        .isInstanceOf(NotAppliedException.class);
+  }
+
+  private AsyncTable<byte[]> table(int member) {
+    return cluster.services.get(member).leasehold().table("blob", Codecs.bytes()).async();
+  }
+
+  private List<String> keysOf(int shard) {
+    return IntStream.range(0, 5000)
+        .mapToObj(i -> "k" + i)
+        .filter(name -> cluster.servers.layout.shardMap().groupOf(new Key("blob", name)) == shard)
+        .toList();
+  }
+
+  private void own(String key, byte[] value) {
+    succeeds(owner.put(key, value));
+    succeeds(owner.prefer(key));
+  }
+
+  private void killShard() {
+    cluster.network.separate(
+        cluster.memberMachines(),
+        cluster.servers.storeMachines.stream()
+            .filter(machine -> machine.name().startsWith("s0."))
+            .toList(),
+        OUTAGE_NANOS);
+  }
+
+  private void succeeds(CompletableFuture<?> call) {
+    assertThat(ended(call)).isCompleted();
+  }
+
+  private <T> CompletableFuture<T> ended(CompletableFuture<T> call) {
+    assertThat(world.runUntil(call::isDone, 4 * SECOND)).isTrue();
+    return call;
+  }
+}
