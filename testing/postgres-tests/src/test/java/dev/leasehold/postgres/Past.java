@@ -10,7 +10,8 @@ enum Past {
   MIGRATED_BY_0_4_0("postgres-v1-migrated.sql"),
   FORMAT_2("postgres-v2.sql"),
   OPENED_BY_0_4_1("postgres-v2-revision1.sql"),
-  OPENED_BY_0_6_0("postgres-v2-revision3.sql");
+  OPENED_BY_0_6_0("postgres-v2-revision3.sql"),
+  OPENED_BY_0_7_0("postgres-v2-revision4.sql");
 
   private final String sample;
 

@@ -139,7 +139,7 @@ class ReportsTest {
         "select attname from pg_stats where schemaname = 'leasehold'"
             + " and attname in ('value', 'ledger', 'receipt')";
     SERVER.sql("analyze");
-    assertThat(SERVER.sql(samples)).hasSize(past == Past.NOTHING ? 0 : 3);
+    assertThat(SERVER.sql(samples)).hasSize(past == Past.NOTHING || past == Past.OPENED_BY_0_7_0 ? 0 : 3);
 
     TestMember member = SERVER.member("member");
     member.claim("bo", 1).get();
