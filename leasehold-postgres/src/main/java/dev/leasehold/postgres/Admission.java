@@ -60,8 +60,9 @@ final class Admission {
     }
     boolean isStart = database.lineage() == null;
     Mark remembered = isStart ? permit.look().mark() : null;
+    boolean isNewDatabase = !Schema.exists(session);
     // Looked at again, since another process may have created the schema and taken keys meanwhile.
-    if (!Schema.exists(session)
+    if (isNewDatabase
         && (!isStart || remembered != null || (memory.hasOwnedKeys() && !Schema.exists(session)))) {
       throw new SQLException(
           "This database is empty, but the cluster has data. Check the URL, and that the server has"
@@ -73,13 +74,41 @@ final class Admission {
       pause(PREDECESSOR_MILLIS);
       session.query(Boolean.class, "CALL leasehold.succeed(?, NULL)", survey.situation());
     }
-    long markedLane = remembered == null ? 0 : remembered.call().lane();
-    // A running process goes on looking for the calls that it knows, however old they are by now.
-    session.callIn(survey, String.class, "open_2", clusterId, isStart ? markedLane : null);
-    // That call has waited for the standby, so it runs.
+    session.callIn(survey, String.class, "open_2", clusterId, null);
+    // That call has waited for the standby, so it is connected now.
+    survey = surveyAgain(session, survey);
     database.standbys.check(survey, isStart);
+    database.standbys.checkSenders(survey);
+    if (isStart && remembered == null && !isNewDatabase && !memory.equals(ClusterMemory.NONE)) {
+      // The coordinator was rebuilt. Any process that runs will tell it of the right database.
+      awaitFirstMark();
+    }
     obtainPermit(session, survey);
+    // A running process goes on looking for the calls that it knows, however old they are by now.
+    if (isStart) {
+      long markedLane = remembered == null ? 0 : remembered.call().lane();
+      session.callIn(survey, Boolean.class, "forget_calls", System.currentTimeMillis(), markedLane);
+    }
     admitted = survey;
+    return survey;
+  }
+
+  /** Takes the server's present senders in place of the former, if their word will do. */
+  synchronized Survey resurvey(Session session, Survey former) throws SQLException {
+    if (!former.equals(admitted)) {
+      return require(session);
+    }
+    Survey survey = surveyAgain(session, former);
+    database.standbys.checkSenders(survey);
+    admitted = survey;
+    return survey;
+  }
+
+  private static Survey surveyAgain(Session session, Survey former) throws SQLException {
+    Survey survey = Survey.of(session);
+    if (!survey.situation().equals(former.situation())) {
+      throw new SQLException("The server, or one of its settings, has changed.", Session.MAY_PASS);
+    }
     return survey;
   }
 
@@ -114,6 +143,9 @@ final class Admission {
     boolean isMarked = last != null && last.hasPlaceOf(here.mark());
     if (last != null) {
       check(here, last, isMarked ? 0 : renewals);
+      if (!isMarked && database.lineage() == null && here.mark().lineage().equals(last.lineage())) {
+        checkUnmarkedUse(session, last);
+      }
     }
     if (isMarked) {
       database.serve(here.mark().lineage());
@@ -148,6 +180,24 @@ final class Admission {
       // The first may be of a call from before a promotion. The second was made after this one's.
       throw new SQLException(
           "The cluster is using another server, which this one follows. Check the URL.");
+    }
+  }
+
+  /** A process that is cut off from the coordinator keeps its server, and renews no mark. */
+  private static void checkUnmarkedUse(Session session, Mark last) throws SQLException {
+    if (session.query(Boolean.class, "SELECT leasehold.is_used_elsewhere(?)", last.wallMillis())) {
+      throw new SQLException(
+          "A process that was cut off from the coordinator may still be using the server that this"
+              + " one was copied from. Check the URL. If this one is to take its place, stop every"
+              + " member and gateway, and CALL leasehold.after_restore().",
+          Session.MAY_PASS);
+    }
+  }
+
+  private void awaitFirstMark() throws SQLException {
+    Permit.Look look = permit.look();
+    if (look.mark() == null) {
+      nextLook(look);
     }
   }
 

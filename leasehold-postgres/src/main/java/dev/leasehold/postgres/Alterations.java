@@ -43,7 +43,7 @@ final class Alterations {
       new Index(
           "receipts_name",
           "(substring(request FROM position('\\x00'::bytea IN request)) || key), (issued_millis + 0)",
-          "name. Until that is done, a retry must carry exactly its first time");
+          "name. Until that is done, a retry must carry its first time, which may be rounded");
 
   private final Database database;
   private final Thread thread = new Thread(this::run, "leasehold-postgres-migration");

@@ -2,7 +2,6 @@ package dev.leasehold.postgres;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +52,7 @@ final class Database {
 
     /** Asks the servers that it knows beside the primary. */
     default Standbys.Found standbys() {
-      return new Standbys.Found(0, 0, List.of());
+      return Standbys.Found.NONE;
     }
   }
 }

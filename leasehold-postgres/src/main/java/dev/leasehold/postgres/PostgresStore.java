@@ -29,10 +29,11 @@ public final class PostgresStore implements Store.Provider {
 
   /**
    * No connection, a cancelled wait for the standby, a restart, a lock, a standby's refusal, no
-   * connection to spare, PgBouncer's one code for all its errors, or a change of server.
+   * connection to spare, PgBouncer's one code for all its errors, or a change of server or of its
+   * senders.
    */
   private static final Pattern OUTAGES =
-      Pattern.compile("0800[0136]|01...|57...|55P03|25006|53300|08P01|LH002");
+      Pattern.compile("0800[0136]|01...|57...|55P03|25006|53300|08P01|LH00[23]");
 
   private static final List<String> DECLARABLE =
       List.of(

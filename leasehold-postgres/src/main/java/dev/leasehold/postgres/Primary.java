@@ -6,7 +6,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
@@ -64,8 +66,7 @@ final class Primary implements Database.Connector {
 
   @Override
   public Standbys.Found standbys() {
-    int synced = 0;
-    int unsynced = 0;
+    Map<String, Standby> standbys = new HashMap<>();
     List<String> failures = new ArrayList<>();
     for (String host : hosts) {
       if (host.equals(primaryHost)) {
@@ -73,27 +74,15 @@ final class Primary implements Database.Connector {
       }
       try (Connection connection = new Driver().connect(host, settings)) {
         connection.setNetworkTimeout(Runnable::run, ANSWER_MILLIS);
-        if (!isOn(connection, "in_hot_standby")) {
-          continue;
-        }
-        if (isOn(connection, "fsync")) {
-          synced++;
-        } else {
-          unsynced++;
+        Standby standby = Standby.at(connection);
+        if (standby != null) {
+          standbys.put(standby.server(), standby);
         }
       } catch (SQLException e) {
         failures.add(Session.reason(e));
       }
     }
-    return new Standbys.Found(synced, unsynced, failures);
-  }
-
-  /** A standby answers no query of a user whose transactions are serializable, but it does this. */
-  private static boolean isOn(Connection connection, String setting) throws SQLException {
-    try (Statement statement = connection.createStatement();
-        ResultSet answer = statement.executeQuery("SHOW " + setting)) {
-      return answer.next() && answer.getBoolean(1);
-    }
+    return new Standbys.Found(List.copyOf(standbys.values()), failures);
   }
 
   /** Returns whether the server takes writes, and prepares no statement if a pooler is between. */

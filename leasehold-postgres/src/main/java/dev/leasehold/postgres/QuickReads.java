@@ -45,7 +45,7 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
               database.lineage(),
               System.currentTimeMillis(),
               retention.toMillis(),
-              old.snapshot(),
+              old.snapshot() + " " + Schema.KNOWS_EXPIRY,
               MAX_ROW_BYTES,
               Columns.bytes(batch, read -> Schema.keyBytes(read.key)));
       in = database.ages.isStillPrimary(old) ? new Buffer(answer) : in;

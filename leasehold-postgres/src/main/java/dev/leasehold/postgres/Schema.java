@@ -22,7 +22,10 @@ final class Schema {
    * Counts changes to the procedures that processes of the same format need not know of. They are
    * replaced by the first process with a higher revision, and earlier ones then call the new ones.
    */
-  private static final int REVISION = 4;
+  private static final int REVISION = 5;
+
+  /** Tells the procedures that this process knows the header of a value with a time to live. */
+  static final String KNOWS_EXPIRY = "expiry";
 
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
@@ -40,6 +43,8 @@ final class Schema {
       BEGIN
       COMMIT;
       SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+      -- Its holder may be waiting for the standby, and a wait here would outlive the caller's patience.
+      SET LOCAL lock_timeout = '4s';
       PERFORM pg_advisory_xact_lock(1818583411, 1);
       is_new := NOT %1$s;
       IF is_new THEN
@@ -90,13 +95,15 @@ final class Schema {
               scripts(
                   "calls.sql",
                   "admission.sql",
+                  "expiry.sql",
                   "batches.sql",
                   "reads.sql",
                   "json.sql",
+                  "view.sql",
                   "purge.sql",
                   "alterations.sql"),
               hasTable("calls"),
-              scripts("migration.sql", "view.sql"),
+              script("migration.sql"),
               script("fitness.sql")));
     } catch (SQLException e) {
       if (!INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {

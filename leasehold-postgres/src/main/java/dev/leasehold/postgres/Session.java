@@ -51,7 +51,11 @@ final class Session implements AutoCloseable {
             return thread;
           });
 
+  /** The code of a refusal that may end by itself, so that a start tries again. */
+  static final String MAY_PASS = "08001";
+
   private static final String WRITES_LOST = "LH001";
+  private static final String OTHER_SENDERS = "LH003";
 
   /** The function {@code only_in} says so, or is missing from a copy that an older release made. */
   private static final Set<String> OTHER_SERVER = Set.of("LH002", "42883");
@@ -99,10 +103,13 @@ final class Session implements AutoCloseable {
     try {
       answer = callIn(server, type, procedure, arguments);
     } catch (SQLException e) {
-      if (!OTHER_SERVER.contains(String.valueOf(e.getSQLState()))) {
+      if (OTHER_SENDERS.equals(e.getSQLState())) {
+        server = admission.resurvey(this, server);
+      } else if (OTHER_SERVER.contains(String.valueOf(e.getSQLState()))) {
+        server = admission.admit(this, server);
+      } else {
         throw e;
       }
-      server = admission.admit(this, server);
       answer = callIn(server, type, procedure, arguments);
     }
     admission.confirm(this, server);
@@ -132,10 +139,11 @@ final class Session implements AutoCloseable {
     long[] ticket = numbers.build().toArray();
     UUID lineage = database.lineage();
     String situation = server == null ? null : server.situation();
+    String senders =
+        server != null && database.standbys.dependsOnSenders(server) ? server.senders() : "";
+    String declared = String.join(",", database.durableWithout, Schema.KNOWS_EXPIRY, senders);
     @Nullable Object[] all =
-        Stream.concat(
-                Stream.of(situation, ticket, lineage, database.durableWithout),
-                Stream.of(arguments))
+        Stream.concat(Stream.of(situation, ticket, lineage, declared), Stream.of(arguments))
             .toArray();
     String sql =
         "CALL leasehold."

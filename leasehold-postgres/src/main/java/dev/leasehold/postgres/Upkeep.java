@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -41,6 +42,10 @@ final class Upkeep {
   private final Lane<Chore<?>> chores;
   private final Thread thread = new Thread(this::run, "leasehold-postgres-upkeep");
 
+  /** Names this process in its note that it goes on without the coordinator. */
+  private final long process = ThreadLocalRandom.current().nextLong();
+
+  private volatile boolean hasNoted;
   private volatile boolean closed;
   private @Nullable Mark lastSeen;
   private Future<?> standbyCheck = CompletableFuture.completedFuture(null);
@@ -79,6 +84,9 @@ final class Upkeep {
     closed = true;
     LockSupport.unpark(thread);
     try {
+      if (hasNoted) {
+        await(session -> noteUnmarkedUse(session, false), LAST_MARK_MILLIS);
+      }
       thread.join(LAST_MARK_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -132,6 +140,10 @@ final class Upkeep {
     } catch (UncheckedIOException | SQLException e) {
       LOG.debug("Could not read the cluster's mark", e);
     }
+    if (look == null && !closed) {
+      hasNoted = true;
+      await(session -> noteUnmarkedUse(session, !closed));
+    }
     Mark last = look == null ? null : look.mark();
     if (last != null) {
       // Every call now looks for that one, and halts a database that lacks it.
@@ -155,6 +167,7 @@ final class Upkeep {
       boolean replaced = admission.permit.replace(look, here);
       if (replaced) {
         witnesses.marked(unmarked);
+        hasNoted = false;
       }
       return replaced;
     } catch (UncheckedIOException e) {
@@ -163,7 +176,12 @@ final class Upkeep {
     }
   }
 
-  /** A standby can connect, or change its settings, with no sign in the primary's calls. */
+  /** While the note is newer than the mark, no process starts on a copy that has it. */
+  private boolean noteUnmarkedUse(Session session, boolean goesOn) throws SQLException {
+    return session.call(Boolean.class, "note_unmarked_use", process, goesOn);
+  }
+
+  /** A standby can change its settings with no sign in the primary's calls. */
   private void checkStandbys() throws InterruptedException {
     Survey survey = standbyCheck.isDone() ? await(Survey::of) : null;
     if (survey != null) {
@@ -207,11 +225,17 @@ final class Upkeep {
 
   /** Tries a chore once, on the next free connection. Returns null if that gave no answer. */
   private <T> @Nullable T await(Work<T> work) throws InterruptedException {
+    return await(work, TimeUnit.SECONDS.toMillis(Session.PATIENCE_SECONDS));
+  }
+
+  private <T> @Nullable T await(Work<T> work, long millis) throws InterruptedException {
     Chore<T> chore = new Chore<>(work);
-    chores.add(chore);
-    connections.flush(chores);
+    synchronized (this) {
+      chores.add(chore);
+      connections.flush(chores);
+    }
     try {
-      return chore.result.get(Session.PATIENCE_SECONDS, TimeUnit.SECONDS);
+      return chore.result.get(millis, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       return null;
     } finally {

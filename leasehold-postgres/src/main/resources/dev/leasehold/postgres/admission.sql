@@ -15,34 +15,97 @@ BEGIN
   RETURN ticket;
 END $$;
 
+-- The standbys and subscribers that are connected. Only a privileged user is shown a sender's state.
+-- Anyone sees its slot, that a logical one has a database, and that a backup is in progress.
+CREATE OR REPLACE FUNCTION leasehold.followers()
+RETURNS TABLE (pid integer, is_logical boolean, slot text, name text) LANGUAGE sql
+AS $$
+  SELECT r.pid, a.datid IS NOT NULL, CASE WHEN NOT s.temporary THEN s.slot_name::text ELSE '' END,
+         r.application_name
+  FROM pg_stat_replication r JOIN pg_stat_activity a ON a.pid = r.pid
+  LEFT JOIN pg_replication_slots s ON s.active_pid = r.pid
+  WHERE r.application_name <> 'pg_basebackup' AND (r.state IS NULL OR r.flush_lsn IS NOT NULL)
+    AND NOT EXISTS (SELECT FROM pg_stat_progress_basebackup b WHERE b.pid = r.pid)
+    AND (s.temporary AND starts_with(s.slot_name, 'pg_basebackup_')) IS NOT TRUE
+$$;
+
 -- Answers one line each: whether this server is new to the data, its release, whether it can have a
--- standby, the names of those that are connected, the subscribers among them, and its situation.
+-- standby, the names of its followers, the subscribers among them, and its situation. Processes of
+-- 0.7.0 call this themselves.
 CREATE OR REPLACE FUNCTION leasehold.survey() RETURNS text LANGUAGE plpgsql
 AS $$
-DECLARE
-  followers text;
-  subscribers text;
 BEGIN
   IF pg_is_in_recovery() THEN
     RAISE read_only_sql_transaction USING MESSAGE = 'This server is a standby.';
   END IF;
-  -- Only a privileged user is shown a sender's state. Anyone sees that a logical one has a database,
-  -- that a backup is in progress, and the slot through which that backup takes the log.
-  SELECT string_agg(r.application_name || E'\t', ''),
-         string_agg(r.application_name || E'\t', '') FILTER (WHERE a.datid IS NOT NULL)
-    INTO followers, subscribers
-    FROM pg_stat_replication r JOIN pg_stat_activity a ON a.pid = r.pid
-    WHERE r.application_name <> 'pg_basebackup' AND (r.state IS NULL OR r.flush_lsn IS NOT NULL)
-      AND NOT EXISTS (SELECT FROM pg_stat_progress_basebackup b WHERE b.pid = r.pid)
-      AND NOT EXISTS (SELECT FROM pg_replication_slots s WHERE s.active_pid = r.pid
-                        AND s.temporary AND starts_with(s.slot_name, 'pg_basebackup_'));
-  RETURN concat_ws(E'\n',
-    (SELECT name <> leasehold.server() FROM leasehold.last_server WHERE only_row)::text,
-    current_setting('server_version_num'),
-    (current_setting('max_wal_senders') <> '0')::text,
-    coalesce(followers, ''),
-    coalesce(subscribers, ''),
-    leasehold.situation());
+  RETURN (SELECT concat_ws(E'\n',
+      (SELECT name <> leasehold.server() FROM leasehold.last_server WHERE only_row)::text,
+      current_setting('server_version_num'),
+      (current_setting('max_wal_senders') <> '0')::text,
+      coalesce(string_agg(f.name || E'\t', ''), ''),
+      coalesce(string_agg(f.name || E'\t', '') FILTER (WHERE f.is_logical), ''),
+      leasehold.situation())
+    FROM leasehold.followers() f);
+END $$;
+
+-- Changes whenever the followers do, and costs little.
+CREATE OR REPLACE FUNCTION leasehold.senders() RETURNS text LANGUAGE plpgsql
+AS $$
+BEGIN
+  RETURN (SELECT concat('senders=', string_agg(pid || '/' || (flush_lsn IS NULL), ' ' ORDER BY pid))
+          FROM pg_stat_get_wal_senders());
+END $$;
+
+-- Puts a line of the senders and a line of the followers before the survey. The senders are read
+-- first, so that none is among them that the caller has not been shown.
+CREATE OR REPLACE FUNCTION leasehold.survey_2() RETURNS text LANGUAGE plpgsql
+AS $$
+DECLARE
+  senders constant text := leasehold.senders();
+BEGIN
+  RETURN (SELECT concat_ws(E'\n', senders,
+      coalesce(string_agg(concat_ws(' ', pid, is_logical::text, slot, name), E'\t'), ''), leasehold.survey())
+    FROM leasehold.followers());
+END $$;
+
+-- Follows the commit of a call whose answer is passed on. A sender that the caller has not checked may
+-- have acknowledged that commit in the standby's place.
+CREATE OR REPLACE FUNCTION leasehold.leave(declared text) RETURNS void LANGUAGE plpgsql
+AS $$
+BEGIN
+  IF strpos(declared, 'senders=') > 0 THEN
+    IF leasehold.senders() <> ALL (string_to_array(declared, ',')) THEN
+      RAISE SQLSTATE 'LH003' USING MESSAGE = 'A standby, a subscriber or a backup has come or gone.';
+    END IF;
+  END IF;
+END $$;
+
+-- A negative number that stays the same through a restart. No two servers that run have the same.
+CREATE OR REPLACE FUNCTION leasehold.place() RETURNS bigint LANGUAGE sql STABLE
+AS $$ SELECT -1 - abs(hashtext(concat_ws(' ', inet_server_addr(), inet_server_port(),
+  'leasehold.store'::regclass::oid, current_database()))::bigint) $$;
+
+-- Notes that a process goes on with this server though it cannot renew the mark, or that it has
+-- stopped. The note is a row of calls, so that every copy which is made from now on has it.
+CREATE OR REPLACE PROCEDURE leasehold.note_unmarked_use(
+  ticket bigint[], known_lineage uuid, declared text, process bigint, goes_on boolean,
+  INOUT answer boolean) LANGUAGE plpgsql
+AS $$
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  DELETE FROM leasehold.calls WHERE lane = process;
+  INSERT INTO leasehold.calls (lane, call) SELECT process, leasehold.place() WHERE goes_on;
+  answer := true;
+  COMMIT;
+END $$;
+
+CREATE OR REPLACE FUNCTION leasehold.is_used_elsewhere(marked_millis bigint) RETURNS boolean LANGUAGE plpgsql
+AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM leasehold.calls WHERE call < 0 AND call <> leasehold.place()
+                   AND called_at > to_timestamp(marked_millis / 1000.0));
 END $$;
 
 -- For a process that has itself waited as await_predecessor does, where no statement_timeout applies.

@@ -96,8 +96,8 @@ AS $$ SELECT ARRAY(
     OR leasehold.sampled_columns(c.oid) <> '{}')
   ORDER BY n) $$;
 
--- Alters one table, so that it holds none while it waits for another. It returns false if it must be
--- asked again. Two processes may both find a change due, so the second to make it does no harm.
+-- Alters one table, or last the view, so that it holds none while it waits for another. It returns false if
+-- it must be asked again. Two processes may both find a change due, so the second to make it does no harm.
 CREATE OR REPLACE FUNCTION leasehold.alter_rows() RETURNS boolean LANGUAGE plpgsql
 AS $$
 DECLARE
@@ -105,6 +105,7 @@ DECLARE
   target constant regclass := due[1];
 BEGIN
   IF target IS NULL THEN
+    PERFORM leasehold.define_entries() WHERE leasehold.has_old_entries();
     RETURN true;
   ELSIF NOT pg_try_advisory_xact_lock(1818583411, 4) THEN
     RETURN false;
@@ -120,7 +121,7 @@ BEGIN
     PERFORM leasehold.write_eras();
   END IF;
   PERFORM leasehold.stop_sampling(target, sampled) FROM unnest(leasehold.sampled_columns(target)) sampled;
-  RETURN cardinality(due) = 1;
+  RETURN cardinality(due) = 1 AND NOT leasehold.has_old_entries();
 -- A user's statement_timeout may be shorter than the wait for the table.
 EXCEPTION WHEN lock_not_available OR query_canceled THEN
   RETURN false;

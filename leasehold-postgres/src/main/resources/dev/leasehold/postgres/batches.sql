@@ -21,6 +21,24 @@ AS $$ SELECT request || '\x808080808020'::bytea
        ELSE substring(receipt FROM leasehold.fingerprint_end(request, receipt) + 2 FOR 1) END
   || '\x00'::bytea $$;
 
+-- This takes as long as the keys have receipts, and would be sent again for ever if a statement_timeout
+-- ended it. Such a timeout strikes only once in a statement, so a second try has none.
+CREATE OR REPLACE FUNCTION leasehold.erase_receipts(keys bytea[]) RETURNS void LANGUAGE plpgsql
+AS $$
+BEGIN
+  FOR try IN 1 .. 2 LOOP
+    BEGIN
+      UPDATE leasehold.receipts SET receipt = leasehold.erased(request, receipt)
+        WHERE key || '' = ANY (keys);
+      RETURN;
+    EXCEPTION WHEN query_canceled THEN
+      IF try = 2 THEN
+        RAISE;
+      END IF;
+    END;
+  END LOOP;
+END $$;
+
 -- Gives a row to each key that is claimed and has none, unless the epoch is no higher than a purged
 -- one. Until the transaction ends, no row is purged.
 --
@@ -119,11 +137,9 @@ BEGIN
          ledger, value, head, tail)
   WHERE r.ctid = w.place AND w.commit <> ALL (unfit);
   IF true = ANY (erases) THEN
-    FOR i IN 1 .. cardinality(keys) LOOP
-      CONTINUE WHEN NOT erases[i] OR commits[i] = ANY (unfit);
-      UPDATE leasehold.receipts SET receipt = leasehold.erased(request, receipt)
-        WHERE key || '' = keys[i];
-    END LOOP;
+    PERFORM leasehold.erase_receipts(ARRAY(
+      SELECT w.key FROM unnest(keys, erases, commits) AS w(key, erases, commit)
+      WHERE w.erases AND w.commit <> ALL (unfit)));
   END IF;
   IF cardinality(requests) > 0 THEN
     INSERT INTO leasehold.receipts (issued_millis, key, request, receipt)
@@ -136,9 +152,11 @@ BEGIN
   END IF;
   answer := concat(array_to_string(unfit, ','), ';', array_to_string(earlier, ','), ';', answer);
   COMMIT;
+  PERFORM leasehold.leave(declared);
 END $$;
 
 -- Finds a request's receipt. If there is none and by_name is true, it finds the newest of that name.
+-- If by_name is false, it looks for that name only among the times to which this one may be rounded.
 CREATE OR REPLACE FUNCTION leasehold.find_receipt(wanted bytea, asked bytea, issued bigint, by_name boolean)
 RETURNS bytea LANGUAGE plpgsql
 AS $$
@@ -152,6 +170,12 @@ BEGIN
       WHERE substring(request FROM position('\x00'::bytea IN request)) || key
           = substring(asked FROM position('\x00'::bytea IN asked)) || wanted
       ORDER BY issued_millis + 0 DESC LIMIT 1;
+  ELSIF found_receipt IS NULL AND NOT by_name THEN
+    SELECT receipt INTO found_receipt FROM leasehold.receipts
+      WHERE issued_millis BETWEEN issued - 1000 AND issued + 1000 AND key = wanted
+        AND substring(request FROM position('\x00'::bytea IN request))
+          = substring(asked FROM position('\x00'::bytea IN asked))
+      ORDER BY abs(issued_millis - issued) LIMIT 1;
   END IF;
   RETURN found_receipt;
 END $$;
@@ -203,7 +227,8 @@ BEGIN
              || int8send(coalesce(version, purged.purged_version))
              || int8send(coalesce(newest_request_millis, 0))
              || leasehold.sized(coalesce(ledger, ''))
-             || leasehold.sized(value) END, ''),
+             || CASE WHEN leasehold.is_hidden(value, declared) THEN leasehold.refuse_header()
+                     ELSE leasehold.sized(value) END END, ''),
          array_agg(place) FILTER (WHERE is_claim AND epoch < number),
          array_agg(number) FILTER (WHERE is_claim AND epoch < number)
     INTO parts, places, epochs
@@ -213,7 +238,8 @@ BEGIN
         OVER (ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS bytes_before
       FROM (
         SELECT *, CASE WHEN request IS NOT NULL
-          THEN leasehold.find_receipt(wanted, request, abs(number), number < 0 AND finds_names) END AS receipt
+          THEN leasehold.find_receipt(wanted, request, abs(number),
+                                      CASE WHEN number < 0 THEN finds_names END) END AS receipt
         FROM (SELECT unnest(keys), unnest(numbers), unnest(requests), unnest(claims))
           AS a(wanted, number, request, is_claim)) a
       LEFT JOIN LATERAL (
@@ -237,4 +263,5 @@ BEGIN
       || leasehold.sized(seen::bytea) || parts INTO answer
     FROM leasehold.store WHERE only_row;
   COMMIT;
+  PERFORM leasehold.leave(declared);
 END $$;

@@ -63,7 +63,7 @@ END $$;
 --
 -- A ticket is the call's lane, its number, the number from which its lane's older calls are to be
 -- deleted or else 0, and then the pairs that the database must not lack. "declared" names the settings
--- that may be off.
+-- that may be off, and what else the caller can handle or has checked.
 --
 -- It returns the server and a snapshot, which names the transactions that have ended. That is taken
 -- before this one has an id, so no id in it can be given out again after a crash.
@@ -173,10 +173,11 @@ BEGIN
                    (NOT leasehold.lacks(remembered))::text, seen)
     INTO answer FROM leasehold.store WHERE only_row;
   COMMIT;
+  PERFORM leasehold.leave(declared);
 END $$;
 
--- Gives a new database to the cluster, or makes sure that it is the cluster's already. It deletes
--- old calls, except on the remembered lane, or none if that is null.
+-- Gives a new database to the cluster, or makes sure that it is the cluster's already. Earlier
+-- releases give a remembered lane, which is not used.
 CREATE OR REPLACE PROCEDURE leasehold.open_2(
   ticket bigint[], known_lineage uuid, declared text, cluster text, remembered_lane bigint,
   INOUT answer text) LANGUAGE plpgsql
@@ -185,6 +186,8 @@ BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  -- Each try to start has a new lane. This keeps all but four from waiting for an absent standby.
+  PERFORM pg_advisory_xact_lock(1818583411, 8 + (ticket[1] & 3)::integer);
   IF EXISTS (SELECT FROM pg_class
              WHERE relnamespace = 'leasehold'::regnamespace AND relpersistence = 'u') THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE =
@@ -197,10 +200,25 @@ BEGIN
       'This database holds the data of cluster %s, but this process belongs to cluster %s.',
       answer, cluster);
   END IF;
+  COMMIT;
+END $$;
+
+-- Deletes the calls that are over a week old by both clocks, except on the remembered lane. A running
+-- process looks for a call for a day, by its own clock.
+CREATE OR REPLACE PROCEDURE leasehold.forget_calls(
+  ticket bigint[], known_lineage uuid, declared text, caller_now_millis bigint, remembered_lane bigint,
+  INOUT answer boolean) LANGUAGE plpgsql
+AS $$
+BEGIN
+  COMMIT;
+  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
   DELETE FROM leasehold.calls WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM leasehold.calls
-    WHERE called_at < now() - interval '7 days' AND lane <> remembered_lane
+    WHERE called_at < least(now(), to_timestamp(caller_now_millis / 1000.0)) - interval '7 days'
+      AND lane <> remembered_lane
     FOR UPDATE SKIP LOCKED));
+  answer := true;
   COMMIT;
 END $$;
 

@@ -1,5 +1,5 @@
 -- Refuses a database that no process may serve. It runs before anything is created or migrated, and
--- calls none of the schema's functions, which may be of any release.
+-- relies on nothing in the schema that a release has changed.
 
 IF EXISTS (SELECT FROM pg_subscription s
            JOIN pg_subscription_rel r ON r.srsubid = s.oid JOIN pg_class c ON c.oid = r.srrelid
@@ -11,6 +11,7 @@ END IF;
 
 DECLARE
   broken text;
+  is_in_use boolean := false;
   has_calls constant boolean :=
     EXISTS (SELECT FROM pg_proc WHERE pronamespace = 'leasehold'::regnamespace AND proname = 'enter_2');
 BEGIN
@@ -39,5 +40,23 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE = format(
       'The table leasehold.%s is not whole, as after a restore that failed or is not finished. '
       'Check the URL, or restore the database again.', broken);
+  END IF;
+  -- An earlier release's tables have no such row, so an empty one in a dump proves nothing. A dump
+  -- makes the table store after rows, and a process makes it before.
+  IF revision < 4 AND 'leasehold.store'::regclass::oid > 'leasehold.rows'::regclass::oid THEN
+    IF has_calls THEN
+      is_in_use := (SELECT name = leasehold.server() FROM leasehold.last_server);
+    END IF;
+    SELECT name INTO broken
+      FROM (VALUES ('rows', EXISTS (SELECT FROM leasehold.rows)),
+                   ('receipts', EXISTS (SELECT FROM leasehold.receipts))) t(name, has_data)
+      WHERE NOT has_data AND NOT is_in_use
+        AND obj_description(to_regclass('leasehold.' || name), 'pg_class') IS DISTINCT FROM 'empty';
+    IF broken IS NOT NULL THEN
+      RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+        'This database is from a dump, and the table leasehold.%s is empty, as after a restore that '
+        'failed. Restore it again. If the original''s table was empty too, say so: '
+        'COMMENT ON TABLE leasehold.%1$s IS ''empty''.', broken);
+    END IF;
   END IF;
 END;

@@ -22,13 +22,10 @@ AS $$
     '|(\\\\\\\\|\\\\|\\\d\d\d|[^\\]+)', 'g') WITH ORDINALITY AS parts(part, n)
 $$;
 
--- A value with a time to live starts with a mark of 12 bytes, and 8 for that time.
 CREATE OR REPLACE FUNCTION leasehold.as_json(bytes bytea) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT
 AS $$
 BEGIN
-  IF substring(bytes FOR 12) = '\xffc0a7e25d19b4f6c38e0001'::bytea THEN
-    bytes := substring(bytes FROM 21);
-  END IF;
+  bytes := leasehold.without_header(bytes);
   RETURN convert_from(bytes, 'UTF8')::jsonb;
 EXCEPTION WHEN data_exception OR program_limit_exceeded OR feature_not_supported THEN
   IF SQLSTATE <> '22P05' AND position('\x5c75'::bytea IN bytes) = 0 THEN

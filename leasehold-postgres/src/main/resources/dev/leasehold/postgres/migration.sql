@@ -15,6 +15,8 @@ CREATE TABLE leasehold.last_server (
 );
 INSERT INTO leasehold.last_server (name) VALUES (leasehold.server());
 
+PERFORM leasehold.define_entries();
+
 -- Processes of format 1 go on calling their own procedures, and may meet a receipt whose fingerprint
 -- has marks that they cannot read. So their procedure "load" gets one more step: it takes the marks
 -- off, or hides the receipt behind the horizon if its result is gone, which means "unknown". And their

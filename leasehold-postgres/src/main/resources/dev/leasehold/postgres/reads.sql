@@ -1,7 +1,7 @@
 -- Reads that write nothing, and so wait for no disk and no standby. It answers only for keys that are
 -- absent, or whose rows are small and as they were in old_snapshot, which is durable. The caller
 -- asks load_2 for the others. The answer is the horizon and then one part for each key, or nothing
--- if this is not the server and the data that the caller knows.
+-- if this is not the server and the data that the caller knows. A word may follow the snapshot, for is_hidden.
 --
 -- It cannot tell that a standby has been promoted. So the caller uses the answer only soon after a
 -- call that did wait for the standby; see await_predecessor.
@@ -28,6 +28,7 @@ BEGIN
           SELECT CASE
             WHEN octet_length(ledger) + coalesce(octet_length(value), 0) <= max_row_bytes
               AND leasehold.is_in(earlier, xmin, next_id)
+              AND leasehold.is_hidden(value, old_snapshot) IS NOT TRUE
             THEN '\x01'::bytea || int4send(show_old_millis) || int8send(version)
               || int8send(newest_request_millis) || int4send(octet_length(ledger)) || ledger
               || coalesce(int4send(octet_length(value)) || value, int4send(-1))
@@ -45,6 +46,9 @@ BEGIN
 END $$;
 
 -- Answers the last key looked at, unless the range has ended, and then the rows that have a value.
+--
+-- While a snapshot stays open, a scan steps over every version since. So a page also ends once that has
+-- taken it to many blocks, since other calls may be waiting for its connection.
 CREATE OR REPLACE PROCEDURE leasehold.scan(
   ticket bigint[], known_lineage uuid, declared text, lowest bytea, above bytea, max_rows integer,
   max_bytes integer, with_values boolean, INOUT answer bytea) LANGUAGE plpgsql
@@ -55,23 +59,32 @@ DECLARE
   looked_at integer := 0;
   last_key bytea;
   stored record;
+  last_block bigint;
+  is_full boolean := false;
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  last_block := pg_stat_get_xact_blocks_fetched('leasehold.rows'::regclass) + 5000;
   FOR stored IN
     SELECT * FROM leasehold.rows WHERE key >= lowest AND key < above ORDER BY key LIMIT max_rows
   LOOP
     looked_at := looked_at + 1;
     last_key := stored.key;
-    CONTINUE WHEN stored.value IS NULL;
-    parts := array_append(parts, leasehold.sized(stored.key) || int8send(stored.version)
-      || int8send(stored.newest_request_millis) || leasehold.sized(stored.ledger)
-      || leasehold.sized(CASE WHEN with_values THEN stored.value ELSE '' END));
-    size := size + octet_length(parts[cardinality(parts)]);
-    EXIT WHEN size >= max_bytes;
+    IF leasehold.is_hidden(stored.value, declared) THEN
+      PERFORM leasehold.refuse_header();
+    ELSIF stored.value IS NOT NULL THEN
+      parts := array_append(parts, leasehold.sized(stored.key) || int8send(stored.version)
+        || int8send(stored.newest_request_millis) || leasehold.sized(stored.ledger)
+        || leasehold.sized(CASE WHEN with_values THEN stored.value ELSE '' END));
+      size := size + octet_length(parts[cardinality(parts)]);
+    END IF;
+    is_full := size >= max_bytes OR looked_at = max_rows
+      OR pg_stat_get_xact_blocks_fetched('leasehold.rows'::regclass) > last_block + looked_at;
+    EXIT WHEN is_full;
   END LOOP;
-  answer := leasehold.sized(CASE WHEN size >= max_bytes OR looked_at = max_rows THEN last_key END)
+  answer := leasehold.sized(CASE WHEN is_full THEN last_key END)
     || coalesce((SELECT string_agg(p, '') FROM unnest(parts) p), '');
   COMMIT;
+  PERFORM leasehold.leave(declared);
 END $$;

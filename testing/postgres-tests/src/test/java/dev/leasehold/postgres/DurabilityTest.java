@@ -8,19 +8,26 @@ import dev.leasehold.Codecs;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Store;
 import dev.leasehold.testkit.EmbeddedCluster;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing acknowledged is lost, and nothing is shown that could be. */
 @Timeout(180)
@@ -204,6 +211,30 @@ class DurabilityTest {
       SERVER.postgres.startStandby();
 
       assertThat(member.get().table("gold", Codecs.int64()).get("ada")).isNull();
+    }
+  }
+
+  /** The first try on a new database waits for the standby while it creates the schema. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void triesToStartLeaveNoPileOfServerProcessesWhileTheStandbyIsAway(boolean isNew)
+      throws Exception {
+    if (!isNew) {
+      SERVER.member("first").client().store().close();
+    }
+    SERVER.postgres.stopStandby();
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      Callable<TestMember> start = () -> SERVER.member("starter");
+      for (var each : threads.invokeAll(Collections.nCopies(10, start))) {
+        assertThatThrownBy(each::get).hasCauseInstanceOf(UncheckedIOException.class);
+      }
+
+      String left = "select pid from pg_stat_activity where application_name = 'starter'";
+      TestServer.await(() -> SERVER.sql(left).size() <= 4);
+    } finally {
+      threads.shutdown();
+      SERVER.postgres.startStandby();
     }
   }
 

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,6 +142,37 @@ class MigrationTest {
     RequestId again = RequestId.of(ORDER.name(), Instant.now());
     assertThat(member.client().findReceipt(TestMember.key("ada"), again).receipt().id())
         .isEqualTo(ORDER);
+  }
+
+  @Test
+  void aRetryWithARoundedTimeFindsItsReceiptBeforeTheyAreIndexed() throws Exception {
+    SERVER.sql(
+        "insert into leasehold.receipts select 4102444800000, int4send(n), '', ''"
+            + " from generate_series(1, 50000) n");
+    Instant ordered = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    Receipt receipt =
+        new Receipt(RequestId.of("pay", ordered.plusMillis(999)), 0, Receipt.Outcome.APPLIED, null);
+    try (Connection report = DriverManager.getConnection(SERVER.postgres.url())) {
+      report.createStatement().execute("begin isolation level repeatable read; select 1");
+      TestMember member = SERVER.member("member");
+      member.commit(write("ada", 7, 2, "axe", receipt)).get();
+
+      for (Instant rounded : List.of(ordered, ordered.plusSeconds(1))) {
+        assertThat(
+                member
+                    .client()
+                    .findReceipt(TestMember.key("ada"), RequestId.of("pay", rounded))
+                    .receipt())
+            .isEqualTo(receipt);
+        assertThat(
+                member
+                    .client()
+                    .findReceipt(TestMember.key("ada"), RequestId.of("ask", rounded))
+                    .receipt())
+            .isNull();
+      }
+      assertThat(member.client().store().canErase()).isFalse();
+    }
   }
 
   @Test

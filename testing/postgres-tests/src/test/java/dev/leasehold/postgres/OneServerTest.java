@@ -11,6 +11,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** Two databases that both have all of a cluster's data never both answer for it. */
@@ -109,6 +111,70 @@ class OneServerTest {
 
     memory.isAway = false;
     assertThat(commit.get()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyFromWhileAProcessWasCutOffIsRefusedUnlessThatOneHadStopped(boolean hadStopped)
+      throws Exception {
+    TestMemory.View cutOff = memory.new View();
+    TestMember running =
+        new TestMember(SERVER.connect(cutOff.of(PostgresStore.at(SERVER.postgres.url("game")))));
+    cutOff.isAway = true;
+    TestServer.await(() -> cutOff.failures.get() > 2);
+    assertThat(running.commit(write("ada", 1, 2, "2")).get()).isTrue();
+    if (hadStopped) {
+      running.client().store().close();
+    }
+    SERVER.sql("drop database copy");
+    SERVER.sql("alter database game allow_connections false");
+    disconnect("datname = 'game'");
+    SERVER.sql("create database copy template game");
+    SERVER.sql("alter database game allow_connections true");
+
+    if (!hadStopped) {
+      assertThatThrownBy(() -> on("copy")).hasMessageContaining("may still be using");
+      assertThat(running.commit(write("ada", 1, 3, "3")).get()).isTrue();
+      running.client().store().close();
+      SERVER.sql("copy", "call leasehold.after_restore()");
+    }
+    assertThat(on("copy").read("ada").get()).isEqualTo("2");
+  }
+
+  @Test
+  void aRestartIsNoCopyEvenIfAProcessWasCutOffBeforeIt() throws Exception {
+    TestMemory.View cutOff = memory.new View();
+    SERVER.connect(cutOff.of(PostgresStore.at(SERVER.postgres.url("game"))));
+    cutOff.isAway = true;
+    TestServer.await(() -> cutOff.failures.get() > 2);
+
+    SERVER.postgres.restart();
+
+    assertThat(on("game").read("ada").get()).isEqualTo("1");
+  }
+
+  @Test
+  void afterARebuildOfTheCoordinatorAStartWaitsToHearFromThoseThatRun() throws Exception {
+    TestMemory.View cutOff = memory.new View();
+    TestMember running =
+        new TestMember(SERVER.connect(cutOff.of(PostgresStore.at(SERVER.postgres.url("game")))));
+    cutOff.isAway = true;
+    assertThat(running.commit(write("ada", 1, 2, "2")).get()).isTrue();
+    TestServer.await(() -> cutOff.failures.get() > 0);
+    byte[] mark = memory.mark();
+    memory.replaceMark(mark, new byte[0]);
+    TestMemory.View stray = memory.new View();
+    // The running process is back only once the other has found nothing for the third time.
+    stray.afterLook =
+        looks -> {
+          if (looks == 3) {
+            memory.replaceMark(new byte[0], mark);
+          }
+        };
+
+    assertThatThrownBy(
+            () -> SERVER.connect(stray.of(PostgresStore.at(SERVER.postgres.url("copy")))))
+        .hasMessageContaining("a copy, an old backup");
   }
 
   /** It then seems to have every call of the original's, as a replica without lag does. */

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
+import dev.leasehold.store.Scan;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,6 +66,44 @@ class ReportsTest {
 
       assertThat(pagesReadByCalls(session, 1537, 1664)).isLessThan(early * 3 / 2);
     }
+  }
+
+  @Test
+  void aPageOfAScanEndsEarlyRatherThanStepOverAllVersionsSinceALongSnapshot() throws Exception {
+    TestMember member = SERVER.member("member");
+    SERVER.sql(
+        "insert into leasehold.rows (key, epoch, version, value) select"
+            + " 'players\\377'::bytea || (n + 1000)::text::bytea, 1, 1, repeat('x', 1900)::bytea"
+            + " from generate_series(1, 200) n");
+    assertThat(pagesOfKeys(member)).containsExactly(200);
+
+    try (Connection report = DriverManager.getConnection(SERVER.postgres.url())) {
+      report.createStatement().execute("begin isolation level repeatable read; select 1");
+      SERVER.sql(
+          """
+          do $$ begin
+            perform set_config('leasehold.entered', 'yes', true);
+            for n in 2 .. 200 loop
+              update leasehold.rows set version = n, era = n >> 7 where value is not null;
+            end loop;
+          end $$
+          """);
+
+      List<Integer> pages = pagesOfKeys(member);
+      assertThat(pages).hasSizeGreaterThan(1);
+      assertThat(pages.stream().mapToInt(size -> size).sum()).isEqualTo(200);
+    }
+  }
+
+  private static List<Integer> pagesOfKeys(TestMember member) throws Exception {
+    List<Integer> sizes = new ArrayList<>();
+    String after = null;
+    do {
+      Scan.Page page = member.scan(new Scan("players", "", after, 1000, false)).get();
+      sizes.add(page.items().size());
+      after = page.next();
+    } while (after != null);
+    return sizes;
   }
 
   private static long pagesReadByCalls(Session session, int firstVersion, int lastVersion)
@@ -139,7 +179,8 @@ class ReportsTest {
         "select attname from pg_stats where schemaname = 'leasehold'"
             + " and attname in ('value', 'ledger', 'receipt')";
     SERVER.sql("analyze");
-    assertThat(SERVER.sql(samples)).hasSize(past == Past.NOTHING || past == Past.OPENED_BY_0_7_0 ? 0 : 3);
+    assertThat(SERVER.sql(samples))
+        .hasSize(past == Past.NOTHING || past == Past.OPENED_BY_0_7_0 ? 0 : 3);
 
     TestMember member = SERVER.member("member");
     member.claim("bo", 1).get();

@@ -9,9 +9,12 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,8 +86,13 @@ class StandbysTest {
 
       SERVER.sql("select pg_terminate_backend(pid) from pg_stat_progress_basebackup");
       assertThatThrownBy(backup::get).hasCauseInstanceOf(SQLException.class);
-      assertThat(survey.followers()).containsExactlyInAnyOrder("walreceiver", "analysts");
-      assertThat(survey.subscribers()).containsExactly("analysts");
+      assertThat(survey.followers())
+          .extracting(each -> each.name() + " " + each.isSubscriber())
+          .containsExactlyInAnyOrder("walreceiver false", "analysts true");
+      // This is the form that 0.7.0 reads.
+      String[] lines = session.query(String.class, "select leasehold.survey()").split("\n", -1);
+      assertThat(lines[3].split("\t", -1)).containsExactlyInAnyOrder("walreceiver", "analysts", "");
+      assertThat(lines[4]).isEqualTo("analysts\t");
     }
   }
 
@@ -123,6 +131,92 @@ class StandbysTest {
     } finally {
       configure(SERVER.postgres.primaryPort(), "fsync", "on");
     }
+  }
+
+  @Test
+  void aStandbyThatMayBeAnotherReplicaVouchesForNobody() throws Exception {
+    PostgresStore store = storeOfNewUser("doubter");
+    configure(SERVER.postgres.primaryPort(), NAMES, "walreceiver");
+    try (Connection replica = sender("true", "reports")) {
+      assertThatThrownBy(() -> SERVER.connect(store)).hasMessageContaining("other replicas");
+
+      SERVER.sql("grant pg_read_all_stats to doubter");
+      new TestMember(SERVER.connect(store)).create("ada", "1");
+      assertThat(replica.isClosed()).isFalse();
+    } finally {
+      configure(SERVER.postgres.primaryPort(), NAMES, "*");
+    }
+  }
+
+  @Test
+  void noCommitIsAcknowledgedWhileASubscriberMayHaveStoodInForTheStandby() throws Exception {
+    TestMember running = new TestMember(SERVER.connect(storeOfNewUser("wary")));
+    running.create("ada", "1");
+    CompletableFuture<Boolean> commit;
+
+    Connection subscriber = sender("database", "analysts");
+    try (subscriber) {
+      commit = running.commit(write("ada", 1, 2, "2"));
+      TestServer.await(
+          () -> commit.isDone() || running.client().store().silentNanos() > 2_000_000_000L);
+      assertThat(commit).isNotDone();
+    }
+
+    assertThat(commit.get()).isTrue();
+  }
+
+  @Test
+  void sendersThatNoCommitWaitsForComeAndGoBetweenAnyCalls() throws Exception {
+    configure(SERVER.postgres.primaryPort(), NAMES, "walreceiver");
+    try {
+      TestMember running = new TestMember(SERVER.connect(storeOfNewUser("calm")));
+      running.create("ada", "1");
+      for (int version = 2; version < 12; version++) {
+        Connection subscriber = sender("database", "analysts");
+        try (subscriber) {
+          assertThat(running.commit(write("ada", 1, version, "" + version)).get()).isTrue();
+        }
+        assertThat(running.claim("ada", 1).get().row().version()).isEqualTo(version);
+      }
+    } finally {
+      configure(SERVER.postgres.primaryPort(), NAMES, "*");
+    }
+  }
+
+  @Test
+  @EnabledOnOs({OS.LINUX, OS.MAC})
+  void aStandbysLostConnectionIsNotASecondStandby() throws Exception {
+    configure(SERVER.postgres.primaryPort(), NAMES, "ANY 1 (walreceiver)");
+    TestMember running = new TestMember(SERVER.connect(storeOfNewUser("patient")));
+    running.create("ada", "1");
+    String lost = SERVER.sql("select pid from pg_stat_replication").get(0);
+    // A sender that is paused stays listed, as one does that has not heard of its connection's end.
+    signal("-STOP", lost);
+    try {
+      TestServer.run(
+          url(SERVER.postgres.standbyPort()),
+          "select pg_terminate_backend(pid) from pg_stat_wal_receiver");
+      TestServer.await(() -> SERVER.sql("select pid from pg_stat_replication").size() == 2);
+
+      // The standbys are looked at every 5 s, and a process that is refused never answers.
+      long endNanos = System.nanoTime() + 7_000_000_000L;
+      for (int version = 2; System.nanoTime() - endNanos < 0; version++) {
+        assertThat(running.commit(write("ada", 1, version, "2")).get(1, TimeUnit.MINUTES)).isTrue();
+      }
+    } finally {
+      signal("-CONT", lost);
+      configure(SERVER.postgres.primaryPort(), NAMES, "*");
+    }
+  }
+
+  private static void signal(String name, String pid) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", "kill " + name + " " + pid).start().waitFor())
+        .isZero();
+  }
+
+  private static PostgresStore storeOfNewUser(String name) throws SQLException {
+    SERVER.sql("create user %s; create schema leasehold authorization %1$s".formatted(name));
+    return PostgresStore.at(SERVER.postgres.url(), name, null);
   }
 
   private static Connection sender(String replication, String name) throws SQLException {

@@ -5,6 +5,7 @@ import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
+import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
 import dev.leasehold.testkit.StoreClient;
 import java.nio.charset.StandardCharsets;
@@ -57,6 +58,10 @@ record TestMember(StoreClient client) {
 
   CompletableFuture<Store.Lookup> findReceipt(String name, Receipt receipt) {
     return start(reply -> client.store().findReceipt(key(name), receipt.id(), reply));
+  }
+
+  CompletableFuture<Scan.Page> scan(Scan scan) {
+    return start(reply -> client.store().scan(scan, reply));
   }
 
   /** Claims a new key at epoch 1, and gives it version 1. */

@@ -3,9 +3,15 @@ package dev.leasehold.postgres;
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.Margins;
+import dev.leasehold.store.Receipt;
+import dev.leasehold.store.Row;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -66,6 +72,34 @@ class TimeoutsTest {
         "select indisvalid from pg_index where indexrelid = 'leasehold.receipts_name'::regclass";
     TestServer.await(() -> SERVER.sql(building).isEmpty());
     assertThat(SERVER.sql(isValid)).containsExactly("t");
+  }
+
+  @Test
+  void anErasureThatOutlastsTheStatementTimeoutEndsAndLetsOtherWritesThrough() throws Exception {
+    TestMember first = SERVER.member("first");
+    Receipt receipt = TestMember.receiptOfNow();
+    first.claim("guild", 1).get();
+    first.commit(write("guild", 1, 1, "gold", receipt)).get();
+    first.client().store().close();
+    // This stands for very many receipts.
+    SERVER.sql(
+        """
+        create function leasehold.dawdle() returns trigger language plpgsql
+        as $$ begin perform pg_sleep(1.2); return new; end $$;
+        create trigger dawdles before update on leasehold.receipts
+          for each row execute function leasehold.dawdle();
+        create user eraser superuser; alter user eraser set statement_timeout = '1s'
+        """);
+    TestMember member = startedAs("eraser");
+    Row empty = new Row(2, 0, new byte[0], null);
+
+    var erasure =
+        member.commit(
+            new Commit.Write(TestMember.key("guild"), 1, empty, List.of(), Margins.NONE, true));
+
+    assertThat(erasure.get(1, TimeUnit.MINUTES)).isTrue();
+    assertThat(member.findReceipt("guild", receipt).get().receipt()).isEqualTo(receipt.erased());
+    member.create("ada", "1");
   }
 
   /** A busy machine can run into the timeout at any statement, and a process then starts again. */

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +59,67 @@ class WholeDatabaseTest {
         .hasMessageContaining("leasehold." + table + " is not whole");
 
     assertThat(SERVER.sql(functions)).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FORMAT_1, rows",
+    "FORMAT_2, receipts",
+    "OPENED_BY_0_6_0, rows",
+    "OPENED_BY_0_6_0, receipts"
+  })
+  void anEmptyTableInAnEarlierReleasesDumpIsRefusedUntilItIsDeclared(Past past, String table)
+      throws Exception {
+    past.load(SERVER);
+    SERVER.sql("set session_replication_role = replica; delete from leasehold." + table);
+    String declaration = "COMMENT ON TABLE leasehold." + table + " IS 'empty'";
+
+    assertThatThrownBy(() -> SERVER.member("member")).hasMessageContaining(declaration);
+
+    SERVER.sql(declaration);
+    SERVER.member("member").create("bo", "sword");
+  }
+
+  @Test
+  void anEmptyTableIsAcceptedWhereAnEarlierReleaseHasServedIt() throws Exception {
+    Past.OPENED_BY_0_6_0.load(SERVER);
+    SERVER.sql("delete from leasehold.receipts; select leasehold.await_predecessor()");
+
+    assertThat(SERVER.member("member").read("ada").get()).isEqualTo("sword");
+  }
+
+  @Test
+  void anEmptyTableIsAcceptedInADatabaseThatNoDumpMade() throws Exception {
+    SERVER.member("first").client().store().close();
+    SERVER.sql(
+        "set session_replication_role = replica; delete from leasehold.rows;"
+            + " delete from leasehold.receipts; drop function leasehold.revision");
+    SERVER.postgres.restart();
+
+    assertThat(SERVER.member("member").read("ada").get()).isNull();
+  }
+
+  @Test
+  void aStartDeletesNoCallThatOnlyTheDatabasesClockTakesForOld() throws Exception {
+    TestMember running = SERVER.member("running");
+    running.create("ada", "1");
+    SERVER.sql("insert into leasehold.calls (lane, call) values (7, 1)");
+    // The procedures then see a clock that has jumped, and no process does.
+    SERVER.sql(
+        """
+        create function leasehold.now() returns timestamptz language sql
+          as $$ select pg_catalog.now() + interval '8 days' $$;
+        do $$ declare source text; begin
+          for source in select pg_get_functiondef(oid) from pg_proc
+            where pronamespace = 'leasehold'::regnamespace and prosrc like '%7 days%'
+          loop execute replace(source, 'now()', 'leasehold.now()'); end loop;
+        end $$
+        """);
+
+    SERVER.member("new");
+
+    assertThat(SERVER.sql("select call from leasehold.calls where lane = 7")).containsExactly("1");
+    assertThat(running.commit(TestMember.write("ada", 1, 2, "2")).get()).isTrue();
   }
 
   @ParameterizedTest
