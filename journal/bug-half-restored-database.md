@@ -4,7 +4,7 @@ Found by a model-run test of the guards. In `HalfRestoredDatabaseIsServed`, `pg_
 
 **Cause.** Admission looked only at `store` and `calls`, which a restore copies apart from `rows`.
 
-**Fix.** Before anything is created or migrated, every table must have its primary key, which a restore makes only after that table's data. That works for a dump of any release. But `pg_restore` goes on after a failed `COPY`, and data can be left out or loaded into a ready schema. So `rows` and `receipts` now each hold one row that no key can name; a table is copied whole or not at all, so that row proves it. `after_restore` excuses neither check. A dump from before 0.7.0 has no such rows, so there only the keys and the one-row tables are checked. `OldDumpWithoutRowsIsServed` shows that gap, which is open: an empty `rows` is also what an unused cluster has.
+**Fix.** Before anything is created or migrated, every table must have its primary key, which a restore makes only after that table's data. That works for a dump of any release. But `pg_restore` goes on after a failed `COPY`, and data can be left out or loaded into a ready schema. So `rows` and `receipts` now each hold one row that no key can name; a table is copied whole or not at all, so that row proves it. `after_restore` excuses neither check. A dump from before 0.7.0 has no such rows, so there only the keys and the one-row tables are checked. `OldDumpWithoutRowsIsServed` showed that gap, which was [closed later](bug-old-dump-without-rows.md).
 
 **Cost.** Two rows, and a few catalog queries at each admission. A start now waits while `VACUUM FULL` holds a table.
 

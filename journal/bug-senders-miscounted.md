@@ -20,3 +20,5 @@ Asking that the URL list every connected standby would close most of it. I did n
 
 `ReconnectedStandbyCountsTwice` is open too: a standby's dead and live connections count as two, and stop the store until `wal_sender_timeout`. To a user without privileges they look like two standbys with one name, of which the promoted one can lack writes.
 Counting each name once, or waiting out that timeout before refusing, would end the outage and allow that loss. I kept the outage.
+
+Later fixes: [the subscriber](bug-sender-between-checks.md), [the replica](bug-replica-vouches-for-standby.md) and [the reconnect](bug-reconnected-standby.md).

@@ -24,6 +24,6 @@ speed. Each batch makes one more function call, which compares two strings.
 
 A process that runs but is cut off from the coordinator keeps its server. If a copy is made during that time and a process is started on it, and nobody else renews the mark, both answer until the
 first hears the coordinator again. To the first process this looks the same as a coordinator that is down, through which writes are promised to go on. So one of the two promises must give, and the manual
-says to stop all processes before a move.
+says to stop all processes before a move. [A note in the database](bug-copy-while-cut-off.md) has since narrowed this.
 
 Processes of 0.6.0 and earlier keep their old admission while they run.

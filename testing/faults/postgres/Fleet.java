@@ -1,6 +1,4 @@
-import dev.leasehold.*;
 import dev.leasehold.localpostgres.*;
-import dev.leasehold.postgres.*;
 import java.io.*;
 import java.nio.file.*;
 import java.sql.*;
@@ -102,11 +100,6 @@ class Fleet {
     if (!awaitGateway(i, 90)) throw new IllegalStateException("no gateway: " + log("gateway" + i));
   }
 
-  void stopGateway(int i) throws Exception {
-    gateways[i].destroy();
-    gateways[i].waitFor();
-  }
-
   private Process server(String name, String url, String... arguments) throws IOException {
     List<String> c =
         new ArrayList<>(
@@ -149,18 +142,6 @@ class Fleet {
     return new String(p.getInputStream().readAllBytes()).trim() + " [exit " + p.waitFor() + "]";
   }
 
-  static LeaseholdBuilder member() {
-    return Leasehold.builder().coordinators(COORDINATOR);
-  }
-
-  static Leasehold direct(String url, Procedure<?, ?>... procedures) {
-    return member().store(PostgresStore.at(url)).register(procedures).start();
-  }
-
-  static String url(int port) {
-    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres";
-  }
-
   /** Runs statements, and returns the first value of the last result, if there is one. */
   static String sql(String url, String... statements) throws SQLException {
     try (Connection c = DriverManager.getConnection(url);
@@ -173,9 +154,5 @@ class Fleet {
           }
       return value;
     }
-  }
-
-  static void signal(String name, long pid) {
-    Rig.sh("kill -" + name + " " + pid);
   }
 }

@@ -23,10 +23,11 @@ BEGIN
   WHERE r.value IS NOT NULL AND NOT leasehold.has_expired(r.value);
 END $$;
 
--- Whether this user can replace a view of an earlier release, which shows expired keys.
+-- Whether this user can replace a view of an earlier release, which shows expired keys. One to
+-- which an operator has added columns cannot be replaced.
 CREATE OR REPLACE FUNCTION leasehold.has_old_entries() RETURNS boolean LANGUAGE sql
 AS $$ SELECT EXISTS (
   SELECT FROM pg_class c JOIN pg_rewrite w ON w.ev_class = c.oid
-  WHERE c.oid = to_regclass('leasehold.entries') AND pg_has_role(c.relowner, 'USAGE')
+  WHERE c.oid = to_regclass('leasehold.entries') AND pg_has_role(c.relowner, 'USAGE') AND c.relnatts = 5
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = w.oid
       AND refclassid = 'pg_proc'::regclass AND refobjid = 'leasehold.has_expired'::regproc)) $$;

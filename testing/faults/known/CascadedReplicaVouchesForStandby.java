@@ -1,13 +1,13 @@
 import java.nio.file.*;
 
 /**
- * The URL lists the primary and an asynchronous replica, but not the synchronous standby, which has
- * fsync = off. The replica's answer is counted as the standby's. After an acknowledged deposit the
- * power fails (the standby's disk is a loop image, copied as it is), and the synchronous standby is
- * promoted without the deposit. With "control" the URL lists only the primary, and the start is
- * refused.
+ * The URL lists the primary and a replica that follows the synchronous standby, but not that
+ * standby, which has fsync = off. Neither has a slot or a name of its own, so the replica's answer
+ * is counted as the standby's. After an acknowledged deposit the power fails (the standby's disk is
+ * a loop image, copied as it is), and the synchronous standby is promoted without the deposit. With
+ * "control" the URL lists only the primary, and the start is refused.
  */
-public class ReplicaVouchesForStandby {
+public class CascadedReplicaVouchesForStandby {
   public static void main(String[] args) {
     Fleet.run(
         args,
@@ -26,17 +26,13 @@ public class ReplicaVouchesForStandby {
                   + disk);
           Fleet.Postgres primary =
               f.new Postgres(f.dir.resolve("primary"), 0)
-                  .start(5432, "synchronous_standby_names=ha");
+                  .start(5432, "synchronous_standby_names=walreceiver");
           Fleet.Postgres standby = f.new Postgres(disk.resolve("standby"), 5432),
               replica = f.new Postgres(f.dir.resolve("replica"), 5432);
           Files.writeString(standby.data.resolve("standby.signal"), "");
           Files.writeString(replica.data.resolve("standby.signal"), "");
-          standby.start(
-              5433,
-              "primary_conninfo=host=127.0.0.1 user=game port=5432 application_name=ha",
-              "fsync=off");
-          replica.start(
-              5434, "primary_conninfo=host=127.0.0.1 user=game port=5432 application_name=reports");
+          standby.start(5433, "primary_conninfo=host=127.0.0.1 user=game port=5432", "fsync=off");
+          replica.start(5434, "primary_conninfo=host=127.0.0.1 user=game port=5433");
           Fleet.need(
               Fleet.within(
                   30,
@@ -44,8 +40,13 @@ public class ReplicaVouchesForStandby {
                       Fleet.sql(
                               5432,
                               "SELECT string_agg(sync_state, ',' ORDER BY application_name) FROM pg_stat_replication")
-                          .equals("sync,async")),
+                          .equals("sync")),
               "the standbys");
+          Fleet.need(
+              Fleet.within(
+                  30,
+                  () -> Fleet.sql(5433, "SELECT count(*) FROM pg_stat_replication").equals("1")),
+              "the replica");
           f.upOnPostgres(f.control ? Fleet.jdbc(5432) : Fleet.jdbc(5432, 5434));
           Fleet.need(
               Fleet.within(60, () -> f.log(7500).contains("fsync") || f.ready(0, 7500)),

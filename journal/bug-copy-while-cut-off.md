@@ -1,0 +1,18 @@
+# A copy was admitted while the original's processes were cut off
+
+This was a known issue, and the control of `CopyAtCutOffIsServed` showed it. A process that cannot reach the coordinator [keeps its server](one-database.md) and renews no mark. A start on a copy saw the mark stand still, and both databases answered.
+
+**Fix.** Such a process now leaves a note in the database, with the server's address, port and database. Every later copy has the note. A start on another server is refused while a note from another place is newer than the mark.
+A restart keeps its place, so it is not refused. A process that closes takes its note back, and one that runs on moves the mark itself.
+
+| Considered, not built | Why not |
+|---|---|
+| Let the permit run out | The only complete fix. But writes are promised to go on while the coordinator is down, and the process cannot tell that from being cut off |
+| Take any call that is later than the mark for a note | A failed try to start makes such calls too |
+| Have every move declared | A base backup that is started cannot be told from a restart |
+
+**Cost.** One more call every few seconds while the coordinator is away. If all processes are killed during that time, and PostgreSQL is then promoted or comes back at another address, starts wait until `after_restore` is called.
+
+**What is left.** A copy that is made after the last mark and before the note, about 3 s later. The program shows that. A copy whose server sees the original's address as its own passes too, as does a running process that is led to a copy.
+
+**Test.** `OneServerTest.aCopyFromWhileAProcessWasCutOffIsRefusedUnlessThatOneHadStopped` failed without the fix. `aRestartIsNoCopyEvenIfAProcessWasCutOffBeforeIt` covers the restart.

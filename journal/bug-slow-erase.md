@@ -1,0 +1,12 @@
+# A statement timeout made an erasure stop all writes
+
+Found by a model-run test of PostgreSQL. In `SlowEraseStopsWrites` a key with 200,000 receipts was erased under `statement_timeout = 1s`. Every later write of that member failed.
+
+**Cause.** The timeout ended the batch, which was sent again for ever at the head of the queue.
+
+**Fix.** The procedure catches the cancellation and erases again. PostgreSQL arms the timeout once for a statement, so the second try has none. That works behind a pooler, and for processes of earlier releases.
+Erasing in parts before the commit would change receipts for an erasure that is then rejected. Lifting the timeout with `SET` does not work behind a pooler.
+
+**Cost.** The first try's time is wasted, and an operator must cancel an erasure twice. A direct member's other writes still wait while it runs, as they do with no timeout.
+
+**Test.** `TimeoutsTest.anErasureThatOutlastsTheStatementTimeoutEndsAndLetsOtherWritesThrough` timed out without the fix.
