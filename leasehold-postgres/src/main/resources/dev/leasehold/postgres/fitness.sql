@@ -11,7 +11,8 @@ END IF;
 
 DECLARE
   broken text;
-  is_in_use boolean := false;
+  -- A dump makes the table store after rows, and a process makes it before.
+  is_unused_dump boolean := to_regclass('leasehold.store')::oid > to_regclass('leasehold.rows')::oid;
   has_calls constant boolean :=
     EXISTS (SELECT FROM pg_proc WHERE pronamespace = 'leasehold'::regnamespace AND proname = 'enter_2');
 BEGIN
@@ -36,21 +37,24 @@ BEGIN
   IF broken IS NULL THEN
     broken := CASE WHEN NOT EXISTS (SELECT FROM leasehold.store) THEN 'store' END;
   END IF;
+  IF broken IS NULL AND is_unused_dump AND has_calls THEN
+    is_unused_dump := (SELECT name <> leasehold.server() FROM leasehold.last_server);
+  END IF;
+  -- A restore makes this index last. Until receipts_name is there, a used name can run again.
+  IF broken IS NULL AND is_unused_dump AND to_regclass('leasehold.rows_empty') IS NULL THEN
+    broken := 'rows';
+  END IF;
   IF broken IS NOT NULL THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = format(
       'The table leasehold.%s is not whole, as after a restore that failed or is not finished. '
       'Check the URL, or restore the database again.', broken);
   END IF;
-  -- An earlier release's tables have no such row, so an empty one in a dump proves nothing. A dump
-  -- makes the table store after rows, and a process makes it before.
-  IF revision < 4 AND 'leasehold.store'::regclass::oid > 'leasehold.rows'::regclass::oid THEN
-    IF has_calls THEN
-      is_in_use := (SELECT name = leasehold.server() FROM leasehold.last_server);
-    END IF;
+  -- An earlier release's tables have no such row, so an empty one in a dump proves nothing.
+  IF revision < 4 AND is_unused_dump THEN
     SELECT name INTO broken
       FROM (VALUES ('rows', EXISTS (SELECT FROM leasehold.rows)),
                    ('receipts', EXISTS (SELECT FROM leasehold.receipts))) t(name, has_data)
-      WHERE NOT has_data AND NOT is_in_use
+      WHERE NOT has_data
         AND obj_description(to_regclass('leasehold.' || name), 'pg_class') IS DISTINCT FROM 'empty';
     IF broken IS NOT NULL THEN
       RAISE object_not_in_prerequisite_state USING MESSAGE = format(

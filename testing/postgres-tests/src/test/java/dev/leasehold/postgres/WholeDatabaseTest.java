@@ -80,6 +80,15 @@ class WholeDatabaseTest {
     SERVER.member("member").create("bo", "sword");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = "NOTHING", mode = EnumSource.Mode.EXCLUDE)
+  void aRestoreThatHasNotReachedItsLastIndexIsRefused(Past past) throws Exception {
+    past.load(SERVER);
+    SERVER.sql("drop index if exists leasehold.receipts_name, leasehold.rows_empty");
+
+    assertThatThrownBy(() -> SERVER.member("member")).hasMessageContaining("is not whole");
+  }
+
   @Test
   void anEmptyTableIsAcceptedWhereAnEarlierReleaseHasServedIt() throws Exception {
     Past.OPENED_BY_0_6_0.load(SERVER);
