@@ -135,6 +135,46 @@ class ProtobufCodecTest {
   }
 
   @Test
+  void anOldBuildDoesNotSetAOneofThatAnUnknownCaseWouldOverride() {
+    String cases =
+        "oneof_decl { name: 'pet' } field { name: 'cat' number: 4 type: TYPE_INT32 oneof_index: 0 }";
+    Build old = Build.of("", GOLD + cases);
+    Build next =
+        Build.of(
+            "", GOLD + cases + "field { name: 'dog' number: 5 type: TYPE_INT32 oneof_index: 0 }");
+    Table<DynamicMessage> older = players(old);
+    Table<DynamicMessage> newer = players(next);
+    for (String dog : List.of("dog: 1", "dog: 0")) {
+      newer.put("ada", next.player(dog));
+      for (String text : List.of("cat: 2", "gold: 2")) {
+        for (ThrowingCallable write :
+            List.<ThrowingCallable>of(
+                () -> older.put("ada", old.player(text)),
+                () ->
+                    older.update("ada", p -> p.toBuilder().mergeFrom(old.player(text)).build()))) {
+          assertThatThrownBy(write)
+              .isInstanceOf(UpdateFailedException.class)
+              .hasCauseInstanceOf(CodecException.class)
+              .hasMessageContaining("[5]");
+          assertThat(newer.get("ada")).isEqualTo(next.player(dog));
+        }
+      }
+    }
+    newer.put("ada", next.player("cat: 1"));
+    older.put("ada", old.player("cat: 2"));
+    assertThat(newer.get("ada")).isEqualTo(next.player("cat: 2"));
+  }
+
+  @Test
+  void anArgumentsNewFieldsAreNoticed() {
+    Build old = Build.of("", GOLD);
+    byte[] enchanted = NEW.codec("Player").encode(NEW.player("bag { enchant: 1 }"));
+    Codec<DynamicMessage> older = old.codec("Player");
+    assertThat(older.hasUnknownFields(old.player("bag { name: 'stick' }"))).isFalse();
+    assertThat(older.hasUnknownFields(older.decode(enchanted))).isTrue();
+  }
+
+  @Test
   void norDoesItWriteAMessageOfATypeThatItHasReadInPart() {
     Build old = Build.of("", GOLD);
     Table<DynamicMessage> older = players(old);

@@ -17,6 +17,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import dev.leasehold.Cell;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -337,7 +338,8 @@ class UnknownFieldsTest {
     }
     Value twins = json("{'charms':[{'name':'a','x':1},{'name':'a','x':2}]}");
     assertThat(Writes.update(Codecs.json(Charms.class), twins, c -> c).cause())
-        .isInstanceOf(CodecException.class);
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("newer build");
   }
 
   record AliasedPurse(@JsonAlias("coins") long gold) {}
@@ -357,6 +359,16 @@ class UnknownFieldsTest {
             .hasMessageContaining("@JsonAlias");
       }
     }
+    assertThatThrownBy(() -> updated(SparsePurse.class, "{'coins':500}", p -> new SparsePurse(1)))
+        .hasMessageContaining("@JsonAlias");
+  }
+
+  record Till(long gold) {}
+
+  @Test
+  void oneOfAnotherKindIsNoRenamedField() {
+    assertRefused(Writes.update(Codecs.json(Till.class), json("{'motto':'hi'}"), till -> till));
+    assertThat(json("{'motto':'hi'}").decode(Codecs.json(Till.class))).isEqualTo(new Till(0));
   }
 
   @Test
@@ -366,6 +378,10 @@ class UnknownFieldsTest {
     assertThat(updated(NewPurse.class, "{'coins':1,'gold':2}", p -> p)).isEqualTo("{'gold':2}");
     assertThat(updated(AliasedPurse.class, "{'coins':1}", p -> new AliasedPurse(p.gold() + 1)))
         .isEqualTo("{'gold':2}");
+    assertRefused(
+        Writes.update(Codecs.json(AliasedPurse.class), json("{'coins':1,'x':1}"), p -> p));
+    assertRefused(
+        Writes.update(Codecs.json(NewPurse.class), json("{'coins':1,'gold':2,'x':1}"), p -> p));
   }
 
   record Prepared(long gold, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long gems) {}
@@ -396,10 +412,20 @@ class UnknownFieldsTest {
 
   record Hero(String heroName) {}
 
+  record Duel(Hero firstHero) {}
+
   @Test
   void anApplicationsMapperHasTheSameProtection() {
     ObjectMapper mapper =
-        new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+        new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(SerializationFeature.INDENT_OUTPUT);
+    Codec<Duel> duels = Codecs.json(mapper, Duel.class);
+    assertThat(stored(Writes.update(duels, json("{'first_hero':{'hero_name':'a'}}"), d -> d)))
+        .singleElement()
+        .asString()
+        .isEqualToIgnoringWhitespace("{'first_hero':{'hero_name':'a'}}");
+    assertRefused(Writes.update(duels, json("{'first_hero':{'hero_name':'a','x':1}}"), d -> d));
     assertRefused(
         Writes.update(Codecs.json(mapper, Hero.class), json("{'hero_name':'a','x':1}"), h -> h));
   }
