@@ -9,7 +9,10 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.StoredEmpties;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class ScratchCells implements Cells {
   private final Scratch<?>[] cells;
   private final Clock clock;
+
+  /** The codec of a procedure's argument, or null if there is none. */
+  private @Nullable Codec<?> argumentCodec;
+
+  private Value argument = Value.ABSENT;
 
   ScratchCells(List<? extends Codec<?>> codecs, List<Value> values, Clock clock) {
     this.clock = clock;
@@ -74,6 +82,8 @@ public final class ScratchCells implements Cells {
   @SuppressWarnings("NullAway") // An argument is null only if the caller passed null.
   public <A, R> Value call(Procedure<A, R> procedure, Value argument) {
     A decoded = argument.decodeWhole(procedure.argument());
+    this.argument = argument;
+    argumentCodec = procedure.argument();
     for (Scratch<?> cell : cells) {
       cell.mayStayUnset = true;
     }
@@ -88,7 +98,29 @@ public final class ScratchCells implements Cells {
     for (int i = 0; i < cells.length; i++) {
       cells[i].requireSetIfChanged(i);
     }
-    return Value.encode(procedure.result(), result);
+    return encode(procedure.result(), result, Value.ABSENT);
+  }
+
+  /** Encodes a result, or the value that replaces another. */
+  private <V> Value encode(Codec<V> codec, @Nullable V value, Value replaced) {
+    if (value == null || !StoredEmpties.anyFound() || !hasMetStoredEmpties()) {
+      return Value.encode(codec, value);
+    }
+    List<StoredEmpties> sources = new ArrayList<>();
+    for (Scratch<?> cell : cells) {
+      if (cell.read != null) {
+        sources.add(StoredEmpties.in(cell.codec, cell.original.bytes()));
+      }
+    }
+    if (argumentCodec != null) {
+      sources.add(StoredEmpties.in(argumentCodec, argument.bytes()));
+    }
+    return Value.encode(codec, value, StoredEmpties.in(codec, replaced.bytes()), sources);
+  }
+
+  private boolean hasMetStoredEmpties() {
+    return (argumentCodec != null && StoredEmpties.anyFoundBy(argumentCodec))
+        || Arrays.stream(cells).anyMatch(cell -> StoredEmpties.anyFoundBy(cell.codec));
   }
 
   /** Code that catches a cell's refusal must not go on to an outcome, which would be final. */
@@ -100,8 +132,11 @@ public final class ScratchCells implements Cells {
     }
   }
 
-  private static final class Scratch<V> implements Cell<V> {
+  private final class Scratch<V> implements Cell<V> {
     private final Codec<V> codec;
+
+    /** What the key held before this write, without its expiry time. */
+    private final Value original;
 
     /** The encoded value, without its expiry time. */
     private Value stored;
@@ -134,7 +169,8 @@ public final class ScratchCells implements Cells {
 
     Scratch(Codec<V> codec, Value stored) {
       this.codec = codec;
-      this.stored = stored.bare();
+      original = stored.bare();
+      this.stored = original;
       whole = stored;
       expiresMillis = stored.expiresMillis();
     }
@@ -220,7 +256,9 @@ public final class ScratchCells implements Cells {
       if (value.bytes() != null) {
         requireWhole();
       }
-      if (codec instanceof JsonCodec<V> json && json.mayWriteMore() && value.bytes() != null) {
+      if (codec instanceof JsonCodec<V> json
+          && (json.mayWriteMore() || StoredEmpties.anyFoundBy(codec))
+          && value.bytes() != null) {
         set(value.decodeWhole(codec));
       } else {
         become(value);
@@ -234,7 +272,7 @@ public final class ScratchCells implements Cells {
       } else if (read == null) {
         requireWhole();
       }
-      become(Value.encode(codec, replacement));
+      become(ScratchCells.this.encode(codec, replacement, original));
     }
 
     /** Throws unless this build knows all of the value that it is about to replace. */

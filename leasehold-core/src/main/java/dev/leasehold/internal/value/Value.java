@@ -11,6 +11,7 @@ import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
+import dev.leasehold.internal.codec.json.StoredEmpties;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import java.nio.ByteBuffer;
@@ -84,6 +85,19 @@ public final class Value {
     encoded.checked = true;
     encoded.share(codec, copy);
     return encoded;
+  }
+
+  /** As {@link #encode}, with the empty fields that were stored in what a write has used. */
+  static <V> Value encode(
+      Codec<V> codec, @Nullable V value, StoredEmpties replaced, List<StoredEmpties> sources) {
+    Value encoded = encode(codec, value);
+    if (value == null || !(codec instanceof JsonCodec<V> json)) {
+      return encoded;
+    }
+    byte[] fuller =
+        StoredEmpties.keep(
+            json, Objects.requireNonNull(encoded.decodeWhole(codec)), replaced, sources);
+    return fuller == null ? encoded : sized(fuller);
   }
 
   private <V> void requireReadsBack(Codec<V> codec, V value) {

@@ -3,6 +3,7 @@ package dev.leasehold.internal.codec.json;
 import com.fasterxml.jackson.core.Version;
 import com.fasterxml.jackson.core.json.PackageVersion;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Immutability;
@@ -107,7 +108,7 @@ public final class JsonCodec<V> implements Schema<V> {
     }
   }
 
-  private RoundTrip reproduce(byte[] bytes, V value) throws IOException {
+  RoundTrip reproduce(byte[] bytes, Object value) throws IOException {
     Node stored = Node.parse(bytes, Map.of());
     Node seen = trace(value).tree();
     RoundTrip found = new RoundTrip(this, stored, seen, List.of());
@@ -128,6 +129,9 @@ public final class JsonCodec<V> implements Schema<V> {
               + " is meant, list the field in its class's @Retired",
           null);
     }
+    if (!found.leftOut.isEmpty()) {
+      StoredEmpties.noteFound(this);
+    }
     return found;
   }
 
@@ -146,6 +150,10 @@ public final class JsonCodec<V> implements Schema<V> {
   /** Whether a value may have been encoded without a getter that this process now writes. */
   public boolean mayWriteMore() {
     return DerivedGetters.anyFoundStored && binding instanceof MapperBinding;
+  }
+
+  Class<?> rawType() {
+    return TypeFactory.rawClass(type);
   }
 
   Trace trace(Object value) throws IOException {

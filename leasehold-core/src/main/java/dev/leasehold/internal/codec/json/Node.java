@@ -200,6 +200,13 @@ final class Node {
     return new Node(kind, name, text, new ArrayList<>());
   }
 
+  /** Returns the same under another name. */
+  Node named(String other) {
+    Node renamed = new Node(kind, other, text, children);
+    renamed.source = source;
+    return renamed;
+  }
+
   byte[] toBytes() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator out = FACTORY.createGenerator(bytes)) {

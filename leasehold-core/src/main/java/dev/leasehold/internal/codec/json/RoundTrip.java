@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,10 @@ final class RoundTrip {
   /** The fields that decoding has changed, each as its class's name and its own. */
   final List<String> changed = new ArrayList<>();
 
+  /** The stored fields that are empty and not written again, by the seen objects that lack them. */
+  final Map<Place, Map<Node, Node>> leftOut = new LinkedHashMap<>();
+
+  final Node seen;
   private final JsonCodec<?> codec;
   private final List<String> excused;
   private final List<Holder> holders = new ArrayList<>();
@@ -48,6 +53,7 @@ final class RoundTrip {
   private RoundTrip(
       JsonCodec<?> codec, Node stored, Node seen, List<String> excused, @Nullable ObjectIds ids) {
     this.codec = codec;
+    this.seen = seen;
     this.excused = excused;
     this.ids = ids;
     sets = new SetProbe(codec, stored, seen);
@@ -205,8 +211,15 @@ final class RoundTrip {
         // A time that was not written as one may be in any unit.
         back &= field.text.equals(counterpart.text);
       }
-      if (!back && !bound.retired.contains(field.name)) {
+      if (bound.retired.contains(field.name)) {
+        continue;
+      }
+      if (!back) {
         noteChange(seen.type().getName() + "." + field.name, field, counterpart);
+      } else if (counterpart == null && !bound.unwritten.contains(name)) {
+        leftOut
+            .computeIfAbsent(new Place(seen.type(), name), unused -> new LinkedHashMap<>())
+            .put(seen, field.named(name));
       }
     }
     if (!unknown.isEmpty()) {

@@ -3,6 +3,7 @@ package dev.leasehold.internal.codec.json;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -55,6 +56,9 @@ final class TypeSurvey {
   /** Whether code that the survey cannot see into takes part in reading or writing. */
   private boolean custom;
 
+  /** Whether a class leaves out what its initialisers give, which another build's may not. */
+  private boolean omitsInitial;
+
   TypeSurvey(ObjectMapper mapper, boolean ownMapper, Binding found) {
     this.mapper = mapper;
     this.ownMapper = ownMapper;
@@ -65,7 +69,7 @@ final class TypeSurvey {
   void survey(JavaType type) {
     visit(type, false);
     found.reorders |= custom || !ownMapper;
-    found.model = custom || !ownMapper ? 0 : found.model | 1;
+    found.model = custom || omitsInitial || !ownMapper ? 0 : found.model | 1;
   }
 
   private void visit(JavaType type, boolean explained) {
@@ -155,6 +159,7 @@ final class TypeSurvey {
     found.reorders |= bean.findAnyGetter() != null;
     addIdName(introspector.findObjectIdInfo(annotated));
     found.classes.add(raw);
+    omitsInitial |= noteInclusion(annotated) == JsonInclude.Include.NON_DEFAULT && !raw.isRecord();
     Map<String, BeanPropertyDefinition> properties = new TreeMap<>();
     bean.findProperties().forEach(property -> properties.put(property.getName(), property));
     properties.values().forEach(property -> visitProperty(config, property));
@@ -173,6 +178,7 @@ final class TypeSurvey {
     note(property.getName() + mark + introspector.findPropertyAliases(member));
     found.reorders |= !property.hasField() && !property.hasConstructorParameter();
     addIdName(introspector.findObjectIdInfo(member));
+    noteInclusion(member);
     boolean typed = isTyped(config, member);
     custom |= isCustom(member);
     visit(property.getPrimaryType(), typed || isCustom(member));
@@ -190,6 +196,15 @@ final class TypeSurvey {
               : mapper.constructType(subtype.getType()),
           true);
     }
+  }
+
+  private JsonInclude.Include noteInclusion(Annotated annotated) {
+    JsonInclude declared = annotated.getAnnotation(JsonInclude.class);
+    if (declared == null) {
+      return JsonInclude.Include.USE_DEFAULTS;
+    }
+    note(declared.value().name());
+    return declared.value();
   }
 
   private static boolean isCustom(Annotated annotated) {
