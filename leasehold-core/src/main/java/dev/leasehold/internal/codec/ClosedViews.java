@@ -1,17 +1,17 @@
 package dev.leasehold.internal.codec;
 
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,66 +23,132 @@ import org.jspecify.annotations.Nullable;
 final class ClosedViews {
   private static final long BASE = 0x9E3779B97F4A7C15L;
 
-  /** A closed view, and the collection of the value that is it or wraps it. */
-  private record View(Object closed, Object held) {}
-
-  /** By the length of their runs, and then by a hash of the elements' numbers. */
-  private final Map<Integer, Map<Long, List<View>>> byRun = new HashMap<>();
-
-  private final IdentityHashMap<@Nullable Object, Long> numbers = new IdentityHashMap<>();
-  private final IdentityHashMap<Object, Object> viewsByElement = new IdentityHashMap<>();
-  private @Nullable Object overlapping;
-
-  void add(Object closed, Object held) {
-    List<Object> run = runsOf(closed).get(0);
-    if (run.isEmpty() && closed instanceof List) {
-      return; // Every list has an empty run, and trimming an empty one is ordinary.
+  /**
+   * A view's elements in one direction.
+   *
+   * @param scalars how many come before its first object
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Run(ClosedView view, long[] prefixes, int scalars) {
+    int size() {
+      return prefixes.length - 1;
     }
-    for (Object element : run) {
-      // Two views may show a collection that is not in the value. Scalars repeat by themselves.
-      if (element != null && Structure.of(element.getClass()).kind == Structure.Kind.OBJECT) {
-        Object other = viewsByElement.put(element, held);
-        overlapping = other != null && other != held ? held : overlapping;
-      }
+
+    boolean hasObject() {
+      return scalars < size();
     }
-    if (closed.getClass().getName().matches(".*(Reverse|Descending).*")) {
-      Collections.reverse(run);
-    }
-    byRun
-        .computeIfAbsent(run.size(), unused -> new HashMap<>())
-        .computeIfAbsent(prefixHashes(run)[run.size()], unused -> new ArrayList<>(1))
-        .add(new View(closed, held));
   }
 
-  /** Returns a view that may show one of these objects, or null if none can. */
-  @Nullable Object findShowingOneOf(Set<Object> others) {
-    if (overlapping != null || byRun.isEmpty()) {
-      return overlapping;
+  private final List<Run> runs = new ArrayList<>();
+
+  /** By their lengths, and then by a hash of the elements' numbers. */
+  private final Map<Integer, Map<Long, List<Run>>> byLength = new HashMap<>();
+
+  private final IdentityHashMap<@Nullable Object, Long> numbers = new IdentityHashMap<>();
+  private final DeclaredElements declared;
+
+  /** Empty lists of one class and one type of element may show the same, so one stands for all. */
+  private final Set<List<Object>> emptyKinds = new HashSet<>();
+
+  ClosedViews(DeclaredElements declared) {
+    this.declared = declared;
+  }
+
+  void add(ClosedView view) {
+    List<Object> elements = runsOf(view.closed).get(0);
+    if (elements.isEmpty()
+        && view.closed instanceof List
+        && !emptyKinds.add(List.of(view.closed.getClass(), declared.of(view.held)))) {
+      return;
     }
-    for (Object other : others) {
+    boolean backwards = view.closed.getClass().getName().contains("Reverse");
+    if (!backwards) {
+      add(view, elements);
+    }
+    // The keys and values of a descending map have the classes of an ascending one's.
+    if (backwards || (elements.size() > 1 && !(view.closed instanceof List))) {
+      Collections.reverse(elements);
+      add(view, elements);
+    }
+  }
+
+  private void add(ClosedView view, List<Object> elements) {
+    long scalars =
+        elements.stream()
+            .takeWhile(e -> e == null || Structure.of(e.getClass()).kind != Structure.Kind.OBJECT)
+            .count();
+    Run run = new Run(view, prefixHashes(elements), (int) scalars);
+    runs.add(run);
+    byLength
+        .computeIfAbsent(run.size(), unused -> new HashMap<>())
+        .computeIfAbsent(run.prefixes[run.size()], unused -> new ArrayList<>(1))
+        .add(run);
+  }
+
+  /** Returns a view that may show one of these objects, or what another view shows, or null. */
+  @Nullable Object findShowingOneOf(Set<Object> others) {
+    Run found = findOverlapping();
+    for (Iterator<Object> all = others.iterator();
+        found == null && !runs.isEmpty() && all.hasNext(); ) {
+      Object other = all.next();
       if (other instanceof Object[] || (Views.isCollection(other) && !Views.isClosed(other))) {
         for (List<Object> elements : runsOf(other)) {
-          Object view = findShowing(other, prefixHashes(elements));
-          if (view != null) {
-            return view;
+          if (found == null) {
+            found = findInside(prefixHashes(elements), run -> mayShow(run, other, elements));
           }
         }
+      }
+    }
+    return found == null ? null : found.view.held;
+  }
+
+  private boolean mayShow(Run run, Object other, List<Object> elements) {
+    return run.view.mayShow(other)
+        && (run.size() > 0
+            || ((elements.isEmpty() || run.view.mayBeRangeOf(other))
+                && declared.mayBeAlike(run.view.held, other)));
+  }
+
+  /**
+   * Two views may show a collection that is not in the value. One then has the other inside it, or
+   * ends as the other begins. Scalars repeat by themselves, so that stretch must have an object.
+   */
+  private @Nullable Run findOverlapping() {
+    List<Run> withObjects = runs.stream().filter(Run::hasObject).toList();
+    Map<Long, List<Run>> byBeginning = new HashMap<>();
+    for (Run run : withObjects) {
+      for (int length = run.scalars + 1; length <= run.size(); length++) {
+        byBeginning.computeIfAbsent(run.prefixes[length], unused -> new ArrayList<>(1)).add(run);
+      }
+    }
+    for (Run run : withObjects) {
+      Predicate<Run> another = other -> other.hasObject() && other.view.held != run.view.held;
+      long shift = 1;
+      for (int from = run.size() - 1; from >= 0; from--) {
+        shift *= BASE;
+        long ending = run.prefixes[run.size()] - run.prefixes[from] * shift;
+        if (byBeginning.getOrDefault(ending, List.of()).stream().anyMatch(another)) {
+          return run;
+        }
+      }
+      if (findInside(run.prefixes, another) != null) {
+        return run;
       }
     }
     return null;
   }
 
-  private @Nullable Object findShowing(Object other, long[] prefixes) {
+  private @Nullable Run findInside(long[] prefixes, Predicate<Run> wanted) {
     int size = prefixes.length - 1;
     long shift = 1;
-    for (int length = size == 0 ? 0 : 1; length <= size; length++) {
-      shift *= length == 0 ? 1 : BASE;
-      Map<Long, List<View>> byHash = byRun.getOrDefault(length, Map.of());
-      for (int from = 0; !byHash.isEmpty() && from + length <= size; from++) {
+    for (int length = 0; length <= size; length++, shift *= BASE) {
+      Map<Long, List<Run>> byHash = byLength.getOrDefault(length, Map.of());
+      int last = length == 0 ? 0 : size - length;
+      for (int from = 0; !byHash.isEmpty() && from <= last; from++) {
         long hash = prefixes[from + length] - prefixes[from] * shift;
-        for (View view : byHash.getOrDefault(hash, List.of())) {
-          if (view.held != other && isOfFamily(view.closed, other)) {
-            return view.held;
+        for (Run run : byHash.getOrDefault(hash, List.of())) {
+          if (wanted.test(run)) {
+            return run;
           }
         }
       }
@@ -109,13 +175,5 @@ final class ClosedViews {
             container instanceof Object[] array ? Arrays.asList(array) : (Collection<?>) container);
     elements.replaceAll(each -> each instanceof Map.Entry<?, ?> entry ? entry.getKey() : each);
     return List.of(elements);
-  }
-
-  private static boolean isOfFamily(Object view, Object other) {
-    Class<?> host = view.getClass().getNestHost();
-    return host.getSimpleName().startsWith("ReverseOrder")
-        || host.isInstance(other)
-        || (host == AbstractList.class && other instanceof Object[])
-        || (view instanceof NavigableSet && other instanceof NavigableMap);
   }
 }

@@ -74,7 +74,7 @@ public final class Comparison {
       Object written, @Nullable Object read, Function<Class<?>, Field[]> kept) {
     Comparison comparison = new Comparison(kept, false);
     String difference = comparison.compare(written, read, 0);
-    return difference != null ? difference : comparison.sharedView();
+    return difference != null ? difference : comparison.sharedView(written);
   }
 
   /** As {@link #difference}, but the order of linked sets and maps counts too. */
@@ -83,9 +83,11 @@ public final class Comparison {
     return new Comparison(kept, true).compare(one, other, 0);
   }
 
-  private @Nullable String sharedView() {
+  private @Nullable String sharedView(Object written) {
     Object view =
-        views.isEmpty() || copies == null ? null : Views.findShared(views, copies.keySet());
+        views.isEmpty() || copies == null
+            ? null
+            : Views.findShared(views, copies.keySet(), new DeclaredElements(written, kept));
     return view == null
         ? null
         : " has a "

@@ -67,6 +67,7 @@ final class Views {
           .parts.stream()
               .filter(part -> part != wrapper)
               .filter(part -> part instanceof Object[] || isCollection(part))
+              .filter(part -> part instanceof Map || !(wrapper instanceof Map))
               .findFirst()
               .orElse(null);
     } catch (IOException notSerializable) {
@@ -79,9 +80,10 @@ final class Views {
    *
    * @param changeable all objects of the value that can change, in a set by identity
    */
-  static @Nullable Object findShared(List<Object> views, Set<Object> changeable) {
+  static @Nullable Object findShared(
+      List<Object> views, Set<Object> changeable, DeclaredElements declared) {
     IdentityHashMap<Object, Object> viewsByBacking = new IdentityHashMap<>();
-    ClosedViews closed = new ClosedViews();
+    ClosedViews closed = new ClosedViews(declared);
     for (Object view : views) {
       List<Object> chain = new ArrayList<>(List.of(view));
       for (int i = 0; i < chain.size(); i++) {
@@ -100,7 +102,7 @@ final class Views {
           }
         }
         if (isClosed(shown)) {
-          closed.add(shown, view);
+          closed.add(new ClosedView(shown, view));
         }
       }
     }

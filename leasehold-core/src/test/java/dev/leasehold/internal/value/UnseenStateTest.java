@@ -21,7 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -64,6 +66,8 @@ class UnseenStateTest {
     public List<List<Bid>> rounds;
     public List<List<Integer>> histories = new ArrayList<>();
     public Set<String> guests;
+    public NavigableMap<String, String> log = new TreeMap<>(Map.of("b", "x", "c", "y"));
+    public Map<String, String> early = new TreeMap<>();
     public Set<Bid> bids = new TreeSet<>(Comparator.comparing(Bid::name).reversed());
   }
 
@@ -112,6 +116,54 @@ class UnseenStateTest {
   }
 
   @Test
+  void soIsOneThatIsEmptyOrRunsBackwards() {
+    String reason = "may be a view";
+    assertRefused(reason, p -> p.gear = p.log.descendingMap().values());
+    assertRefused(reason, p -> p.gear = p.log.headMap("z", true).descendingMap().values());
+    assertRefused(reason, p -> p.hotBar = p.bag.subList(1, 1));
+    assertRefused(reason, p -> p.hotBar = (p.bag = new ArrayList<>()).subList(0, 0));
+    assertRefused(reason, p -> p.hotBar = Arrays.asList(p.slots).subList(0, 0));
+    assertRefused(reason, p -> p.early = p.log.headMap("a"));
+    assertRefused(reason, p -> p.early = Collections.unmodifiableMap(p.log.headMap("a")));
+    assertRefused(reason, p -> p.gear = p.log.headMap("a").values());
+    assertRefused(reason, p -> p.lowRanks = ((TreeSet<String>) p.ranks).headSet("a"));
+    assertRefused(reason, p -> p.gear = (p.worn = new HashMap<>()).values());
+    assertRefused(reason, p -> p.places = (p.worn = new LinkedHashMap<>()).keySet());
+  }
+
+  @Test
+  void viewsThatCannotShowTheSameCollectionAreOrdinaryOnes() {
+    Bid a = new Bid("a", 7);
+    Bid b = new Bid("b", 9);
+    Bid c = new Bid("c", 5);
+    List<Consumer<Player>> fills =
+        List.of(
+            p -> p.rounds = List.of(trimmed(b, a), trimmed(b, c)),
+            p -> p.rounds = List.of(trimmed(a, b, c), trimmed(b, a, c)),
+            p -> {
+              p.worn = new HashMap<>();
+              p.shown = new LinkedHashMap<>();
+              p.places = new HashMap<String, String>().keySet();
+              p.guests = new LinkedHashMap<String, String>().keySet();
+            },
+            p -> p.places = new HashMap<>(p.worn).keySet(),
+            p -> p.early = new TreeMap<>(p.log).headMap("c"),
+            p -> p.early = new TreeMap<>(p.log).headMap("a"));
+    fills.forEach(fill -> assertThat(encode(fill).bytes()).isNotEmpty());
+    assertRefused("may be a view", p -> p.rounds = List.of(trimmed(a, b), trimmed(b, c)));
+    assertRefused(
+        "may be a view",
+        p -> {
+          List<Bid> elsewhere = new ArrayList<>(List.of(b, a, c, b, c));
+          p.rounds = List.of(elsewhere.subList(0, 4), trimmed(b, b), elsewhere.subList(3, 5));
+        });
+  }
+
+  private static List<Bid> trimmed(Bid... bids) {
+    return new ArrayList<>(List.of(bids)).subList(0, bids.length);
+  }
+
+  @Test
   void aViewOfSomethingElseIsAnOrdinaryCollection() {
     List<Consumer<Player>> fills =
         List.of(
@@ -121,7 +173,9 @@ class UnseenStateTest {
             p -> p.hotBar = Arrays.asList(p.slots.clone()),
             p -> p.places = new HashMap<>(Map.of("feet", "boots")).keySet(),
             p -> p.lowRanks = new TreeSet<>(p.ranks),
-            p -> p.hotBar = new ArrayList<String>().subList(0, 0),
+            p -> p.dates = new ArrayList<Date>().subList(0, 0),
+            p -> p.rounds = List.of(trimmed(), trimmed()),
+            p -> p.places = Map.<String, String>of().keySet(),
             p -> p.hotBar = new ArrayList<>(List.of("shield", "potion", "a")).subList(0, 2),
             p -> {
               p.places = ConcurrentHashMap.newKeySet();
