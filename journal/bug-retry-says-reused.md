@@ -26,6 +26,8 @@ A receipt has room for two sums.
 
 ## What still differs
 
+[A later fix](bug-retry-still-reused.md) has shortened this list.
+
 A new field with a default other than null or zero, such as an empty list; a renamed field; a cipher's argument with a part that cannot be read by reflection; and a receipt of 0.6.0 whose own argument was encrypted, or had
 an unset field and is retried with one more. Those retries do not run, and hear the first outcome through `RequestIdReusedException`.
 

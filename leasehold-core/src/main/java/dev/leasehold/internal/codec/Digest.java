@@ -1,8 +1,10 @@
 package dev.leasehold.internal.codec;
 
+import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.net.URI;
+import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Date;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Digest {
   private static final int MAX_DEPTH = 200;
+  private static final int NANOS_PER_MILLI = 1_000_000;
 
   private final Function<Class<?>, Field[]> kept;
   private final int levels;
@@ -87,11 +90,16 @@ public final class Digest {
     }
     Structure structure = Structure.of(value.getClass());
     if (structure.kind == Structure.Kind.SCALAR) {
-      String text = value instanceof Enum<?> constant ? constant.name() : value.toString();
-      return mix(ofText(nameOf(value.getClass())), ofText(text));
+      if (value instanceof Enum<?> constant) {
+        // A constant's body is a class whose full name is a number that the compiler gives it.
+        Class<?> type = skipsUnset ? constant.getDeclaringClass() : value.getClass();
+        return mix(ofText(nameOf(type)), ofText(constant.name()));
+      }
+      return mix(ofText(nameOf(value.getClass())), ofText(value.toString()));
     }
     if (structure.kind == Structure.Kind.OBJECT) {
-      whole &= structure.open && !(skipsUnset && structure.serialized.length > 0);
+      whole &= structure.open && structure.serialized.length == 0;
+      whole &= skipsUnset || Arrays.stream(structure.compared).noneMatch(Field::isSynthetic);
       long sum = ofText(nameOf(value.getClass()));
       for (Field field : kept.apply(value.getClass())) {
         Object part = Structure.read(field, value);
@@ -102,7 +110,7 @@ public final class Digest {
       return sum;
     }
     if (structure.kind != Structure.Kind.OPAQUE) {
-      whole &= !skipsUnset || structure.compared.length == 0 || structure.ownClass == null;
+      whole &= structure.compared.length == 0 || structure.ownClass == null;
       return ofParts(value, Structure.parts(value), depth + 1);
     }
     if (value.getClass().isArray()) {
@@ -111,8 +119,27 @@ public final class Digest {
     if (value instanceof Number || value instanceof URI || value instanceof Locale) {
       return ofText(value.toString());
     }
-    whole &= value instanceof Date;
-    return value instanceof Date date ? date.getTime() : 0;
+    if (value instanceof Date date) {
+      // A java.sql.Date has no instant, and a program need not have the module java.sql.
+      boolean precise = date.getClass().getName().equals("java.sql.Timestamp");
+      int nanos = precise ? date.toInstant().get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MILLI : 0;
+      return nanos == 0 ? date.getTime() : mix(date.getTime(), nanos);
+    }
+    if (skipsUnset) {
+      return ofSerialForm(value);
+    }
+    whole = false;
+    return 0;
+  }
+
+  /** The JDK's other objects show their state only so, as they do to {@link HiddenState}. */
+  private long ofSerialForm(Object value) {
+    try {
+      return ofText(Arrays.toString(new SerialForm(value, held -> true).bytes));
+    } catch (IOException notSerializable) {
+      whole = false;
+      return 0;
+    }
   }
 
   /** Stored receipts hold digests by simple names. A full one tells namesakes apart. */

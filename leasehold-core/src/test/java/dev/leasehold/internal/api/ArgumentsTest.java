@@ -3,6 +3,7 @@ package dev.leasehold.internal.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -18,14 +19,28 @@ import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Timestamp;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Currency;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Which arguments make a call the retry of another. */
 class ArgumentsTest {
@@ -178,6 +193,111 @@ class ArgumentsTest {
         of(new OldBuild.Payment(5, "owed")),
         of(new NewBuild.Payment(5, "paid", "", 0)),
         of(new NewBuild.Payment(5, "paid", null, 1)));
+  }
+
+  record Priced(Currency currency, BitSet flags) {}
+
+  @Test
+  void throughACipherAnyJdkObjectThatShowsItsStateIsKnownByIt() {
+    Cloakroom codec = new Cloakroom();
+    List<Supplier<Object>> arguments =
+        List.of(
+            () -> new Priced(Currency.getInstance("EUR"), new BitSet()),
+            () -> new Priced(Currency.getInstance("USD"), new BitSet()),
+            () -> new Priced(Currency.getInstance("USD"), BitSet.valueOf(new long[] {1})));
+    for (Supplier<Object> argument : arguments) {
+      assertThat(Fingerprints.match(of(codec, argument.get()), of(codec, argument.get()))).isTrue();
+    }
+    requireAllDiffer(arguments.stream().mapToLong(each -> of(codec, each.get())).toArray());
+  }
+
+  @Test
+  void aTimestampsNanosecondsCount() {
+    Cloakroom codec = new Cloakroom();
+    Timestamp first = Timestamp.from(Instant.ofEpochSecond(5, 1_000));
+    Timestamp second = Timestamp.from(Instant.ofEpochSecond(5, 2_000));
+    requireAllDiffer(
+        of(codec, first),
+        of(codec, second),
+        of(codec, Map.of("from", first, "to", first)),
+        of(codec, Map.of("from", first, "to", second)));
+    assertThat(Fingerprints.match(of(codec, first), of(codec, first.clone()))).isTrue();
+  }
+
+  /** Its state is in a transient field, as a multimap's is. */
+  static final class Tally implements Serializable {
+    private static final long serialVersionUID = 1;
+    private final transient int count;
+
+    Tally(int count) {
+      this.count = count;
+    }
+
+    private void writeObject(ObjectOutputStream out) throws IOException {
+      out.writeInt(count);
+    }
+  }
+
+  @Test
+  void besideASetNoStateIsOverlooked() {
+    Cloakroom codec = new Cloakroom();
+    requireAllDiffer(
+        Stream.of(new Cart("Paris"), new Cart("Rome"), new Tally(1), new Tally(2))
+            .mapToLong(part -> of(codec, List.of(part, Set.of("a", "b"))))
+            .toArray());
+  }
+
+  /**
+   * Each class loader is a build, and the compiler numbers the bodies in the order of its source.
+   */
+  @Test
+  void anEnumsConstantIsKnownWhereverItsBodyStands(@TempDir Path folder) throws Exception {
+    Cloakroom codec = new Cloakroom();
+    List<Long> fingerprints = new ArrayList<>();
+    for (String constants : List.of("BUY {}, SELL {}", "SELL {}, BUY {}", "BUY, SELL")) {
+      Path build = Files.createDirectory(folder.resolve("build" + fingerprints.size()));
+      Path source =
+          Files.writeString(build.resolve("Op.java"), "public enum Op {" + constants + "}");
+      ToolProvider.findFirst("javac")
+          .orElseThrow()
+          .run(System.out, System.err, "-proc:none", source.toString());
+      try (URLClassLoader loader = new URLClassLoader(new URL[] {build.toUri().toURL()})) {
+        Class<?> op = loader.loadClass("Op");
+        fingerprints.add(of(codec, op.getField("BUY").get(null)));
+        requireAllDiffer(fingerprints.get(0), of(codec, op.getField("SELL").get(null)));
+      }
+    }
+    assertThat(fingerprints).allMatch(each -> Fingerprints.match(each, fingerprints.get(0)));
+  }
+
+  static class Purchase {
+    public boolean receipt = true;
+  }
+
+  static final class NotedPurchase extends Purchase {
+    public String note;
+  }
+
+  @Test
+  void anUnsetFieldThatMustStayDoesNotKeepAnAddedOne() {
+    Purchase before = new Purchase();
+    Purchase after = new NotedPurchase();
+    before.receipt = false;
+    after.receipt = false;
+    assertThat(Fingerprints.match(of(before), of(after))).isTrue();
+    requireAllDiffer(of(before), of(new NotedPurchase()));
+  }
+
+  record Coins(@JsonAlias("gold") long coins, Set<Gold> parts) {}
+
+  record Gold(@JsonAlias("coins") long gold, Set<Coins> parts) {}
+
+  @Test
+  void aFieldThatIsRenamedWithAnAliasMakesNoOtherRequest() {
+    long before = of(new Coins(5, Set.of(new Gold(1, null), new Gold(2, null), new Gold(3, null))));
+    Set<Coins> parts = Set.of(new Coins(1, null), new Coins(2, null), new Coins(3, null));
+    assertThat(Fingerprints.match(before, of(new Gold(5, parts)))).isTrue();
+    requireAllDiffer(before, of(new Gold(6, parts)));
   }
 
   /** The numbers are what release 0.6.0 stored for the first order of each row. */

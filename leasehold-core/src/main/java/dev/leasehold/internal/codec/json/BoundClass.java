@@ -75,9 +75,25 @@ final class BoundClass {
     return namesByAlias.getOrDefault(storedName, storedName);
   }
 
+  /** Returns the first in the alphabet of a field's name and the aliases that only it has. */
+  String firstName(String name) {
+    String first = name;
+    for (Map.Entry<String, String> alias : namesByAlias.entrySet()) {
+      String other = alias.getKey();
+      if (alias.getValue().equals(name) && other.compareTo(first) < 0 && !isTaken(other)) {
+        first = other;
+      }
+    }
+    return first;
+  }
+
+  private boolean isTaken(String name) {
+    return readable.containsKey(name) || isOptional(name);
+  }
+
   /** Whether a field is written in the same position in every JVM. */
   boolean hasFixedPlace(String name) {
-    Property property = readable.get(name);
+    Property property = readable.get(readable.containsKey(name) ? name : currentName(name));
     return property != null && property.fixedPlace;
   }
 

@@ -1,13 +1,11 @@
 package dev.leasehold.internal.codec.json;
 
-import dev.leasehold.internal.codec.Comparison;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Says whether two pieces of JSON hold the same value, whatever order their writers chose. */
 public final class JsonForms {
@@ -24,41 +22,43 @@ public final class JsonForms {
 
   /**
    * Returns canonical JSON without the fields that are null, or primitive and zero, as a build that
-   * lacks them would write it. They stay if this build would read another value without them.
+   * lacks them would write it. One stays if this build would read another value without it. A field
+   * with aliases has the first of its names, which is the same before and after a rename.
    */
   public static byte[] lasting(JsonCodec<?> codec, Object value) {
-    Node tree = codec.writing(() -> codec.trace(value).tree());
-    if (dropUnset(codec, tree) && !readsAs(codec, tree, value)) {
-      tree = codec.writing(() -> codec.trace(value).tree());
+    Node whole = codec.writing(() -> codec.trace(value).tree());
+    Set<Place> unset = new LinkedHashSet<>();
+    for (Node object : objectsIn(whole)) {
+      object.children.stream()
+          .filter(field -> isUnset(codec, object, field))
+          .forEach(field -> unset.add(new Place(object.type(), field.name)));
+    }
+    Node tree =
+        unset.isEmpty()
+            ? whole
+            : Place.editWhereHarmless(
+                codec,
+                value,
+                unset,
+                (object, place) ->
+                    object.children.removeIf(
+                        field -> field.name.equals(place.name()) && isUnset(codec, object, field)));
+    for (Node object : objectsIn(tree)) {
+      BoundClass bound = codec.bound(object.type());
+      object.children.replaceAll(field -> field.named(bound.firstName(field.name)));
     }
     normalize(codec, tree);
     return tree.toBytes();
   }
 
-  private static boolean dropUnset(JsonCodec<?> codec, Node node) {
-    boolean dropped = false;
-    if (node.kind == Node.Kind.OBJECT && node.source != null) {
-      BoundClass bound = codec.bound(node.type());
-      dropped = node.children.removeIf(field -> isUnset(bound.readable.get(field.name), field));
-    }
-    for (Node child : node.children) {
-      dropped |= dropUnset(codec, child);
-    }
-    return dropped;
+  private static List<Node> objectsIn(Node tree) {
+    return tree.all().filter(node -> node.kind == Node.Kind.OBJECT && node.source != null).toList();
   }
 
-  private static boolean isUnset(BoundClass.@Nullable Property property, Node field) {
+  private static boolean isUnset(JsonCodec<?> codec, Node object, Node field) {
+    BoundClass.Property property = codec.bound(object.type()).readable.get(field.name);
     return property != null
         && (field.kind == Node.Kind.NULL || (property.type().isPrimitive() && field.isEmpty()));
-  }
-
-  private static boolean readsAs(JsonCodec<?> codec, Node tree, Object value) {
-    try {
-      Object read = codec.binding.read(tree.toBytes()).value();
-      return Comparison.difference(value, read, codec.keptFields) == null;
-    } catch (IOException | RuntimeException fieldIsRequired) {
-      return false;
-    }
   }
 
   /**
