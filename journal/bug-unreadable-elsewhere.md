@@ -30,4 +30,4 @@ shows it only through `@JsonValue` is not.
 With `SharedItemsInSetUnreadable`, a model-run test showed that my first fix made values unreadable that 0.6.0 had read. Any stored id matched any object, so in a set an element with a reference took the only partner of one that held its object whole.
 Ids are now a last resort, tried only after the comparison of 0.6.0 has failed, and a reference must lead to an object with the same own contents. `EveryProcessReadsTest.aSetWhoseOrderIsNeverTheSameMayShareObjects` failed before that.
 
-The same test found two cases that are still open, both in 0.6.0 too: `JoinedSetUnreadableElsewhere` and `LocaleMakesDateUnreadable`. Fixing the mapper's locale would make the values of a fleet that shares another one unreadable.
+The same test found two cases that 0.6.0 had too: [a text joined from a set](bug-joined-set.md), and [a date in another locale](bug-date-locale.md).

@@ -69,8 +69,7 @@ that reads it from writing that class. A field that is added [in two steps](../d
 - A subclass in its parent's field was reported as a newer build's field. The read-back now compares first.
 - A copy [slipped past part 2](bug-hidden-copy.md) where a codec could not name its types.
 
-`OldBuildDropsStoredZero` still fails. There a new build changes the default of a field that the old one knows, and leaves out when it is 0. Refusing a stored 0 would not mend that, since every 0 that the old build writes itself
-reads as the new default too. And it would block the values of any class that has gained `@JsonInclude` since they were stored.
+A field that the old build knows, and leaves out when it is 0, has [a rule of its own](bug-stored-zero.md).
 
 `DeployMisplacesFields` prepares its second case by having the old build remove an enchanted sword, outside its check. That is now refused, and the program ends there. It is the first half of the very loss that it looks for.
 With the new build removing the sword, it passes. `UnknownFieldsTest.aProcessThatHasReadOneWritesNothingThatCanHoldItsClass` takes its place.

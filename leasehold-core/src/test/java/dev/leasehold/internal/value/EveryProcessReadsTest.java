@@ -9,18 +9,25 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.ObjectIdGenerators;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TimeZone;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,6 +161,98 @@ class EveryProcessReadsTest {
       assertThat(read(type, "{'v':" + order + "}")).isNotNull();
     }
     assertUnreadable(type, "{'v':['a','b','a']}");
+  }
+
+  static final class Roles {
+    private final Set<String> names;
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Roles(String text) {
+      names = Set.copyOf(List.of(text.split(",")));
+    }
+
+    @JsonValue
+    String text() {
+      return String.join(",", names);
+    }
+  }
+
+  static final class Printed {
+    private final Set<String> names = new HashSet<>();
+
+    public String getV() {
+      return names.toString();
+    }
+
+    public void setV(String text) {
+      names.addAll(List.of(text.substring(1, text.length() - 1).split(", ")));
+    }
+  }
+
+  record Account(Roles v) {}
+
+  record SortedText(String v) {
+    SortedText {
+      v = String.join(",", Stream.of(v.split(",")).sorted().toList());
+    }
+  }
+
+  @Test
+  void aTextThatIsJoinedFromASetReadsInAnyOrder() {
+    for (String order : List.of("a-1,b,c", "c,b,a-1", "b,a-1,c")) {
+      assertThat(read(Account.class, "{'v':'" + order + "'}").v.names).hasSize(3);
+      assertThat(read(Roles.class, "'" + order + "'").names).hasSize(3);
+      assertThat(read(Printed.class, "{'v':'[" + order.replace(",", ", ") + "]'}").names)
+          .hasSize(3);
+    }
+    assertUnreadable(Account.class, "{'v':'a,b,a'}");
+    assertUnreadable(SortedText.class, "{'v':'b,a'}");
+  }
+
+  @SuppressWarnings("JavaUtilDate")
+  record Pass(
+      @JsonFormat(pattern = "dd MMM yyyy") LocalDate until,
+      @JsonFormat(pattern = "EEEE, d MMMM yyyy HH:mm") List<Date> uses,
+      String note) {}
+
+  private static Codec<Pass> passesIn(Locale locale) {
+    return Codecs.json(
+        new ObjectMapper().registerModule(new JavaTimeModule()).setLocale(locale), Pass.class);
+  }
+
+  @Test
+  void aDateWithNamesReadsInEveryLocale() {
+    List<Codec<Pass>> processes =
+        Stream.of(Locale.US, Locale.GERMANY, Locale.FRANCE, Locale.JAPAN, Locale.UK)
+            .map(EveryProcessReadsTest::passesIn)
+            .toList();
+    for (int month = 1; month <= 12; month++) {
+      LocalDate day = LocalDate.of(2027, month, 7);
+      Pass pass =
+          new Pass(
+              day,
+              List.of(Date.from(day.atStartOfDay().toInstant(ZoneOffset.UTC))),
+              "07 März 2027");
+      for (Codec<Pass> writer : processes) {
+        byte[] stored = Value.encode(writer, pass).bytes();
+        for (Codec<Pass> reader : processes) {
+          assertThat(Value.of(stored).decodeWhole(reader)).isEqualTo(pass);
+        }
+      }
+    }
+  }
+
+  record Due(@JsonFormat(pattern = "d MMMM yyyy") LocalDate day) {}
+
+  record English(@JsonFormat(pattern = "d MMMM yyyy", locale = "en") LocalDate day) {}
+
+  @Test
+  void aNameThatLocalesDisagreeOnIsNotGuessed() {
+    assertThat(read(Due.class, "{'day':'7 März 2027'}").day).isEqualTo("2027-03-07");
+    assertThat(read(English.class, "{'day':'7 März 2027'}").day).isEqualTo("2027-03-07");
+    // It is October in Croatian, and November in Polish.
+    assertUnreadable(English.class, "{'day':'7 listopada 2027'}");
+    assertUnreadable(English.class, "{'day':'31 Februar 2027'}");
   }
 
   record Birthday(java.sql.Date day) {}

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** How the objects of one type become JSON, and back. Its fields are set as it is constructed. */
@@ -33,6 +34,9 @@ abstract class Binding {
 
   /** The application's classes that a value can hold. */
   final Set<Class<?>> classes = new HashSet<>();
+
+  /** The formats of dates whose texts depend on the locale. Each is added when it is first read. */
+  final Set<NamedDates> namedDates = ConcurrentHashMap.newKeySet();
 
   abstract JsonGenerator open(OutputStream bytes) throws IOException;
 

@@ -29,6 +29,7 @@ final class MapperBinding extends Binding {
   /** Uses the library's own mapper unless one is given. */
   MapperBinding(@Nullable ObjectMapper given, Type declared) {
     mapper = given == null ? Mappers.create() : Mappers.copyOf(given);
+    NamedDates.addTo(mapper, namedDates);
     JavaType type = mapper.constructType(declared);
     new TypeSurvey(mapper, given == null, this).survey(type);
     writer = mapper.writerFor(type);

@@ -207,6 +207,21 @@ final class Node {
     return renamed;
   }
 
+  Node holding(List<Node> others) {
+    return new Node(kind, name, text, others);
+  }
+
+  Node saying(String other) {
+    return new Node(kind, name, other, children);
+  }
+
+  /** Returns a copy with another node in the place of one. */
+  Node replacing(Node one, Node other) {
+    return equals(one)
+        ? other
+        : holding(children.stream().map(c -> c.replacing(one, other)).toList());
+  }
+
   byte[] toBytes() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator out = FACTORY.createGenerator(bytes)) {

@@ -108,7 +108,9 @@ final class RoundTrip {
     if (stored.isScalar() || stored.kind != seen.kind) {
       return Scalars.same(stored, seen)
           || codec.binding.synonyms.values().stream()
-              .anyMatch(all -> all.contains(stored.text) && all.contains(seen.text));
+              .anyMatch(all -> all.contains(stored.text) && all.contains(seen.text))
+          || codec.binding.namedDates.stream().anyMatch(dates -> dates.areSame(stored, seen))
+          || sets.isJoinedSet(stored, seen);
     }
     if (stored.kind == Node.Kind.ARRAY) {
       return givesBackElements(stored, seen, ordered);
