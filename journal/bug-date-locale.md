@@ -11,7 +11,7 @@
 | Write in one fixed locale | The older processes of a German fleet could not read it during the upgrade |
 | Refuse a pattern with names and no locale | It stops every fleet that shares one locale, for no gain |
 | Try all of the JDK's locales | Tried. Loading 1,017 took 4.4 s on a busy machine, which could cost a lease. And `Mar` is May in Teso, so English did not read |
-| **Try 49 common ones** | Chosen |
+| **Try 50 common ones** | Chosen |
 
 **Left.** Other languages are not translated. Croatian shares some names with Polish and Czech, for other months: a third process refuses them, but each of those reads the other's as its own, as before. The text does not say who wrote it.
 A mapper's own date format, and a date as a map's key, are not translated.
