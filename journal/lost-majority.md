@@ -51,5 +51,5 @@ Operators are shown only the count.
 ## Still open
 
 - Marks travel once a second, so a rollback of less than that passes. So does one that takes every server back. Members that outlive it
-  could tell, as they do on PostgreSQL, if a shard's answers carried its position. That was not built.
+  could tell, as they do on PostgreSQL, if a shard's answers carried its position. [0.7.1 builds that](witnesses.md).
 - When an operator vouched for one disk while a peer was silent, no new history began, and that peer rejoined as before. [0.7.0 closes that](trust-disk.md).

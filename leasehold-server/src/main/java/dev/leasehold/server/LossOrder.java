@@ -74,7 +74,9 @@ final class LossOrder {
     if (!accepted) {
       return true;
     }
-    if (group.kind() != Group.Kind.LEASES) {
+    if (group.kind() == Group.Kind.LEASES) {
+      LostData.requireNoMemberHeard(cluster, addresses(answers));
+    } else {
       LostData.requireNoMembers(cluster, group);
     }
     List<ReplicaStatus> now = settledAnswers();

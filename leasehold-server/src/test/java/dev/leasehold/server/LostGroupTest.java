@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
-import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.disk.Folders;
@@ -13,133 +12,18 @@ import dev.leasehold.server.process.Server;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group must not serve, or overwrite, anything less than the data that it once had. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class LostGroupTest {
-  private static final String MEMORY = "started-groups";
-
-  @TempDir Path root;
-  private final Map<Address, Server> servers = new HashMap<>();
-  private final StringWriter output = new StringWriter();
-  private ClusterFile cluster;
-  private Address coordinator;
-  private List<Address> shard;
-
-  @AfterEach
-  void stopAll() {
-    stop(List.copyOf(servers.keySet()));
-  }
-
-  private void startCluster(int shardReplicas, int moreShards) throws Exception {
-    coordinator = TestPorts.servers(1).get(0);
-    shard = TestPorts.servers(shardReplicas);
-    List<List<Address>> shards = new ArrayList<>(List.of(shard));
-    TestPorts.servers(moreShards).forEach(other -> shards.add(List.of(other)));
-    cluster = ClusterFile.create(List.of(coordinator), 1, shards);
-    cluster.write(root.resolve("cluster"));
-    start(cluster.servers());
-    awaitRemembered();
-  }
-
-  private void awaitRemembered() throws Exception {
-    servers.values().forEach(server -> server.ready().join());
-    for (Address server : cluster.servers()) {
-      Path file = data(server).resolve(MEMORY);
-      String last = server.equals(coordinator) ? "directory-0" : "shard-0";
-      while (!Files.exists(file)
-          || !Files.readAllLines(file).containsAll(List.of(last, "shard-0"))) {
-        Thread.sleep(20);
-      }
-    }
-  }
-
-  private void start(List<Address> which) throws IOException {
-    for (Address address : which) {
-      servers.put(address, Server.start(cluster, address, data(address)));
-    }
-  }
-
-  private void stop(List<Address> which) {
-    which.forEach(address -> servers.remove(address).abort());
-  }
-
-  private void wipe(List<Address> which) throws IOException {
-    stop(which);
-    for (Address address : which) {
-      Folders.delete(data(address));
-    }
-    start(which);
-  }
-
-  private Path data(Address address) {
-    return root.resolve("data-" + address.port());
-  }
-
-  private int run(String command, String... options) {
-    List<String> args = new ArrayList<>(List.of(command, "--config=" + root.resolve("cluster")));
-    args.addAll(List.of(options));
-    PrintWriter out = new PrintWriter(output, true);
-    return Main.commandLine().setOut(out).setErr(out).execute(args.toArray(String[]::new));
-  }
-
-  /** Waits for longer than a new group takes to elect its first leader. */
-  private void assertRefuses(String group) throws InterruptedException {
-    assertRefusesSaying("Every replica of " + group + " is empty");
-  }
-
-  private void assertRefusesSaying(String reason) throws InterruptedException {
-    Thread.sleep(3000);
-    output.getBuffer().setLength(0);
-    assertThat(run("status")).isOne();
-    assertThat(output.toString()).contains(reason);
-  }
-
-  private Path aside(Address address) {
-    return root.resolve("aside-" + address.port());
-  }
-
-  /** Swaps each stopped server's folder with the one that was set aside, or with an empty one. */
-  private void swapFolders(List<Address> which) throws IOException {
-    for (Address address : which) {
-      Path spare = root.resolve("spare");
-      Files.move(data(address), spare);
-      Files.move(Files.createDirectories(aside(address)), data(address));
-      Files.move(spare, aside(address));
-    }
-  }
-
-  private void restartOnOtherFolders(List<Address> which) throws IOException {
-    stop(which);
-    swapFolders(which);
-    start(which);
-  }
-
-  private void put(String value) {
-    withTable(table -> table.update("key", old -> value));
-  }
-
-  private String get() {
-    return withTable(table -> table.get("key"));
-  }
-
+class LostGroupTest extends ServersOnFolders {
   /**
    * Leaves "new" on two replicas, and restarts those on empty folders beside one that has "old".
    */
@@ -288,16 +172,6 @@ class LostGroupTest {
     Files.writeString(file, "format=1\ncommitted shard-0 8000000000000000000 7\n");
     start(cluster.servers());
     assertRefusesSaying("their disks are older");
-  }
-
-  private <R> R withTable(Function<Table<String>, R> use) {
-    try (Leasehold member =
-        Leasehold.builder()
-            .coordinators(coordinator.toString())
-            .timeout(Duration.ofSeconds(60))
-            .start()) {
-      return use.apply(member.table("t", Codecs.string()));
-    }
   }
 
   @Test

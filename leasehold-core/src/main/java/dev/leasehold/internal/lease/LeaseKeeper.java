@@ -72,7 +72,14 @@ public final class LeaseKeeper implements Actor {
     this.memberAddress = memberAddress;
     this.membership = membership;
     this.givenCoordinators = coordinators;
-    this.coordinators = rpc.group(GroupId.LEASES, coordinators);
+    this.coordinators = groupAt(coordinators);
+    rpc.book().sightings().keep();
+  }
+
+  private ReplicaGroup groupAt(List<Address> replicas) {
+    ReplicaGroup group = rpc.group(GroupId.LEASES, replicas);
+    group.tellSightingsWhileSearching();
+    return group;
   }
 
   /**
@@ -170,6 +177,7 @@ public final class LeaseKeeper implements Actor {
     if (renewing != null && request % REQUESTS_PER_ASK_FOR_SERVERS == 0) {
       coordinators.askForServers();
     }
+    coordinators.tellSightings();
     long nonce = renewing == null ? env.random().nextLong() : renewing.identity.nonce();
     waiting =
         coordinators.call(
@@ -203,7 +211,7 @@ public final class LeaseKeeper implements Actor {
       hasShards = !layout.shards().isEmpty();
       // The given list may name only one replica, which must not become the only way in.
       if (!givenCoordinators.containsAll(layout.coordinators())) {
-        coordinators = rpc.group(GroupId.LEASES, layout.coordinators());
+        coordinators = groupAt(layout.coordinators());
       }
     } else if (!clusterId.equals(layout.clusterId())) {
       LOG.error(

@@ -30,6 +30,7 @@ import java.util.zip.CRC32C;
 public final class AddressBook {
   private final Map<GroupId, List<Address>> heard = new ConcurrentHashMap<>();
   private final List<Address> listedCoordinators;
+  private final Sightings sightings = new Sightings();
   private volatile long stamp;
 
   /** Starts with no knowledge. */
@@ -46,6 +47,11 @@ public final class AddressBook {
   public List<Address> of(GroupId group, List<Address> listed) {
     List<Address> known = heard.get(group);
     return known == null || Set.copyOf(known).equals(Set.copyOf(listed)) ? listed : known;
+  }
+
+  /** Returns what the process has seen of the groups' logs. */
+  public Sightings sightings() {
+    return sightings;
   }
 
   public List<Address> coordinators() {

@@ -24,6 +24,10 @@ public final class Envelopes {
           case Request.NAMED_TAG ->
               new Request(in.readLong(), getName(in), Messages.get(in, inner));
           case Reply.TAG -> new Reply(in.readLong(), Messages.get(in, inner));
+          case Request.MARKED_TAG ->
+              new Request(in.readLong(), getName(in), Messages.get(in, inner), LogMark.get(in));
+          case Reply.MARKED_TAG ->
+              new Reply(in.readLong(), Messages.get(in, inner), LogMark.get(in));
           case NotLeader.TAG ->
               new NotLeader(in.readLong(), in.readBoolean() ? Address.get(in) : null);
           case Busy.TAG -> new Busy(in.readLong());

@@ -48,7 +48,7 @@ public record GroupId(int code) {
   }
 
   /** Returns a shard's or a partition's replicas in a layout, or none if it has no such group. */
-  List<Address> replicasIn(Layout layout) {
+  public List<Address> replicasIn(Layout layout) {
     return code < FIRST_SHARD ? List.of() : layout.map(tier()).replicas(number());
   }
 
@@ -58,6 +58,10 @@ public record GroupId(int code) {
 
   private int number() {
     return (code - FIRST_SHARD) / 2;
+  }
+
+  public boolean isShard() {
+    return code >= FIRST_SHARD && tier() == Tier.SHARDS;
   }
 
   public boolean isNamed() {

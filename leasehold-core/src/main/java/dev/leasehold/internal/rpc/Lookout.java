@@ -43,6 +43,7 @@ final class Lookout {
     if (now >= dueNanos) {
       dueNanos = now + GAP_NANOS;
       referred = false;
+      book.sightings().tell(env, book.coordinators(), false);
       for (Address coordinator : book.coordinators()) {
         ownNews.get().forEach(news -> env.send(coordinator, news));
         env.send(coordinator, book.question());

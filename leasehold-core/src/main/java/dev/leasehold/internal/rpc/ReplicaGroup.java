@@ -44,6 +44,10 @@ public final class ReplicaGroup {
   private static final long LOST_NANOS = 200 * Timing.MILLISECOND_NANOS;
   private static final long PARKED_LOST_NANOS = 1000 * Timing.MILLISECOND_NANOS;
   private static final long LONGEST_PAUSE_NANOS = 4000 * Timing.MILLISECOND_NANOS;
+
+  /** Coordinators that have restarted listen for witnesses for only a second. */
+  private static final long TELL_ALL_GAP_NANOS = 200 * Timing.MILLISECOND_NANOS;
+
   private static final int MOST_DOUBLINGS = 5;
   private static final int MOST_LEARNED_REPLICAS = 8;
 
@@ -79,6 +83,7 @@ public final class ReplicaGroup {
   /** When the newest call that has been answered was sent. Older ones may have been lost. */
   private long overtakingNanos;
 
+  private long tellAllNanos = Long.MAX_VALUE;
   private int guesses;
   private long guessesSinceNanos;
 
@@ -132,6 +137,18 @@ public final class ReplicaGroup {
     if (leader != null) {
       rpc.env.send(leader, rpc.book.question());
     }
+  }
+
+  /**
+   * Tells the lease group's leader, or else all of its replicas, of a member's {@link Sightings}.
+   */
+  public void tellSightings() {
+    rpc.book.sightings().tell(rpc.env, leader == null ? candidates() : List.of(leader), true);
+  }
+
+  /** Has them told to every replica that is asked who leads, since all may have restarted. */
+  public void tellSightingsWhileSearching() {
+    tellAllNanos = Long.MIN_VALUE;
   }
 
   /** Runs a task each time that calls wait and no leader answers. */
@@ -222,7 +239,10 @@ public final class ReplicaGroup {
     call.sentNanos = now;
     call.resendNanos = now + backOff(lostNanos, call.tries++);
     rpc.checkBy(Math.min(call.resendNanos, now + SILENCE_NANOS));
-    rpc.env.send(to, call.request);
+    Request plain = call.request;
+    LogMark seen = rpc.book.sightings().of(id);
+    call.shown = seen;
+    rpc.env.send(to, seen == null ? plain : new Request(plain.call(), id, plain.body(), seen));
   }
 
   private static long backOff(long nanos, int tries) {
@@ -232,6 +252,11 @@ public final class ReplicaGroup {
   void answered(WaitingCall call, Address from, Answer answer) {
     long now = rpc.now();
     if (answer instanceof Reply reply) {
+      if (reply.mark() != null && id.isNamed()) {
+        rpc.book
+            .sightings()
+            .answered(id, from.equals(call.sentTo) ? call.shown : null, reply.mark());
+      }
       if (call.kind == Kind.LEADER) {
         window.answered();
       }
@@ -408,6 +433,10 @@ public final class ReplicaGroup {
                   && (active.size == 0 || now - progressNanos < ELECTION_NANOS));
       for (Address replica : leader != null && leaderOnly ? List.of(leader) : candidates()) {
         rpc.env.send(replica, probe);
+      }
+      if ((leader == null || !leaderOnly) && now >= tellAllNanos) {
+        tellAllNanos = now + TELL_ALL_GAP_NANOS;
+        rpc.book.sightings().tell(rpc.env, candidates(), true);
       }
       if (leader == null || !leaderOnly || heardNanos < probedNanos) {
         whenSilent.run();

@@ -6,24 +6,40 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import org.jspecify.annotations.Nullable;
 
-/** The answer that ends a call. */
-public record Reply(long call, Message body) implements Answer {
+/**
+ * The answer that ends a call.
+ *
+ * @param mark how far the group had committed, if its leader says so; see {@link Sightings}
+ */
+public record Reply(long call, Message body, @Nullable LogMark mark) implements Answer {
   static final int TAG = 2;
+  static final int MARKED_TAG = 12;
+
+  public Reply(long call, Message body) {
+    this(call, body, null);
+  }
 
   @Override
   public int tag() {
-    return TAG;
+    return mark == null ? TAG : MARKED_TAG;
   }
 
   @Override
   public void write(Buffer out) {
     Messages.put(out.writeLong(call), body);
+    if (mark != null) {
+      LogMark.put(out, mark);
+    }
   }
 
   @Override
   @SuppressWarnings("ReferenceEquality") // Saves a copy; equal bodies would be right too.
   public @Nullable Message at(Level level) {
     Message readable = body.at(level);
-    return readable == body ? this : readable == null ? null : new Reply(call, readable);
+    LogMark kept = level.has(Level.V0_7_1) ? mark : null;
+    if (readable == body && kept == mark) {
+      return this;
+    }
+    return readable == null ? null : new Reply(call, readable, kept);
   }
 }

@@ -6,10 +6,20 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import org.jspecify.annotations.Nullable;
 
-/** A call to a replica. The same call may arrive many times, and at several replicas. */
-public record Request(long call, GroupId group, Message body) implements Question {
+/**
+ * A call to a replica. The same call may arrive many times, and at several replicas.
+ *
+ * @param seen what the caller has seen of the named group, which does not answer if it lacks that
+ */
+public record Request(long call, GroupId group, Message body, @Nullable LogMark seen)
+    implements Question {
   static final int TAG = 1;
   static final int NAMED_TAG = 7;
+  static final int MARKED_TAG = 11;
+
+  public Request(long call, GroupId group, Message body) {
+    this(call, group, body, null);
+  }
 
   /** Makes a request for whichever process has an address. */
   public Request(long call, Message body) {
@@ -18,13 +28,16 @@ public record Request(long call, GroupId group, Message body) implements Questio
 
   @Override
   public int tag() {
-    return group.isNamed() ? NAMED_TAG : TAG;
+    return seen != null ? MARKED_TAG : group.isNamed() ? NAMED_TAG : TAG;
   }
 
   @Override
   public void write(Buffer out) {
     Envelopes.putName(out.writeLong(call), group);
     Messages.put(out, body);
+    if (seen != null) {
+      LogMark.put(out, seen);
+    }
   }
 
   @Override
@@ -32,9 +45,10 @@ public record Request(long call, GroupId group, Message body) implements Questio
   public @Nullable Message at(Level level) {
     Message readable = body.at(level);
     GroupId named = level.has(Level.V0_7) ? group : GroupId.UNNAMED;
-    if (readable == body && named == group) {
+    LogMark mark = level.has(Level.V0_7_1) ? seen : null;
+    if (readable == body && named == group && mark == seen) {
       return this;
     }
-    return readable == null ? null : new Request(call, named, readable);
+    return readable == null ? null : new Request(call, named, readable, mark);
   }
 }

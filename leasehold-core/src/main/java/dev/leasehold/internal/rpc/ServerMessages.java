@@ -9,7 +9,10 @@ import dev.leasehold.internal.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How an {@link AddressBook} is kept up to date. These have no envelope. */
+/**
+ * How an {@link AddressBook} is kept up to date, and {@link Sightings} are told. These have no
+ * envelope.
+ */
 public final class ServerMessages {
   static final Message.Reader READER = Messages.declaredIn(ServerMessages.class);
 
@@ -57,6 +60,29 @@ public final class ServerMessages {
       return level.has(Level.V0_7) ? this : null;
     }
   }
+
+  /** Tells a coordinator what a process has seen, or a group what the coordinator has been told. */
+  @Tag(13)
+  public record HaveSeen(boolean byMember, List<Sighting> marks) implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_7_1) ? this : null;
+    }
+  }
+
+  /**
+   * Answers a {@link HaveSeen}: the group has served without something, and logged so in a term.
+   */
+  @Tag(14)
+  public record Halted(GroupId group, long term) implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_7_1) ? this : null;
+    }
+  }
+
+  /** What has been seen of one group. */
+  public record Sighting(GroupId group, LogMark mark) {}
 
   /** The replicas of one group. */
   public record Servers(GroupId group, List<Address> replicas) {}

@@ -22,6 +22,9 @@ final class WaitingCall implements Call {
   /** The replica that should have the request now, or null if none does. */
   @Nullable Address sentTo;
 
+  /** The mark that the last copy showed. */
+  @Nullable LogMark shown;
+
   long sentNanos;
   long resendNanos;
   int tries;

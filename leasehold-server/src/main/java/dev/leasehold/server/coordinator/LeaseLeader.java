@@ -15,6 +15,7 @@ import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.StoreMarks;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.ServerMessages.Halted;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.LeaseEntry.Admit;
@@ -29,8 +30,10 @@ import dev.leasehold.server.replication.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,6 +82,7 @@ final class LeaseLeader {
   private long nextRoundNanos;
   private long nextScanNanos;
   private final SweepTurns sweepTurns = new SweepTurns();
+  private final Set<Halted> halts = new HashSet<>();
   private boolean proposedExpiry;
   private long nextWarningNanos;
   private byte[] markBeforeRestore = {};
@@ -284,12 +288,27 @@ final class LeaseLeader {
       markBeforeRestore = mark;
       membersBeforeRestore = table.holders().stream().map(each -> each.member.id()).toList();
       LOG.info("The database has been restored. Ending {} leases", membersBeforeRestore.size());
-      for (Holder holder : table.holders()) {
-        count(holder).revoked = true;
-        propose(new StopRenewing(holder.member.id()), () -> {});
-      }
+      revokeAll();
     }
     return membersBeforeRestore.stream().allMatch(member -> table.find(member) == null);
+  }
+
+  /**
+   * A group that served for a while after a loss has given members older values, or keys that have
+   * other owners. They would go on showing those from their heaps.
+   */
+  void heard(Halted halted) {
+    if (halts.add(halted)) {
+      LOG.error("{} has lost data. Ending {} leases", halted.group(), table.holders().size());
+      revokeAll();
+    }
+  }
+
+  private void revokeAll() {
+    for (Holder holder : table.holders()) {
+      count(holder).revoked = true;
+      propose(new StopRenewing(holder.member.id()), () -> {});
+    }
   }
 
   /** Allows expiry, for good, the first time that it is wanted while every member honours it. */

@@ -22,6 +22,8 @@ import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Question;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.ServerMessages.AskServers;
+import dev.leasehold.internal.rpc.ServerMessages.Halted;
+import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages.AskRoster;
@@ -71,6 +73,7 @@ public final class LeaseRole implements Role<Runnable> {
   private @Nullable LeaseLeader leader;
   private @Nullable ShapeLeader shapeLeader;
   private @Nullable ServerNews serverNews;
+  private final MarkRelay relay;
   private long pushedRosterVersion;
   private long renewals;
 
@@ -93,6 +96,7 @@ public final class LeaseRole implements Role<Runnable> {
     this.generation = new Generation(generation);
     this.audit = audit;
     this.groupClock = new GroupClock(env.clock());
+    this.relay = new MarkRelay(env, this::layout);
   }
 
   /** Says whether a member that finds no gateway should wait for one. */
@@ -137,6 +141,10 @@ public final class LeaseRole implements Role<Runnable> {
       } else {
         serve(leader, shapeLeader, new Caller(from, request.call()), request.body());
       }
+    } else if (message instanceof HaveSeen seen && leader != null) {
+      relay.heard(seen);
+    } else if (message instanceof Halted halted && leader != null) {
+      leader.heard(halted);
     } else if (message instanceof Announce) {
       gateways.announced(from, env.clock().nanos());
     } else if (message instanceof ServersAre news && news.isAll()) {
@@ -217,8 +225,8 @@ public final class LeaseRole implements Role<Runnable> {
       Roster roster = table.roster();
       layout().directories().forEach(group -> group.forEach(replica -> env.send(replica, roster)));
     }
-    return Math.min(
-        Math.min(leader.endTurn(), shapeLeader.endTurn()), serverNews.endTurn(!mayBeRival()));
+    long nextNanos = Math.min(leader.endTurn(), shapeLeader.endTurn());
+    return Math.min(nextNanos, Math.min(serverNews.endTurn(!mayBeRival()), relay.endTurn()));
   }
 
   @Override

@@ -59,6 +59,7 @@ public final class Gateway implements AutoCloseable {
                 .clusterId(cluster.clusterId())
                 .onFailure(failure::complete));
     Rpc rpc = Rpc.following(node.env(), cluster.coordinators());
+    rpc.book().sightings().keep();
     memory = new MemoryClient(node.env(), rpc, cluster.layout());
     role = new GatewayRole(node.env(), rpc, Runtime.getRuntime().maxMemory() / 8);
     node.start(role);

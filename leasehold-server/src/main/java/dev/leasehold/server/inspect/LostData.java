@@ -1,11 +1,14 @@
 package dev.leasehold.server.inspect;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.process.HeardMember;
 import dev.leasehold.server.replication.ReplicaStatus;
+import dev.leasehold.server.replication.StartedGroups;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -77,6 +80,33 @@ public final class LostData {
           "%s was left as it is. Stop every member first, or they would go on showing lost values. %d still run, one at %s"
               .formatted(group.name(), members.size(), members.get(0).address()));
     }
+  }
+
+  /** The same for the lease group, which has no leader to list members, but still hears them. */
+  public static void requireNoMemberHeard(ClusterFile cluster, List<Address> coordinators)
+      throws IOException {
+    try (Calls calls = new Calls(cluster)) {
+      long endNanos = Clock.SYSTEM.nanos() + 2 * Timing.LEASE_NANOS;
+      for (Address coordinator : coordinators) {
+        for (Optional<String> host = memberHeardBy(calls, coordinator);
+            host.isPresent();
+            host = memberHeardBy(calls, coordinator)) {
+          if (Clock.SYSTEM.nanos() >= endNanos) {
+            throw new IOException(
+                "leases was left as it is. Stop every member first, or run rebuild-coordinator instead. One still runs on "
+                    + host.get());
+          }
+          LockSupport.parkNanos(100 * Timing.MILLISECOND_NANOS);
+        }
+      }
+    }
+  }
+
+  private static Optional<String> memberHeardBy(Calls calls, Address coordinator)
+      throws IOException {
+    Group alone = new Group(Group.Kind.LEASES, 0, List.of(coordinator));
+    return HeardMember.in(
+        calls.leader(alone, new StartedGroups(List.of())).await(StartedGroups.class).names());
   }
 
   private static boolean isCatchingUp(ReplicaStatus status) {

@@ -53,6 +53,9 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   /** The shards' servers know too, in case the coordinators are empty, but need not be running. */
   private static final long WAIT_FOR_SHARDS_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
+  /** A running member tells the coordinators what it has seen twice in this time, at least. */
+  private static final long WAIT_FOR_WITNESSES_NANOS = 1000 * Timing.MILLISECOND_NANOS;
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerMemory.class);
 
   /**
@@ -70,11 +73,16 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   private final ShardCount shardCount;
   private final DirectoryCount directoryCount;
   private final RivalCoordinator rival;
+  private final HeardMember heardMember = new HeardMember();
   private final Address self;
   private final Path file;
   private final @Nullable StartedNote note;
   private final Node node;
   private final CommitMarks marks;
+
+  /** Empty coordinators are safe, whatever anyone has seen of those before them. */
+  private final boolean awaitsWitnesses;
+
   private final Pattern remembered;
   private final List<String> own;
 
@@ -88,6 +96,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   private final AtomicBoolean progressed = new AtomicBoolean();
   private final AtomicBoolean warned = new AtomicBoolean();
   private volatile long marksWaitEndNanos = Long.MAX_VALUE;
+  private volatile long witnessWaitEndNanos = Long.MAX_VALUE;
   private int saved;
   private boolean newTerm;
   private long sendNanos;
@@ -117,6 +126,10 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
         cluster.groups().stream().filter(group -> group.kind() != Group.Kind.DIRECTORY).toList();
     load();
     this.marks = new CommitMarks(data);
+    this.awaitsWitnesses = !coordinator || !marks.lines().isEmpty();
+    if (!coordinator) {
+      book.sightings().keep();
+    }
     this.shardMap = new KnownShardMap(data, this::heardMostCoordinators, this::tradeNow);
     this.node =
         Node.bind(
@@ -180,7 +193,8 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
 
   /**
    * Every leader tells the coordinators how far it has committed, so a group waits for most of
-   * them. It can restart while other servers are down, and waits only a second for those.
+   * them. It then waits a second, in which the members that run tell them too. It can restart while
+   * other servers are down, and waits only a second for those.
    */
   @Override
   public @Nullable LogPosition committedBy(String group) {
@@ -199,6 +213,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
 
   private boolean isAskingForMarks() {
     return !heardMostCoordinators()
+        || (awaitsWitnesses && Clock.SYSTEM.nanos() < witnessWaitEndNanos)
         || (Clock.SYSTEM.nanos() < marksWaitEndNanos && !heardAllServers());
   }
 
@@ -229,6 +244,24 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     }
   }
 
+  @Override
+  public void heardMember(Address member) {
+    heardMember.heard(member);
+  }
+
+  @Override
+  public void heardWitness(GroupId group, LogPosition position) {
+    String name = group.toString();
+    LogPosition known = marks.of(name);
+    if (group.isShard() && !started.contains(name)) {
+      sawStart(name);
+    }
+    // A coordinator that has begun again owes nothing to the one before, whose terms may be higher.
+    if (position.isAheadOf(known) && (group.isShard() || position.isOfSameHistoryAs(known))) {
+      sawCommit(name, position);
+    }
+  }
+
   /** A server that has seen no group start vouches for no coordinator. */
   private StartedGroups known() {
     List<String> marked = marks.lines();
@@ -245,6 +278,11 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
 
   @Override
   public StartedGroups exchange(StartedGroups heard) {
+    if (heard.names().isEmpty()) {
+      // Only a command asks without telling anything.
+      return new StartedGroups(
+          Stream.concat(known().names().stream(), heardMember.lines().stream()).toList());
+    }
     takeIn(heard.names());
     // The marks of a new term are saved at once, on this actor's thread.
     node.env().execute(() -> {});
@@ -284,6 +322,9 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
       connected.add(from);
       if (answered.add(from) && answered.containsAll(book.coordinators())) {
         waitEndNanos = Math.min(waitEndNanos, Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS);
+      }
+      if (witnessWaitEndNanos == Long.MAX_VALUE && heardMostCoordinators()) {
+        witnessWaitEndNanos = Clock.SYSTEM.nanos() + WAIT_FOR_WITNESSES_NANOS;
       }
     }
     rival.tried(from);

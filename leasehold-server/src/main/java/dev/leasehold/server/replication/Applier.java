@@ -95,6 +95,10 @@ final class Applier<T> extends StateMachineAdapter {
     onRoleThread(host::caughtUp);
   }
 
+  void setFounder(boolean founder) {
+    onRoleThread(() -> host.lossWatch.setFounder(founder));
+  }
+
   @Override
   public void onApply(Iterator entries) {
     while (entries.hasNext()) {
@@ -162,7 +166,7 @@ final class Applier<T> extends StateMachineAdapter {
     host.env.execute(
         () -> {
           AtomicReference<Role.@Nullable Snapshot> captured = new AtomicReference<>();
-          host.guard(() -> captured.set(host.groupLevel.addTo(host.role().snapshot())));
+          host.guard(() -> captured.set(host.snapshot()));
           background.execute(() -> write.accept(captured.get()));
         });
   }

@@ -81,6 +81,7 @@ final class CatchUp {
         settings.name(),
         given.present());
     rule.acceptLoss(given);
+    applier.setFounder(false);
     // JRaft would keep the old list of an unfinished replacement if it had the new one already.
     raft.resetPeers(Peers.configuration(List.of(settings.self())));
     raft.resetPeers(Peers.configuration(given.replicas()));
@@ -121,12 +122,15 @@ final class CatchUp {
     if (done) {
       return Long.MAX_VALUE;
     }
+    // Read first, since the wait for the marks is also that for a witness of the group's start.
+    LogPosition committed = memory.committedBy(settings.group());
     GroupMemory.Past past = memory.pastOf(settings.group());
-    rule.remembered(past, memory.committedBy(settings.group()));
+    rule.remembered(past, committed);
     if (isEmpty() && rule.mayBeginLog()) {
       if (Terms.history(votes.getTerm()) == 0) {
         beginHistory();
       }
+      applier.setFounder(!rule.isBeginningHistory());
       raft.resetPeers(Peers.configuration(settings.replicas()));
     }
     if (withholding && rule.mayLeadAlone()) {

@@ -1,5 +1,7 @@
 package dev.leasehold.server.replication;
 
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.rpc.GroupId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,12 @@ public interface GroupMemory {
 
   /** Takes a leader's word that its group has committed this far. */
   void sawCommit(String group, LogPosition position);
+
+  /** Takes the word of a member, or another caller, that it was answered from this position. */
+  default void heardWitness(GroupId group, LogPosition position) {}
+
+  /** Hears that a member runs, which a lease group with no leader has no other way to know. */
+  default void heardMember(Address member) {}
 
   /** Whether enough other servers agree with this one's cluster file for its replicas to serve. */
   default boolean isAgreed() {

@@ -8,6 +8,10 @@ public record LogPosition(long term, long index) {
     return term != other.term ? term > other.term : index > other.index;
   }
 
+  public boolean isOfSameHistoryAs(LogPosition other) {
+    return Terms.history(term) == Terms.history(other.term);
+  }
+
   @Override
   public String toString() {
     return "entry " + index + " in term " + Terms.elections(term);

@@ -6,15 +6,20 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.LogMark;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.Question;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.rpc.ServerMessages.Halted;
+import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
+import dev.leasehold.internal.rpc.ServerMessages.Sighting;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +36,7 @@ final class Reception implements Actor {
    */
   private static final long ELECTION_NANOS = 250 * Timing.MILLISECOND_NANOS;
 
+  private static final long COMPARE_NANOS = 500 * Timing.MILLISECOND_NANOS;
   private static final int MOST_HELD = 20_000;
   private static final long MOST_HELD_BYTES = 64 << 20;
   private static final long TELL_NANOS = 100 * Timing.MILLISECOND_NANOS;
@@ -48,6 +54,7 @@ final class Reception implements Actor {
   private boolean leaving;
   private LogPosition told = LogPosition.NONE;
   private long tellNanos;
+  private long compareNanos;
 
   Reception(RoleHost<?> host, GroupMemory memory, Consumer<BeginHistory> beginHistory) {
     this.host = host;
@@ -79,6 +86,8 @@ final class Reception implements Actor {
       env.send(from, new Reply(request.call(), memory.exchange(heard)));
     } else if (message instanceof Reply reply && reply.body() instanceof ReplicaStatus status) {
       host.succession.answered(reply.call(), status);
+    } else if (message instanceof HaveSeen seen) {
+      heard(from, seen);
     } else if (host.hasCaughtUp()) {
       boolean call = message instanceof Request || message instanceof Probe;
       if (call && holdsCalls() && held.size() < MOST_HELD) {
@@ -86,10 +95,11 @@ final class Reception implements Actor {
       } else {
         pass(from, message);
       }
-    } else if (message instanceof Request request) {
-      env.send(from, new NotLeader(request.call(), host.leader()));
-    } else if (message instanceof Probe probe) {
-      env.send(from, probe.answer(false, host.leader()));
+    } else {
+      if (message instanceof Request request && request.seen() != null) {
+        remember(group, request.seen());
+      }
+      refuse(from, message, host.leader());
     }
   }
 
@@ -105,8 +115,42 @@ final class Reception implements Actor {
     held.add(() -> pass(from, call));
   }
 
+  private void heard(Address from, HaveSeen seen) {
+    if (seen.byMember()) {
+      memory.heardMember(from);
+    }
+    for (Sighting each : seen.marks()) {
+      remember(each.group(), each.mark());
+      if (each.group().equals(group)) {
+        host.check(each.mark());
+      }
+    }
+    if (host.serves()) {
+      pass(from, seen);
+    } else if (host.lossWatch.lossTerm() != 0 && !group.equals(GroupId.LEASES)) {
+      env.send(from, new Halted(group, host.lossWatch.lossTerm()));
+    }
+  }
+
+  private void remember(GroupId of, LogMark mark) {
+    memory.heardWitness(of, new LogPosition(mark.term(), mark.index()));
+  }
+
   private void pass(Address from, Message message) {
-    host.guard(() -> host.role().receive(from, message));
+    if (message instanceof Request request && request.seen() != null) {
+      host.check(request.seen());
+    }
+    if (host.serves()) {
+      host.guard(() -> host.role().receive(from, message));
+    } else {
+      refuse(from, message, null);
+    }
+  }
+
+  private void refuse(Address from, Message message, @Nullable Address leader) {
+    if (message instanceof Question question) {
+      env.send(from, new NotLeader(question.call(), leader));
+    }
   }
 
   private void obey(ReplicaOrder order, Runnable answer) {
@@ -156,9 +200,27 @@ final class Reception implements Actor {
         left.complete(null);
       }
     }
+    compareHistories();
     long nextNanos = Math.min(host.endTurn(), reportCommit());
     boolean waitsForElection = host.leader() == null && (leaving || !held.isEmpty()) && holding;
     return waitsForElection ? Math.min(nextNanos, electionEndNanos()) : nextNanos;
+  }
+
+  /**
+   * A majority of a shard that was cut off, and that an operator has left out, would go on serving
+   * beside the new one. The coordinators' marks tell it of the later history.
+   */
+  private void compareHistories() {
+    long now = env.clock().nanos();
+    if (now < compareNanos || !group.isShard()) {
+      return;
+    }
+    compareNanos = now + COMPARE_NANOS;
+    LogPosition marked = memory.committedBy(host.group());
+    LogPosition own = host.committed();
+    if (marked != null && marked.isAheadOf(own) && !marked.isOfSameHistoryAs(own)) {
+      host.check(new LogMark(marked.term(), 0, marked.index()));
+    }
   }
 
   /** Returns when there will be more to tell. */

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.rpc.LogMark;
 import dev.leasehold.internal.wire.Level;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   final CompletableFuture<Void> ready = new CompletableFuture<>();
   final Succession succession;
   final GroupLevel groupLevel;
+  final LossWatch lossWatch;
 
   private final ReplicaSettings settings;
   private final NodeImpl raft;
@@ -42,6 +44,10 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   private long nextTurnNanos;
   private long leaderChangedNanos = Long.MIN_VALUE;
   private boolean caughtUp;
+
+  /** A halted replica may lead the log, but its role does not. */
+  private boolean roleLeads;
+
   private boolean stopping;
   private boolean failed;
 
@@ -68,11 +74,12 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     this.disk = disk;
     this.onFailure = onFailure;
     this.replicas = settings.replicas();
+    this.lossWatch = new LossWatch(env, settings, this, disk);
     this.succession = new Succession(env, settings, this);
   }
 
   void createRole(Replica.RoleFactory<T> factory) throws IOException {
-    role = factory.create(env, this);
+    role = factory.create(new MarkingEnv(env, lossWatch), this);
   }
 
   Role<T> role() {
@@ -104,13 +111,18 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
       stoppedLeading();
     }
     appliedIndex = index;
-    if (!groupLevel.apply(entry)) {
-      role().apply(index, entry, proposal == null ? null : proposal.attachment());
+    if (!lossWatch.apply(index, entry) && !groupLevel.apply(entry)) {
+      role().apply(index, entry, proposal == null || !roleLeads ? null : proposal.attachment());
     }
+  }
+
+  Role.Snapshot snapshot() {
+    return lossWatch.addTo(groupLevel.addTo(role().snapshot()));
   }
 
   void restore(long index, Path folder) throws IOException {
     groupLevel.restore(folder);
+    lossWatch.restore(folder);
     role().restore(folder);
     appliedIndex = index;
     LOG.info("{} loaded the snapshot at index {}", settings.name(), index);
@@ -130,9 +142,28 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     leading =
         new LeaderTerm<>(term, raft, propose, env.clock()::nanos, task -> whileLeading(term, task));
     succession.startedLeading(term);
+    lossWatch.startedLeading(term);
     groupLevel.startedLeading(entry -> append(entry, null));
-    role().startedLeading();
+    if (!lossWatch.isHalted()) {
+      roleLeads = true;
+      role().startedLeading();
+    }
     caughtUp();
+  }
+
+  /** Takes what a caller has seen of this group. */
+  void check(LogMark shown) {
+    lossWatch.check(shown);
+    if (lossWatch.isHalted()) {
+      guard(this::resignRole);
+    }
+  }
+
+  private void resignRole() {
+    if (roleLeads) {
+      roleLeads = false;
+      role().stoppedLeading();
+    }
   }
 
   private void whileLeading(long term, Runnable task) {
@@ -150,7 +181,8 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
       leading = null;
       follow(null);
       succession.stoppedLeading();
-      role().stoppedLeading();
+      lossWatch.stoppedLeading();
+      resignRole();
     }
   }
 
@@ -207,18 +239,22 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     return caughtUp;
   }
 
+  boolean serves() {
+    return caughtUp && !lossWatch.isHalted();
+  }
+
   long leaderChangedNanos() {
     return leaderChangedNanos;
   }
 
   Vitals vitals() {
-    boolean working = caughtUp && !failed && !stopping;
+    boolean working = serves() && !failed && !stopping;
     return new Vitals(status(), working && leader != null, working ? role().figures() : List.of());
   }
 
   ReplicaStatus status() {
     ReplicaStatus.State state =
-        !caughtUp
+        !serves()
             ? ReplicaStatus.State.CATCHING_UP
             : leading == null ? ReplicaStatus.State.FOLLOWER : ReplicaStatus.State.LEADER;
     long term = disk.isRefilling() ? 0 : disk.term();
@@ -232,8 +268,9 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   }
 
   private void endRoleTurn() throws IOException {
-    nextTurnNanos = role().endTurn();
+    nextTurnNanos = Math.min(role().endTurn(), lossWatch.explain());
     if (leading != null && !succession.holdsProposals()) {
+      lossWatch.lead();
       nextTurnNanos = Math.min(nextTurnNanos, groupLevel.lead(this));
       long unsynced = Math.max(0, appliedIndex - disk.lastIndex());
       nextTurnNanos = Math.min(nextTurnNanos, leading.endTurn(unsynced));
@@ -285,7 +322,12 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   @Override
   public void confirm(Runnable then) {
     if (leading != null) {
-      leading.confirm(then);
+      leading.confirm(
+          () -> {
+            if (roleLeads) {
+              then.run();
+            }
+          });
     }
   }
 

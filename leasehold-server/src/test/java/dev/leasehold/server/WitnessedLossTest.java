@@ -1,0 +1,274 @@
+package dev.leasehold.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.LeaseholdException;
+import dev.leasehold.Table;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.ReplicaGroup;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.shard.ShardMessages;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.replication.ReplicaClient;
+import dev.leasehold.server.replication.StartedGroups;
+import dev.leasehold.store.Key;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A loss that no server remembers is not served while a process lives that saw more. */
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WitnessedLossTest extends ServersOnFolders {
+  private static final String OLDER = "their disks are older";
+
+  @Test
+  void aRunningMemberKeepsAClusterThatWasRolledBackFromServing() throws Exception {
+    startCluster(3, 0);
+    put("old");
+    snapshot(cluster.servers());
+    try (Leasehold member = join()) {
+      Table<String> table = member.table("t", Codecs.string());
+      patiently(() -> table.update("key", old -> "new"));
+      table.release("key");
+      restartOnOtherFolders(cluster.servers());
+      awaitRefusal("shard-0");
+      assertThatThrownBy(() -> table.get("key")).isInstanceOf(LeaseholdException.class);
+    }
+  }
+
+  @Test
+  void aRunningMemberKeepsEmptyServersFromBeginningANewCluster() throws Exception {
+    startCluster(1, 0);
+    try (Leasehold member = join()) {
+      Table<String> table = member.table("t", Codecs.string());
+      patiently(() -> table.update("key", old -> "value"));
+      table.release("key");
+      restartOnOtherFolders(cluster.servers());
+      assertThatThrownBy(() -> table.get("key")).isInstanceOf(LeaseholdException.class);
+      Thread.sleep(5000);
+      assertThatThrownBy(() -> table.get("key")).isInstanceOf(LeaseholdException.class);
+    }
+  }
+
+  @Test
+  void coordinatorsThatHaveForgottenAGrantMakeNoOtherUntilTheyAreRebuilt() throws Exception {
+    startCluster(1, 0);
+    snapshot(List.of(coordinator));
+    try (Leasehold member = join()) {
+      Table<String> table = member.table("t", Codecs.string());
+      patiently(() -> table.update("key", old -> "value"));
+      table.prefer("key");
+      stop(shard);
+      restartOnOtherFolders(List.of(coordinator));
+      awaitRefusal("directory-0");
+
+      stop(List.of(coordinator));
+      Folders.delete(data(coordinator));
+      cluster = cluster.nextGeneration();
+      start(cluster.servers());
+      assertThat(patiently(() -> table.update("key", old -> old + "!"))).isEqualTo("value!");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWitnessThatComesLateHaltsTheShardUntilTheLossIsAccepted(boolean calls) throws Exception {
+    startCluster(3, 0);
+    put("old");
+    snapshot(cluster.servers());
+    put("new");
+    try (Witness witness = new Witness()) {
+      witness.read().join();
+      restartOnOtherFolders(cluster.servers());
+      try (Leasehold misled = join()) {
+        Table<String> table = misled.table("t", Codecs.string());
+        patiently(() -> table.update("key", old -> old));
+        table.prefer("key");
+        assertThat(table.get("key")).isEqualTo("old");
+
+        CompletableFuture<Message> read = calls ? witness.read() : new CompletableFuture<>();
+        while (answers(() -> table.get("key"))) {
+          if (!calls) {
+            witness.tellCoordinator();
+          }
+          Thread.sleep(100);
+        }
+        awaitRefusal("shard-0");
+        assertThat(read).isNotDone();
+      }
+    }
+    stop(shard);
+    start(shard);
+    assertRefusesSaying(OLDER);
+
+    assertThat(run("trust-disk", "--server=" + shard.get(0), "--accept-loss")).isZero();
+    assertThat(get()).isEqualTo("old");
+  }
+
+  @Test
+  void aLateWitnessHaltsAShardThatBeganFromEmptyFoldersUnlessThatWasOrdered() throws Exception {
+    startCluster(1, 0);
+    put("value");
+    try (Witness witness = new Witness()) {
+      witness.read().join();
+      wipe(cluster.servers());
+      assertThat(get()).isNull();
+      CompletableFuture<Message> read = witness.read();
+      awaitRefusal("shard-0");
+      assertThat(read).isNotDone();
+
+      assertThat(run("trust-disk", "--server=" + shard.get(0), "--accept-loss")).isZero();
+      read.join();
+      put("again");
+      assertThat(get()).isEqualTo("again");
+    }
+  }
+
+  @Test
+  void noMarkHaltsAGroupThatHasLostNothing() throws Exception {
+    startCluster(3, 0);
+    try (Leasehold member = join();
+        Witness idle = new Witness();
+        ReplicaClient client = cluster.client()) {
+      Table<String> table = member.table("t", Codecs.string());
+      patiently(() -> table.update("key", old -> "0"));
+      idle.read().join();
+      for (int round = 1; round <= 3; round++) {
+        List<Address> leader = List.of(client.awaitLeader(shard, Duration.ofMinutes(1)));
+        wipe(leader);
+        String value = "" + round;
+        patiently(() -> table.update("key", old -> value));
+        servers.get(leader.get(0)).ready().join();
+      }
+      stopAll();
+      start(cluster.servers());
+      patiently(() -> table.update("key", old -> "4"));
+      idle.tellCoordinator();
+      idle.read().join();
+      wipe(List.of(coordinator));
+      assertThat(patiently(() -> table.update("key", old -> "5"))).isEqualTo("5");
+    }
+    assertThat(get()).isEqualTo("5");
+  }
+
+  @Test
+  void aMajorityThatWasLeftOutHaltsWhenItHearsOfTheLaterHistory() throws Exception {
+    startCluster(3, 0);
+    put("value");
+    try (Witness trader = new Witness()) {
+      trader.send(new StartedGroups(List.of("committed shard-0 8000000000000000000 7"))).join();
+    }
+    awaitRefusal("shard-0");
+  }
+
+  @Test
+  void theLeaseGroupTakesNoOrderWhileItHearsAMember() throws Exception {
+    startCluster(1, 0);
+    snapshot(List.of(coordinator));
+    try (Leasehold member = join()) {
+      patiently(() -> member.table("t", Codecs.string()).update("key", old -> "value"));
+      restartOnOtherFolders(List.of(coordinator));
+      awaitRefusal("leases");
+      assertThat(run("trust-disk", "--server=" + coordinator, "--accept-loss")).isOne();
+      assertThat(output.toString()).contains("leases was left as it is");
+    }
+    assertThat(run("trust-disk", "--server=" + coordinator, "--accept-loss")).isZero();
+    assertThat(get()).isEqualTo("value");
+  }
+
+  /** Sets a copy of each folder aside. */
+  private void snapshot(List<Address> which) throws IOException {
+    stop(which);
+    for (Address address : which) {
+      Folders.copy(data(address), aside(address));
+    }
+    start(which);
+    which.forEach(address -> servers.get(address).ready().join());
+  }
+
+  /** A group that has only just started looks the same, so the refusal must last. */
+  private void awaitRefusal(String group) throws InterruptedException {
+    String refusal = "Every replica of " + group + " answers, but none serves";
+    do {
+      output.getBuffer().setLength(0);
+    } while (run("status") == 0 || !output.toString().contains(refusal));
+    assertRefusesSaying(refusal);
+  }
+
+  private Leasehold join() {
+    return Leasehold.builder()
+        .coordinators(coordinator.toString())
+        .startTimeout(Duration.ofMinutes(1))
+        .start();
+  }
+
+  private static boolean answers(Runnable call) {
+    try {
+      call.run();
+      return true;
+    } catch (LeaseholdException e) {
+      return false;
+    }
+  }
+
+  private static String patiently(Supplier<String> call) throws InterruptedException {
+    while (true) {
+      try {
+        return call.get();
+      } catch (LeaseholdException e) {
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  /** Speaks only when it is told to, as a member would that was paused or cut off in between. */
+  private final class Witness implements AutoCloseable {
+    private final Node node =
+        Node.bind(
+            new NodeSettings(
+                    "witness", Envelopes.reader(ShardMessages.READER.or(StartedGroups.READER)))
+                .clusterId(cluster.clusterId()));
+    private final Rpc rpc = new Rpc(node.env());
+    private final ReplicaGroup replicas = rpc.group(GroupId.shard(0), shard);
+    private final ReplicaGroup leases = rpc.group(GroupId.LEASES, List.of(coordinator));
+
+    Witness() {
+      rpc.book().sightings().keep();
+      node.start(rpc);
+    }
+
+    CompletableFuture<Message> read() {
+      return send(new ReadKey(new Key("t", "key")));
+    }
+
+    CompletableFuture<Message> send(Message body) {
+      CompletableFuture<Message> reply = new CompletableFuture<>();
+      node.env().execute(() -> replicas.call(body, reply::complete));
+      return reply;
+    }
+
+    void tellCoordinator() {
+      node.env().execute(leases::tellSightings);
+    }
+
+    @Override
+    public void close() {
+      node.abort();
+    }
+  }
+}
