@@ -13,7 +13,7 @@
 | Try all of the JDK's locales | Tried. Loading 1,017 took 4.4 s on a busy machine, which could cost a lease. And `Mar` is May in Teso, so English did not read |
 | **Try 50 common ones** | Chosen |
 
-**Left.** Other languages are not translated. Croatian shares some names with Polish and Czech, for other months: a third process refuses them, but each of those reads the other's as its own, as before. The text does not say who wrote it.
+**Left.** Other languages are not translated. Croatian shares some names with Polish and Czech, for other months: a third process refuses them, but each of those reads the other's as its own, as before (`CroatianMonthReadsAsPolish`). The text does not say who wrote it.
 A mapper's own date format, and a date as a map's key, are not translated.
 
 **Cost.** The first foreign date loads those locales, and each is parsed with all of them. Not measured.

@@ -18,6 +18,15 @@ A `put`, `putIfAbsent` or `compareAndSet` of a value within 20 bytes of the limi
 
 A member of 0.6.0 does not match the new digest of a value with a time to live. While it owns such a key, the retry of a large update gets `AlreadyAppliedException`, which is true, in place of the value.
 
+`OldOwnerLosesNewResult` shows that, and is open. An owner of 0.6.0 compares exactly twelve bytes, which cover the header, so no receipt suits both releases.
+
+| Option, none of them built | Why it loses |
+|---|---|
+| Store the old digest until every member is upgraded | Members are not told that, so it needs a new message from the coordinator. And meanwhile a renewal loses the result at every owner, which is this bug again |
+| Store the old digest, and its expiry time in the ledger | A ledger can keep only the last few. Earlier results would be lost for good, to spare one upgrade |
+| Recover the old time from the checksums | Its 64 bits use up theirs, so any value of that length would match |
+| Keep such results whole | Up to 4 MiB for each update, through the whole retention |
+
 ## Tests
 
 `RetryTest.aTimeToLiveDoesNotMakeAResultLarge`, `aValueWhoseTimeToLiveHasChangedIsStillTheUpdatesResult` and `aCommandsResultIsKeptWholeThoughItsCodecMakesNoCopy`. With the old code each threw `AlreadyAppliedException`.

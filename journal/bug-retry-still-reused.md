@@ -11,7 +11,7 @@
 | **Two `Timestamp`s within a millisecond counted as one** | The digest had only `getTime()` | It adds the nanoseconds, if there are any |
 | **Beside a set, a collection's own fields and a self-serializing class's state were overlooked** | Only the digest for ciphers gave up on them | Both do, and on a Kotlin delegate. The bytes then decide |
 
-**Left.** A field that is added with another default than `null` or 0 still makes another request. Dropping every field that has its default would mend it, but two different requests would then be one whenever a deploy changes a default.
+**Left.** A field that is added with another default than `null` or 0 still makes another request (`RetryWithNewDefaultSaysReused`). Dropping every field that has its default would mend it, but two different requests would then be one whenever a deploy changes a default.
 Under a codec of the application's, two classes with one simple name and the same fields count as one if the argument holds a set. Their full names would change the sums of stored receipts.
 
 **Cost.** One more decoding for each unset field of an argument in which one must stay. During the upgrade, a retry of an encrypted argument with such a `Timestamp` or such a constant may be told "reused". So may, at any time, one of the last row whose set is in another order.

@@ -15,7 +15,7 @@ and its argument decide, so the field follows an item through a trade and into a
 | Remember the very objects | A record is rebuilt by each write |
 | **Decide for each write, by class and field** | Chosen |
 
-**Left.** A 0 that the old build makes itself, from 1 life or in a new object, is left out and reads as 3. So is one in a copy that a program makes with `get` and a `put` to another key, and one under a codec that wraps the JSON one.
+**Left.** A 0 that the old build makes itself, from 1 life or in a new object, is left out and reads as 3 (`OldBuildWritesZeroAsDefault`). So is one in a copy that a program makes with `get` and a `put` to another key, and one under a codec that wraps the JSON one.
 The first cannot be mended: a missing field is all that the old build's class can say, and it is [its meaning that has changed](bug-unit-and-cipher.md).
 
 **Cost.** Once a process has met such a value, each write of that type decodes and traces what it has read again. Not measured. Those values keep their empty fields until the class lists them in `@Retired`.

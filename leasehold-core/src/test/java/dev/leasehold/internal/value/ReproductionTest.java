@@ -15,12 +15,21 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Retired;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -256,6 +265,65 @@ class ReproductionTest {
     assertThat(rewritten(codec, "{'mail':'0:ada','score':1.0}")).contains(":ada'");
     assertThatThrownBy(() -> rewritten(codec, "{'mail':'0:ada','score':1.6777217E7}"))
         .hasMessageContaining("Account.score");
+  }
+
+  static final class Seal extends JsonSerializer<Long> {
+    @Override
+    public void serialize(Long number, JsonGenerator out, SerializerProvider unused)
+        throws IOException {
+      out.writeString(new Secret(number.toString()).sealed());
+    }
+  }
+
+  static final class Open extends JsonDeserializer<Long> {
+    @Override
+    public Long deserialize(JsonParser in, DeserializationContext unused) throws IOException {
+      return Long.valueOf(Secret.open(in.getText()).plain);
+    }
+  }
+
+  record Safe(@JsonSerialize(using = Seal.class) @JsonDeserialize(using = Open.class) Long gold) {
+    Safe {
+      gold = Math.min(gold, 50);
+    }
+  }
+
+  static final class Strongbox {
+    @JsonSerialize(using = Seal.class)
+    @JsonDeserialize(using = Open.class)
+    private long gold;
+
+    public long getGold() {
+      return gold;
+    }
+
+    public void setGold(long gold) {
+      this.gold = Math.min(gold, 50);
+    }
+  }
+
+  /** Its accessors do the sealing, so its deserializer sees only sealed texts. */
+  static final class Diary {
+    private String text;
+
+    public String getText() {
+      return new Secret(text).sealed();
+    }
+
+    public void setText(String sealed) {
+      text = Secret.open(sealed).plain;
+    }
+  }
+
+  @Test
+  void norDoesItExcuseChangingWhatIsSealedInIt() {
+    for (Class<?> type : List.of(Safe.class, Strongbox.class)) {
+      assertThat(rewritten(Codecs.json(type), "{'gold':'0:40'}")).contains(":40'");
+      assertThatThrownBy(() -> rewritten(Codecs.json(type), "{'gold':'0:60'}"))
+          .isInstanceOf(CodecException.class)
+          .hasMessageContaining(".gold");
+    }
+    assertThat(rewritten(Codecs.json(Diary.class), "{'text':'0:dear'}")).contains(":dear'");
   }
 
   record Contacts(Set<Account> all) {}

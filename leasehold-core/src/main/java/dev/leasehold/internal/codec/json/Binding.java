@@ -46,6 +46,14 @@ abstract class Binding {
 
   abstract BoundClass bound(Class<?> type);
 
+  /**
+   * Whether an object holds another scalar than was stored in a field, as far as that field's own
+   * deserializer shows. It serves where the two texts cannot be compared.
+   */
+  boolean hasChanged(Object holder, Node stored, Node seen) {
+    return false;
+  }
+
   /** Returns what a value's JSON would decode to, or null if only decoding it can tell. */
   @Nullable Object copy(Object value) throws IOException {
     return null;

@@ -162,7 +162,7 @@ final class DerivedGetters extends BeanDeserializerModifier {
     }
   }
 
-  private static @Nullable Object readerOf(ObjectMapper mapper, BeanDescription bean) {
+  static @Nullable Object readerOf(ObjectMapper mapper, BeanDescription bean) {
     try {
       return ((DefaultDeserializationContext) mapper.getDeserializationContext())
           .createDummyInstance(mapper.getDeserializationConfig())

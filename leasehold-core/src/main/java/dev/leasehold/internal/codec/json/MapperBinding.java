@@ -2,6 +2,7 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -10,6 +11,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyName;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
@@ -89,6 +93,42 @@ final class MapperBinding extends Binding {
     }
     DerivedGetters.secondNames(written).forEach((name, second) -> bound.copies.put(second, name));
     return bound;
+  }
+
+  @Override
+  boolean hasChanged(Object holder, Node stored, Node seen) {
+    BeanDescription bean =
+        mapper.getDeserializationConfig().introspect(mapper.constructType(holder.getClass()));
+    if (!(DerivedGetters.readerOf(mapper, bean) instanceof BeanDeserializerBase fields)) {
+      return false;
+    }
+    SettableBeanProperty property = fields.findProperty(seen.name);
+    Object held = property == null ? null : scalarIn(property, seen);
+    // Where accessors encrypt, the deserializer gives a text that the object does not hold.
+    if (property == null
+        || held == null
+        || Structure.of(holder.getClass()).state().stream()
+            .noneMatch(field -> held.equals(Structure.read(field, holder)))) {
+      return false;
+    }
+    Object before = scalarIn(property, stored);
+    return before != null && !before.equals(held);
+  }
+
+  private @Nullable Object scalarIn(SettableBeanProperty property, Node field) {
+    try (JsonParser in = reader.createParser(field.toBytes())) {
+      in.nextToken();
+      Object value =
+          property.deserialize(
+              in,
+              ((DefaultDeserializationContext) mapper.getDeserializationContext())
+                  .createInstance(reader.getConfig(), in, mapper.getInjectableValues()));
+      return value != null && Structure.of(value.getClass()).kind == Structure.Kind.SCALAR
+          ? value
+          : null;
+    } catch (IOException | RuntimeException needsItsHolder) {
+      return null;
+    }
   }
 
   private @Nullable Node resultOf(BeanPropertyDefinition getter, Object holder) {

@@ -217,7 +217,12 @@ final class RoundTrip {
         continue;
       }
       if (!back) {
-        noteChange(seen.type().getName() + "." + field.name, field, counterpart);
+        String place = seen.type().getName() + "." + field.name;
+        if (excused.contains(place) && hidesChange(seen, field, counterpart)) {
+          changed.add(place);
+        } else {
+          noteChange(place, field, counterpart);
+        }
       } else if (counterpart == null && !bound.unwritten.contains(name)) {
         leftOut
             .computeIfAbsent(new Place(seen.type(), name), unused -> new LinkedHashMap<>())
@@ -227,6 +232,15 @@ final class RoundTrip {
     if (!unknown.isEmpty()) {
       holders.add(new Holder(stored, seen, unknown));
     }
+  }
+
+  /** An empty field may stand for a missing one, and get a default that differs each time. */
+  private boolean hidesChange(Node holder, Node field, @Nullable Node counterpart) {
+    return holder.source != null
+        && counterpart != null
+        && field.isScalar()
+        && !field.isEmpty()
+        && codec.binding.hasChanged(holder.source, field, counterpart);
   }
 
   private boolean isResultOf(Function<Object, @Nullable Node> getter, Node field, Node holder) {
