@@ -43,6 +43,7 @@ final class Admission implements Lines.Line {
   private final Consumer<PendingCall> start;
   private final Callers callers;
   private final ByteBudget bytes;
+  private final Ration ration;
   private final Queue<PendingCall> line = new ArrayDeque<>();
   private final Timer recheck = Timer.of(unused -> {});
   private int window = NO_WINDOW;
@@ -86,6 +87,7 @@ final class Admission implements Lines.Line {
     this.context = context;
     this.start = start;
     this.callers = callers;
+    ration = new Ration(context.lag);
     bytes = new ByteBudget(context.settings.bytesUnderWay());
   }
 
@@ -145,14 +147,23 @@ final class Admission implements Lines.Line {
         heldRounds < SHEDDING_ROUNDS
             ? Router.UNLIMITED
             : capacity + Math.max(LEAST_WINDOW / 2, capacity / 8) - young - old - line.size();
+    if (ration.limit() != Ration.NONE) {
+      left = Math.min(left, 2 * ration.limit() + 2 - underWay - line.size());
+    }
     room = left;
     if (!line.isEmpty() || left <= 0) {
-      context.timers.setBy(recheck, nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS);
+      // A full ration opens when a call ends, and each wake-up takes CPU that is short.
+      long pauseNanos =
+          underWay >= ration.limit() ? Tuning.ADMISSION_ROUND_NANOS : 2 * Tuning.FIRST_PAUSE_NANOS;
+      context.timers.setBy(recheck, nowNanos + pauseNanos);
     }
     return any;
   }
 
   private boolean hasRoom() {
+    if (!ration.allows(underWay)) {
+      return false;
+    }
     if (young + old < window && bytes.hasRoom()) {
       capacity = Math.max(capacity, young + old + 1);
       return callers.keepUp();
@@ -187,9 +198,11 @@ final class Admission implements Lines.Line {
     ends++;
     // A call that times out is ended a little before its deadline.
     if (nowNanos >= Router.startByNanos(call)) {
+      ration.timedOut();
       return;
     }
     long tookNanos = nowNanos - call.admittedNanos;
+    ration.answered(tookNanos, call.deadlineNanos - call.startNanos);
     quickestNanos = Math.min(quickestNanos, tookNanos);
     if (window < NO_WINDOW && tookNanos < usualNanos + queueNanos() / 2) {
       window++;
@@ -201,6 +214,7 @@ final class Admission implements Lines.Line {
   }
 
   private void endRound(long nowNanos) {
+    ration.endRound(nowNanos);
     long elapsedNanos = nowNanos - roundNanos;
     if (elapsedNanos < Tuning.ADMISSION_ROUND_NANOS) {
       return;

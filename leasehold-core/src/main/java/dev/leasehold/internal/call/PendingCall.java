@@ -43,6 +43,9 @@ public abstract class PendingCall extends Timer {
   /** The first forward that was sent again because it was slow; 0 if none was. */
   long slowNumber;
 
+  /** When a forward of it was last found to be late on a link that was backed up. */
+  long queuedNanos = Long.MIN_VALUE;
+
   int redirects;
   int pauses;
 

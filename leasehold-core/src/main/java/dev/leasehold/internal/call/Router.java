@@ -412,7 +412,9 @@ public final class Router {
   }
 
   private long resendNanos(PendingCall call) {
-    return call.sentNanos() + Tuning.RESEND_NANOS + peers.slownessNanos(call.sentNanos());
+    return Math.max(
+        call.sentNanos() + Tuning.RESEND_NANOS + peers.slownessNanos(call.sentNanos()),
+        call.queuedNanos + Tuning.BACKED_UP_LINK_NANOS);
   }
 
   void timeOut(PendingCall call, long nowNanos) {
@@ -428,14 +430,23 @@ public final class Router {
       call.goOnFrom(Step.PAUSED);
       call.attempt();
     } else if (isResent(call) && nowNanos >= resendNanos(call)) {
-      long slow = call.number();
-      forget(call);
-      if (call.slowNumber == 0) {
-        call.slowNumber = slow;
-        out.put(slow, call);
-      }
-      call.attempt();
+      resend(call, nowNanos);
     }
     setTimer(call);
+  }
+
+  private void resend(PendingCall call, long nowNanos) {
+    Address callee = Objects.requireNonNull(call.peer()).address;
+    if (context.env.mayBeQueued(callee, nowNanos - call.sentNanos())) {
+      call.queuedNanos = nowNanos;
+      return;
+    }
+    long slow = call.number();
+    forget(call);
+    if (call.slowNumber == 0) {
+      call.slowNumber = slow;
+      out.put(slow, call);
+    }
+    call.attempt();
   }
 }

@@ -25,6 +25,9 @@ public final class Tuning {
   /** A call that a living owner has not answered by now was probably lost. */
   public static final long RESEND_NANOS = 1000 * MS;
 
+  /** Unless its link is backed up. That is looked at again after this long. */
+  public static final long BACKED_UP_LINK_NANOS = 250 * MS;
+
   /** How long a message that only tidies up waits for a call to travel with. */
   public static final long DEFERRED_NANOS = 1000 * MS;
 
@@ -49,6 +52,9 @@ public final class Tuning {
 
   /** How often admission looks for a standing queue. */
   public static final long ADMISSION_ROUND_NANOS = 250 * MS;
+
+  /** An engine whose timers usually run this late is short of CPU. */
+  public static final long STARVED_NANOS = 10 * MS;
 
   // Keys.
 

@@ -161,7 +161,9 @@ public final class Engine implements Actor {
   public long endTurn() {
     boolean quiet = runWhatIsDue();
     long nowNanos = context.now();
+    long lateNanos = nowNanos - context.timers.nextNanos();
     if (!context.env.inline() && context.timers.run(nowNanos)) {
+      context.lag.ranLate(lateNanos);
       quiet = runWhatIsDue();
     }
     host.endTurn(nowNanos);

@@ -278,6 +278,63 @@ class AdmissionTest {
     assertThat(longestWaitNanos).isZero();
   }
 
+  /**
+   * One of hundreds of members on the same cores. It makes 100 calls a second, and its share of the
+   * cores carries 25. Returns the calls a second that were answered in time.
+   */
+  private double runOnAFullMachine(int seconds) {
+    double answered = 0;
+    long longestNanos = 0;
+    for (int i = 0; i < 100 * seconds; i++) {
+      context.lag.ranLate(30 * MILLISECOND);
+      answered += run(1, 1, 0, i % 4 == 0 ? 1 : 0);
+      longestNanos = Math.max(longestNanos, longestAnswerNanos);
+      run(9, 0, 0, 0);
+    }
+    longestAnswerNanos = longestNanos;
+    return answered / seconds;
+  }
+
+  @Test
+  void aMemberWithFewCallsAndTooLittleCpuShedsThoseThatItCannotCarry() {
+    runOnAFullMachine(30);
+
+    assertThat(runOnAFullMachine(20)).isGreaterThan(23);
+    assertThat(longestAnswerNanos).isLessThan(TIMEOUT / 2);
+  }
+
+  @Test
+  void itHoldsNoCallOnceTheMachineHasRoomAgain() {
+    runOnAFullMachine(30);
+    run(5_000, 5, 0, 10);
+
+    assertThat(run(2_000, 9, 0, 10)).isEqualTo(9);
+    assertThat(longestWaitNanos).isZero();
+  }
+
+  private void starve() {
+    for (int i = 0; i < 100; i++) {
+      context.lag.ranLate(30 * MILLISECOND);
+    }
+    assertThat(context.lag.isStarved()).isTrue();
+  }
+
+  @Test
+  void onABusyMachineADeadShardHoldsNoOthersUp() {
+    starve();
+    callsToADeadShardHoldNoOthersUp();
+  }
+
+  @Test
+  void onABusyMachineTheCallsThatAnOutageHeldUpHoldUpNoLaterOnes() {
+    starve();
+    run(2_000, 1, 0, 100);
+    run(2_500, 1, 0, 0);
+
+    assertThat(run(5_000, 1, 0, 100)).isGreaterThan(1);
+    assertThat(refused).isZero();
+  }
+
   @Test
   void largeCallsStartOnlyAsTheirBytesFit() {
     for (int i = 0; i < 100; i++) {

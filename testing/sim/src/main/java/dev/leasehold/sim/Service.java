@@ -203,6 +203,10 @@ final class Service implements Observer {
     when(named.table().async().get(named.key()), value -> {});
   }
 
+  void backUpLinks(long nanos) {
+    engine.backUp(nanos);
+  }
+
   void hangEngine(long nanos) {
     engine.pause(nanos);
   }

@@ -40,6 +40,7 @@ public final class Node implements Env {
   private long wantedNanos = NEVER;
   private long timerNanos = NEVER;
   private long pausedUntil;
+  private long backedUpUntil;
   private boolean turnComing;
   private boolean inlineNext;
   private boolean inline;
@@ -105,6 +106,16 @@ public final class Node implements Env {
   public Level level(Address peer) {
     Level other = peer.equals(address) ? ownLevel : peerLevels.getOrDefault(peer, Level.OLDEST);
     return other.has(ownLevel) ? ownLevel : other;
+  }
+
+  /** Has the actor find each of its links backed up for a while. */
+  public void backUp(long nanos) {
+    backedUpUntil = world.now() + nanos;
+  }
+
+  @Override
+  public boolean isBackedUp(Address peer) {
+    return world.now() < backedUpUntil;
   }
 
   /** Sets which of the process's threads makes the next calls. */
