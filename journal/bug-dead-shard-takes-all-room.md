@@ -14,7 +14,10 @@ that never had room kept every key that had joined it.
 ## Fix
 
 Each of those limits is a `Quota`: work is let in while the total is under the limit, or while its shard holds less than an equal share of it. With one shard that is the old rule.
-Each shard has its own line, which a dropped key leaves. A member's own calls are refused at twice the limit on jobs, which calls in flight alone do not reach. A read that can be answered at once needs no room.
+Each shard has its own line, which a dropped key leaves. A member's own writes are refused once they hold twice what its calls in flight may. A read that can be answered at once needs no room.
+At the caller, large calls have a line and a share for each shard, and scans a line of their own.
+
+The first version refused all of a member's own calls at twice the limit on jobs. With a small `maxInFlight`, a transaction's large argument then shut out its own loans.
 
 | Option | Why not |
 |---|---|
@@ -37,4 +40,4 @@ Each kind of work can hold twice its limit, plus one value for each shard. With 
 
 ## Tests
 
-`DeadShardTest` has one for the commits, the jobs, the keys being taken and a member's own writes. Each failed before. The direct reads and the line have none.
+`DeadShardTest` has one for the commits, the jobs, the keys being taken, a member's own writes, large calls and scans. Each failed before.

@@ -8,17 +8,18 @@ A lender takes its key back after a second, which voids the run. It cannot tell 
 
 ## Fix
 
-While code on 128 KiB or more is on the side thread, the borrower sends `ExtendLoan` every 200 ms for each loan of that age, and the lender's second starts anew. It stops after 4 s, when code is taken to hang.
+While code on 128 KiB or more is on the side thread, the borrower sends `ExtendLoan` every 200 ms for each loan of that age, and the lender's second starts anew. It stops at the call's deadline.
 A large transaction that has borrowed its lead too now gets one run on the side thread. It used to stop the engine for that time.
 
 | Option | Why not |
 |---|---|
 | Take no key back that nobody waits for | One reader would still starve the transaction |
+| Stop after 4 s, when code is taken to hang | Tried first. On a busy machine the program's codec took longer, and two runs of three failed |
 | A longer loan for a large value | A small key may be lent to a large transaction |
 
 ## Cost
 
-A new message, at level 0.7.1; an older lender still takes its key back after a second. A key's writes can wait 5 s for such a transaction, as they can for a command on a large value. One whose code takes longer than that still never commits.
+A new message, at level 0.7.1; an older lender still takes its key back after a second. A key's writes can wait for such a transaction until its timeout, as they can for a command on a large value.
 Large unregistered transactions that share a loan may run twice, once aside and once on the engine's thread.
 
 ## Test

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +86,35 @@ class OversizeTransactionTest {
         .hasMessageContaining("at most");
     assertThat(runs).hasValue(0);
     assertThat(game.blobs().get("blob7")).hasSize(Limits.MAX_VALUE_BYTES);
+  }
+
+  /** The argument alone is far more than such a member lets its waiting calls hold. */
+  @Test
+  void aLargeArgumentLeavesRoomForItsOwnLoans() {
+    Transaction<byte[], Void> store =
+        new Transaction<>(
+            "store",
+            1,
+            Codecs.bytes(),
+            Codecs.none(),
+            (cells, blob) -> {
+              cells.<byte[]>at(1).set(blob);
+              return null;
+            });
+    Game game =
+        Game.of(
+            cluster.member(
+                builder ->
+                    builder.register(store).maxInFlight(50).timeout(Duration.ofSeconds(30))));
+
+    for (int i = 0; i < 3; i++) {
+      game.blobs().put("blob" + i, new byte[100_000]);
+      game.blobs().prefer("blob" + i);
+    }
+
+    game.leasehold().transact(store, keys(game, 3), new byte[1 << 20]);
+
+    assertThat(game.blobs().get("blob0")).hasSize(1 << 20);
   }
 
   private void requireFailure(Game game, int blobs) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowTransactionTest {
   private static final int BYTES = 200_000;
 
-  /** Takes as long as the codec of a few large values can. */
+  /** Takes as long as the codec of a few large values can on a busy machine. */
   private static final Transaction<Void, Void> GROW =
       new Transaction<>(
           "grow",
@@ -30,7 +30,7 @@ class SlowTransactionTest {
           Codecs.none(),
           Codecs.none(),
           (cells, unused) -> {
-            long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(1800);
+            long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(5800);
             while (System.nanoTime() < endNanos) {
               LockSupport.parkNanos(endNanos - System.nanoTime());
             }
@@ -62,7 +62,7 @@ class SlowTransactionTest {
   private Leasehold join(boolean registered) {
     return cluster.member(
         builder -> {
-          builder.movePolicy(MovePolicy.NEVER_MOVE).timeout(Duration.ofSeconds(30));
+          builder.movePolicy(MovePolicy.NEVER_MOVE).timeout(Duration.ofSeconds(60));
           if (registered) {
             builder.register(GROW);
           }

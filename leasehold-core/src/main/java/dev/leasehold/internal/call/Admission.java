@@ -84,11 +84,15 @@ final class Admission implements Lines.Line {
   private long usualNanos;
 
   Admission(Context context, Consumer<PendingCall> start, Callers callers) {
+    this(context, start, callers, new ByteBudget(context.settings.bytesUnderWay()));
+  }
+
+  Admission(Context context, Consumer<PendingCall> start, Callers callers, ByteBudget bytes) {
     this.context = context;
     this.start = start;
     this.callers = callers;
     ration = new Ration(context.lag);
-    bytes = new ByteBudget(context.settings.bytesUnderWay());
+    this.bytes = bytes;
   }
 
   /** Returns when a call that is still held is refused: later, its work would likely be wasted. */
@@ -182,12 +186,23 @@ final class Admission implements Lines.Line {
     start.accept(call);
   }
 
+  /**
+   * Hears that a call has its answer, of this size, and only holds it back. That wait shows no
+   * queue, and needs no room but for the answer.
+   */
+  void holdsAnswer(PendingCall call, long answerBytes) {
+    ended(call);
+    call.admittedNanos = 0;
+    call.admittedBytes = answerBytes;
+    bytes.take(answerBytes);
+  }
+
   /** Hears that a call has ended, whether it had started or not. */
   void ended(PendingCall call) {
+    bytes.giveBack(call.admittedBytes);
     if (call.admittedNanos == 0) {
       return;
     }
-    bytes.giveBack(call.admittedBytes);
     underWay--;
     if (call.admittedNanos >= roundNanos) {
       young--;

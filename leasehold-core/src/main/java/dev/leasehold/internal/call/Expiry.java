@@ -56,7 +56,7 @@ public final class Expiry {
   }
 
   boolean isAllowed() {
-    return allowed;
+    return allowed || (context.joined() && context.incarnation().lease().allowsExpiry());
   }
 
   /** Deals with a write that brings a time to live before that is allowed. */

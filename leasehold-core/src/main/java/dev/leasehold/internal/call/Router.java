@@ -9,6 +9,7 @@ import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.member.Budgets;
+import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.SideThread;
@@ -60,7 +61,15 @@ public final class Router {
 
   private final Admission reads;
   private final Admission writes;
-  private final Admission large;
+
+  /** A scan waits for every shard, and so must hold up no call that needs only one. */
+  private final Admission scans;
+
+  /** A few large calls take all room, so those of each shard have their own line and share. */
+  private final Map<ByteBudget, Admission> large = new HashMap<>();
+
+  private final Budgets budgets;
+  private final Callers callers;
 
   /** The calls that wait for a response, by the numbers of their forwards. */
   private final LongMap<PendingCall> out = new LongMap<>();
@@ -77,7 +86,9 @@ public final class Router {
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
     reads = new Admission(context, this::start, callers);
     writes = new Admission(context, this::start, callers);
-    large = new Admission(context, this::start, callers);
+    scans = new Admission(context, this::start, callers);
+    budgets = new Budgets(context);
+    this.callers = callers;
   }
 
   /**
@@ -92,7 +103,7 @@ public final class Router {
     call.startNanos = startNanos;
     call.deadlineNanos = deadlineNanos;
     Admission admission =
-        Budgets.isLarge(call.bytes()) ? large : call instanceof WriteCall ? writes : reads;
+        Budgets.isLarge(call.bytes()) ? large(call) : call instanceof WriteCall ? writes : reads;
     if (call instanceof WriteCall write) {
       admission = order.add(write, admission);
     }
@@ -100,6 +111,15 @@ public final class Router {
     if (!admission.offer(call)) {
       setTimer(call);
     }
+  }
+
+  private Admission large(PendingCall call) {
+    if (call instanceof ScanCall) {
+      return scans;
+    }
+    return large.computeIfAbsent(
+        budgets.of(context.shards.of(call.key), call.bytes()),
+        share -> new Admission(context, this::start, callers, share));
   }
 
   /**

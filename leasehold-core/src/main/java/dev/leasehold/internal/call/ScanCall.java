@@ -26,6 +26,9 @@ public final class ScanCall extends Inquiry<Scan.Page> {
   public static final long HOLD_NANOS =
       Timing.surelyAfter(Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS);
 
+  /** The heap that an item's objects take, besides their contents. */
+  private static final int ITEM_BYTES = 128;
+
   private final Scan scan;
 
   private final boolean holdsBack;
@@ -76,9 +79,25 @@ public final class ScanCall extends Inquiry<Scan.Page> {
       held = page;
       showsNanos = router.context.now() + HOLD_NANOS;
       router.setTimer(this);
+      if (admission != null) {
+        admission.holdsAnswer(this, bytesOf(page));
+      }
     } else {
       removeDue(page);
     }
+  }
+
+  private static long bytesOf(Scan.Page page) {
+    long bytes = 0;
+    for (Scan.Item item : page.items()) {
+      byte[] value = item.row().value();
+      bytes +=
+          ITEM_BYTES
+              + item.name().length()
+              + item.row().ledger().length
+              + (value == null ? 0 : value.length);
+    }
+    return bytes;
   }
 
   @Override

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Jobs {
   private static final int ENDED_WRITES = 1024;
 
+  /** About the heap that a job takes, besides what it carries. */
+  private static final int JOB_BYTES = 512;
+
   public final Loans loans;
 
   /** The keys that large transactions keep in memory, whatever the cap says. */
@@ -55,6 +58,7 @@ public final class Jobs {
   private final Queue<Job> resumed = new ArrayDeque<>();
   private final Quota count;
   private final Quota bytes;
+  private final Quota ownWriteBytes;
 
   public Jobs(Context context, Agenda agenda, Peers peers) {
     this.context = context;
@@ -63,6 +67,7 @@ public final class Jobs {
     loans = new Loans(context);
     count = new Quota(context.shards, 2L * context.settings.maxInFlight());
     bytes = new Quota(context.shards, context.settings.bytesHeld());
+    ownWriteBytes = new Quota(context.shards, 2 * context.settings.bytesHeld());
     roomForKeys = new ByteBudget(context.settings.bytesHeld() / 2);
   }
 
@@ -73,12 +78,19 @@ public final class Jobs {
   }
 
   /**
-   * Whether there is none for this member's own either. Those that are in flight have their own
-   * limit, but a write that has run stays here until its commit ends, long after its caller.
+   * Whether there is none for this member's own write. Those that are in flight have a lower limit,
+   * but one that has run stays here until its commit ends, long after its caller has left.
    */
-  public boolean isOverrun(Key key) {
-    int shard = shardOf(key);
-    return count.isOverrun(shard) || bytes.isOverrun(shard);
+  public boolean isFullOfOwnWrites(Key key) {
+    return ownWriteBytes.isFull(shardOf(key));
+  }
+
+  private void count(Job job, int change) {
+    count.add(job.shard, change);
+    bytes.add(job.shard, (long) change * job.carriedBytes);
+    if (job.ask() instanceof Ask.Write && context.isSelf(job.from)) {
+      ownWriteBytes.add(job.shard, (long) change * (JOB_BYTES + job.carriedBytes));
+    }
   }
 
   int shardOf(Key key) {
@@ -92,8 +104,7 @@ public final class Jobs {
   /** Takes a call. Unless it is answered at once, {@link #expireIfWaiting} must follow. */
   public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
     Job job = new Job(this, from, forward, table, expiresNanos);
-    count.add(job.shard, 1);
-    bytes.add(job.shard, job.carriedBytes);
+    count(job, 1);
     if (job.ask() instanceof Ask.Write) {
       writes.put(forward.call(), job);
       if (forward.after() != 0) {
@@ -230,8 +241,7 @@ public final class Jobs {
     if (job.onAnswer != null) {
       job.onAnswer.run();
     }
-    count.add(job.shard, -1);
-    bytes.add(job.shard, -job.carriedBytes);
+    count(job, -1);
 
     if (job.ask() instanceof Ask.Write) {
       writes.remove(job.forward.call());

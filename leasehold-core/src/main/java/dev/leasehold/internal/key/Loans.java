@@ -168,18 +168,14 @@ public final class Loans {
   }
 
   /**
-   * Keeps asking for more time for a job's loans while its code runs, until that is taken to hang.
-   * Decoding and encoding a transaction's values can take longer than any loan lasts otherwise.
+   * Keeps asking for more time for a job's loans while its code runs, until its deadline. Decoding
+   * and encoding a transaction's values can take longer than any loan lasts otherwise.
    */
   public void extendWhileComputing(Job job) {
-    extend(job, context.now() + Tuning.HUNG_NANOS);
-  }
-
-  private void extend(Job job, long untilNanos) {
-    long nowNanos = context.now();
-    if (!job.computing || job.loans.isEmpty() || nowNanos > untilNanos) {
+    if (!job.computing || job.loans.isEmpty()) {
       return;
     }
+    long nowNanos = context.now();
     for (Borrowed borrowed : job.loans) {
       if (!borrowed.closed && nowNanos - borrowed.sinceNanos >= Tuning.EXTEND_LOAN_NANOS) {
         Loan loan = borrowed.loan;
@@ -187,7 +183,7 @@ public final class Loans {
       }
     }
     context.timers.set(
-        Timer.of(unused -> extend(job, untilNanos)), nowNanos + Tuning.EXTEND_LOAN_NANOS);
+        Timer.of(unused -> extendWhileComputing(job)), nowNanos + Tuning.EXTEND_LOAN_NANOS);
   }
 
   /** Hears that a batch with a loan has landed, with this row for it. */

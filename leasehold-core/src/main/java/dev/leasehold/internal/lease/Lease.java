@@ -12,6 +12,7 @@ public final class Lease {
   private volatile Until until = Until.PAST;
   private volatile boolean renewsEarly;
   private volatile boolean ended;
+  private volatile boolean allowsExpiry;
 
   /** {@code renewEarly} runs, on any thread, when the clocks are found to disagree about it. */
   public Lease(Member member, Runnable renewEarly) {
@@ -52,6 +53,15 @@ public final class Lease {
       until = next;
       renewsEarly = false;
     }
+  }
+
+  /** Whether the coordinator has said, unasked, that keys may have a time to live. */
+  public boolean allowsExpiry() {
+    return allowsExpiry;
+  }
+
+  void allowExpiry() {
+    allowsExpiry = true;
   }
 
   /** Ends the lease for good. */

@@ -3,6 +3,7 @@ package dev.leasehold.internal.lease;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
@@ -63,6 +64,9 @@ public final class LeaseKeeper implements Actor {
   private int requests;
   private @Nullable Runnable left;
 
+  /** The coordinator says so just before it grants a lease. */
+  private boolean expiryInUse;
+
   private record Held(Lease lease, Identity identity) {}
 
   public LeaseKeeper(
@@ -107,6 +111,11 @@ public final class LeaseKeeper implements Actor {
     beginStep();
     if (message instanceof TimeIs time) {
       told(time.millis(), time.millis());
+    } else if (message instanceof ExpiryInUse) {
+      expiryInUse = true;
+      if (held != null) {
+        held.lease.allowExpiry();
+      }
     } else if (message instanceof TimeBetween times) {
       told(times.earliestMillis(), times.latestMillis());
     } else {
@@ -225,6 +234,9 @@ public final class LeaseKeeper implements Actor {
     Lease lease =
         new Lease(new Member(joined.member(), memberAddress), () -> env.execute(this::renewEarly));
     lease.renewed(sentNanos, sentWallMillis);
+    if (expiryInUse) {
+      lease.allowExpiry();
+    }
     held = new Held(lease, new Identity(clusterId, joined.member(), nonce));
     membership.joined(lease, layout);
   }
@@ -239,6 +251,7 @@ public final class LeaseKeeper implements Actor {
     lease.end();
     held = null;
     dueNanos = 0;
+    expiryInUse = false;
     membership.expired(lease);
   }
 

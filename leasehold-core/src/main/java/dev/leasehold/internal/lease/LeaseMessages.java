@@ -98,6 +98,15 @@ public final class LeaseMessages {
     }
   }
 
+  /** Comes with each lease once the cluster allows expiry, so that no write needs to ask. */
+  @Tag(171)
+  public record ExpiryInUse() implements Message {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_7_1) ? this : null;
+    }
+  }
+
   /** Sent in place of {@link TimeIs} while the leader knows only two clocks, and they differ. */
   @Tag(170)
   public record TimeBetween(long earliestMillis, long latestMillis) implements Message {

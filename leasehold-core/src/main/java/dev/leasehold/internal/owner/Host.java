@@ -250,7 +250,9 @@ public final class Host implements Directory.Listener {
 
   private boolean hasRoom(PeerMessage.Forward forward, @Nullable Entry entry, boolean local) {
     Key key = forward.key();
-    if (local ? jobs.isOverrun(key) : jobs.isFull(key)) {
+    if (local
+        ? forward.ask() instanceof Ask.Write && jobs.isFullOfOwnWrites(key)
+        : jobs.isFull(key)) {
       // A read that is answered at once takes none.
       return forward.ask().reads() && entry != null && entry.peek(context.env.clock()) != null;
     }

@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
 import dev.leasehold.internal.lease.ExpiryMessages.ExpiryRefused;
 import dev.leasehold.internal.lease.LeaseKeeper;
+import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
@@ -157,7 +158,7 @@ final class LeaseLeader {
           // Expiry may have been allowed while this entry was on its way.
           if (holder != null && !isTooOld(join, level)) {
             count(holder).level = level;
-            tellTime(caller);
+            tellNews(caller);
             caller.reply(env, new Joined(holder.member.id(), layout.get()));
           }
         });
@@ -221,15 +222,18 @@ final class LeaseLeader {
   private void grant(Caller caller, Count count) {
     if (!count.ending) {
       countRenewal.run();
-      tellTime(caller);
+      tellNews(caller);
       caller.reply(env, new Standing(true));
     }
   }
 
-  private void tellTime(Caller caller) {
+  private void tellNews(Caller caller) {
     Message time = groupClock.time(log.replicas());
     if (time != null) {
       env.send(caller.address(), time);
+    }
+    if (table.allowsExpiry()) {
+      env.send(caller.address(), new ExpiryInUse());
     }
   }
 

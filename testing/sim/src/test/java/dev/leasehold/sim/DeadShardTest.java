@@ -81,6 +81,37 @@ class DeadShardTest {
     assertThat(put).isCompleted();
   }
 
+  @Test
+  void largeCallsThatWaitForItHoldUpNoOthers() {
+    own(healthy.get(0), LARGE);
+    succeeds(other.get(healthy.get(0)));
+    killShard();
+    for (String key : dead.subList(0, 20)) {
+      var unused = other.get(key);
+    }
+    world.runFor(100 * MILLISECOND);
+
+    CompletableFuture<?> read = other.get(healthy.get(0));
+
+    world.runFor(100 * MILLISECOND);
+    assertThat(read).isCompleted();
+  }
+
+  @Test
+  void scansThatWaitForItHoldUpNoLargeWrite() {
+    own(healthy.get(0), LARGE);
+    killShard();
+    for (int i = 0; i < 100; i++) {
+      var unused = owner.keys("g" + i, null, 10);
+    }
+    world.runFor(100 * MILLISECOND);
+
+    CompletableFuture<?> put = owner.put(healthy.get(0), LARGE);
+
+    world.runFor(100 * MILLISECOND);
+    assertThat(put).isCompleted();
+  }
+
   /** Each stays in its commit, with its value, until the shard is back. */
   @Test
   void aMembersOwnWritesDoNotPileUpWithoutEnd() {

@@ -89,6 +89,18 @@ class ExpiryScenarioTest extends Stage {
   }
 
   @Test
+  void anOwnersFirstViewWritesWhileTheCoordinatorIsAway() {
+    live(b, HOUR_MILLIS);
+    world.runFor(2 * SECOND);
+    cutOff(a, cluster.servers.coordinatorMachines, 2 * SECOND);
+    long startNanos = world.now();
+
+    assertThat(live(a, HOUR_MILLIS).outcome()).isEqualTo(Answer.Outcome.APPLIED);
+
+    assertThat(world.now() - startNanos).isLessThan(SECOND);
+  }
+
+  @Test
   void aFastClockEndsNoKeyWhileTheCoordinatorIsAway() {
     live(a, HOUR_MILLIS);
     cutOff(b, cluster.servers.coordinatorMachines, 20 * SECOND);
