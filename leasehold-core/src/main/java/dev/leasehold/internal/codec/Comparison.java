@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.NotSerializableException;
 import java.io.Serializable;
@@ -83,6 +84,12 @@ public final class Comparison {
     return new Comparison(kept, true).compare(one, other, 0);
   }
 
+  /** As {@link #difference}, for two decodings, which may both have a view. */
+  public static @Nullable String differenceInAnyOrder(
+      Object one, Object other, Function<Class<?>, Field[]> kept) {
+    return new Comparison(kept, false).compare(one, other, 0);
+  }
+
   private @Nullable String sharedView(Object written) {
     Object view =
         views.isEmpty() || copies == null
@@ -153,7 +160,7 @@ public final class Comparison {
     }
     if (structure.isJson) {
       return written.equals(read) || written.toString().equals(read.toString())
-          ? null
+          ? nodesIn((JsonNode) written, read, depth)
           : changed(written, read);
     }
     if (structure.lazy != null && structure.lazy.isInstance(read)) {
@@ -172,6 +179,28 @@ public final class Comparison {
     return structure.closedByModule
         ? serialForms(written, read, depth)
         : HiddenState.difference(structure, written, read);
+  }
+
+  /** The text of a tree shows neither a node that is in two places, nor that a NaN is no text. */
+  private @Nullable String nodesIn(JsonNode written, Object read, int depth) {
+    if (!(read instanceof JsonNode twin)) {
+      return null;
+    }
+    if (written.isNumber() && twin.isTextual()) {
+      return changed(written, read);
+    }
+    Iterator<String> names = written.fieldNames();
+    for (int i = 0; i < written.size(); i++) {
+      String name = written.isObject() ? names.next() : null;
+      JsonNode part = name != null ? written.get(name) : written.get(i);
+      JsonNode other = name != null ? twin.path(name) : twin.path(i);
+      String difference =
+          part.isContainerNode() ? compare(part, other, depth) : nodesIn(part, other, depth);
+      if (difference != null) {
+        return "[" + i + "]" + difference;
+      }
+    }
+    return null;
   }
 
   private @Nullable String fields(Field[] fields, Object written, Object read, int depth) {
@@ -316,9 +345,34 @@ public final class Comparison {
         return " reads back in another order, as a " + read.getClass().getName();
       }
     }
+    if (difference == null && !findsItsOwn(read) && findsItsOwn(written)) {
+      return " reads back unable to find its own elements. Their hashCode or order must not rest on"
+          + " a field that is set later, such as a reference back to their holder";
+    }
     return difference != null || structure.compared.length == 0 || structure.ownClass == null
         ? difference
         : fields(kept.apply(written.getClass()), written, read, depth);
+  }
+
+  private static boolean findsItsOwn(Object container) {
+    Set<?> keys =
+        container instanceof Map<?, ?> map
+            ? map.keySet()
+            : container instanceof Set<?> set ? set : Set.of();
+    try {
+      for (Object key : keys) {
+        boolean scalar =
+            key == null
+                || key instanceof String
+                || Structure.of(key.getClass()).kind == Structure.Kind.SCALAR;
+        if (!scalar && !keys.contains(key)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (RuntimeException | StackOverflowError hashGoesInCircles) {
+      return false;
+    }
   }
 
   private boolean sameOrder(@Nullable Comparator<?> one, @Nullable Comparator<?> other, int depth) {

@@ -143,7 +143,10 @@ public final class Structure {
         kind == Kind.OBJECT ? allFinal && allReadable : kind != Kind.OPAQUE && isUnmodifiable(type);
     equalsIsComplete = definesEquals && descendsFrom(type, "com.google.protobuf.");
     isJson = descendsFrom(type, "com.fasterxml.jackson.databind.JsonNode");
-    constant = equalsIsComplete || isConstant(type, allFinal);
+    constant =
+        equalsIsComplete
+            || (isConstant(type, allFinal)
+                && !descendsFrom(type, "com.fasterxml.jackson.databind.node.ContainerNode"));
     ownClass = kind == Kind.HOLDER ? holderOf(type) : kind == Kind.OBJECT ? type : ownClass(type);
     shallowBytes = (int) HeapSize.aligned(bytes);
   }
@@ -160,6 +163,11 @@ public final class Structure {
   /** Returns the fields that are part of an object's value. */
   public List<Field> state() {
     return List.of(state);
+  }
+
+  /** Returns all fields that a program declared, transient ones too. */
+  public List<Field> declared() {
+    return Arrays.stream(fields).filter(field -> !field.isSynthetic()).toList();
   }
 
   /** Returns the fields that must read back. */

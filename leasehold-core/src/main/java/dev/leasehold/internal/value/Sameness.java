@@ -40,10 +40,7 @@ public final class Sameness {
   }
 
   private static boolean isSame(Codec<?> codec, Object value, Value stored, boolean inOrder) {
-    return (inOrder
-            ? change(codec, value, stored)
-            : difference(codec, value, stored.decodeWhole(codec)))
-        == null;
+    return change(codec, value, stored, inOrder) == null;
   }
 
   /**
@@ -58,14 +55,32 @@ public final class Sameness {
    * Returns how an object differs from a stored value, or null if it does not. The order of a
    * linked set or map counts, unless storing that value again would not keep it.
    */
-  static <V> @Nullable String change(Codec<V> codec, Object value, Value stored) {
+  static @Nullable String change(Codec<?> codec, Object value, Value stored) {
+    return change(codec, value, stored, true);
+  }
+
+  @SuppressWarnings("unchecked") // The value is one of the codec's.
+  private static <V> @Nullable String change(
+      Codec<V> codec, Object value, Value stored, boolean inOrder) {
     V read = stored.decodeWhole(codec);
-    String change = Comparison.differenceOrOrder(value, read, keptBy(codec));
-    if (change == null || read == null || difference(codec, value, read) != null) {
+    ExcusedState<V> excused = new ExcusedState<>(codec);
+    String change =
+        inOrder
+            ? Comparison.differenceOrOrder(value, read, excused::keptIn)
+            : Comparison.difference(value, read, excused::keptIn);
+    if (read == null) {
       return change;
     }
-    V again = Value.of(codec.encode(read)).decodeWhole(codec);
-    return Comparison.differenceOrOrder(read, again, keptBy(codec)) == null ? change : null;
+    if (change != null) {
+      if (!inOrder || Comparison.difference(value, read, excused::keptIn) != null) {
+        return change;
+      }
+      V again = Value.of(codec.encode(read)).decodeWhole(codec);
+      if (Comparison.differenceOrOrder(read, again, keptBy(codec)) == null) {
+        return change;
+      }
+    }
+    return excused.difference((V) value, read, stored, inOrder && change == null);
   }
 
   /** Returns how what was read back differs from what was written, or null if it does not. */

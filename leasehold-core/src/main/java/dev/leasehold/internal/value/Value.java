@@ -284,7 +284,8 @@ public final class Value {
       }
     } catch (CodecException e) {
       throw e;
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
+      // A codec in Kotlin can throw a checked one.
       throw new CodecException("A value of " + bytes.length + " bytes cannot be decoded: " + e, e);
     }
     if (unknown == null) {

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -32,6 +33,7 @@ import dev.leasehold.Retired;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -165,8 +167,38 @@ class ReproductionTest {
     }
   }
 
+  record Starter(List<String> v) {
+    Starter {
+      v = v.contains("sword") ? v : Stream.concat(v.stream(), Stream.of("sword")).toList();
+    }
+  }
+
+  static final class Merged {
+    private final Map<String, Integer> v = new HashMap<>(Map.of("sword", 1));
+
+    public Map<String, Integer> getV() {
+      return v;
+    }
+
+    public void setV(Map<String, Integer> more) {
+      v.putAll(more);
+    }
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  @JsonPropertyOrder({"x", "y"})
+  static final class Point {
+    public int x;
+    public int y;
+  }
+
+  record Spot(Point v) {}
+
   static Stream<Arguments> changed() {
     return Stream.of(
+        Arguments.of(Starter.class, "['potion']"),
+        Arguments.of(Starter.class, "[]"),
+        Arguments.of(Merged.class, "{'potion':1}"),
         Arguments.of(Tags.class, "['sword','sword']"),
         Arguments.of(Count.class, "null"),
         Arguments.of(Count.class, "'007'"),
@@ -192,6 +224,7 @@ class ReproductionTest {
 
   static Stream<Arguments> givenBack() {
     return Stream.of(
+        Arguments.of(Spot.class, "[1]", "[1,0]"),
         Arguments.of(Count.class, "'5'", "5"),
         Arguments.of(Ratio.class, "5", "5.0"),
         Arguments.of(Ban.class, "'2027-01-05T12:00:10.000Z'", "'2027-01-05T12:00:10Z'"),
@@ -466,6 +499,30 @@ class ReproductionTest {
             .decode(Codecs.json(Library.class));
     assertThat(read.getSorted()).containsExactly("a", "b");
     assertThat(read.getLent()).containsExactly("c");
+  }
+
+  @Test
+  void aCodecsCheckedExceptionIsACodecException() {
+    Codec<String> failing =
+        new Codec<>() {
+          @Override
+          public byte[] encode(String value) {
+            return new byte[0];
+          }
+
+          @Override
+          public String decode(byte[] bytes) {
+            return ReproductionTest.<RuntimeException>throwAsKotlinDoes(new IOException("cut"));
+          }
+        };
+    assertThatThrownBy(() -> json("1").decode(failing))
+        .isInstanceOf(CodecException.class)
+        .hasCauseInstanceOf(IOException.class);
+  }
+
+  @SuppressWarnings("unchecked") // That is its purpose.
+  private static <T extends Exception> String throwAsKotlinDoes(Exception checked) throws T {
+    throw (T) checked;
   }
 
   record Bank(Map<String, Long> deposits) {}

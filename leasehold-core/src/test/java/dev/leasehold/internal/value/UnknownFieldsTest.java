@@ -363,6 +363,34 @@ class UnknownFieldsTest {
         .hasMessageContaining("@JsonAlias");
   }
 
+  @Retired("tokens")
+  static final class Wallet {
+    @JsonAlias("bullion")
+    public long gold;
+  }
+
+  static final class Trader {
+    @JsonUnwrapped(prefix = "my_")
+    public Wallet wallet;
+  }
+
+  @Test
+  void norIsOneOfAnUnwrappedObject() {
+    assertThatThrownBy(() -> json("{'my_coins':500}").decode(Codecs.json(Trader.class)))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContainingAll("my_coins", "my_gold");
+    assertThat(updated(Trader.class, "{'my_tokens':500}", t -> t)).isEqualTo("{'my_gold':0}");
+  }
+
+  static final class Peddler {
+    @JsonUnwrapped public Wallet wallet;
+  }
+
+  @Test
+  void anUnwrappedObjectsAliasCounts() {
+    assertThat(updated(Peddler.class, "{'bullion':500}", p -> p)).isEqualTo("{'gold':500}");
+  }
+
   record Till(long gold) {}
 
   @Test

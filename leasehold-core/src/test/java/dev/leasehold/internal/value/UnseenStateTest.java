@@ -3,8 +3,12 @@ package dev.leasehold.internal.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonBackReference;
+import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
@@ -17,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
@@ -203,6 +208,57 @@ class UnseenStateTest {
         .isNotEmpty();
     assertRefused(".blob", p -> p.blob = ByteBuffer.allocate(8).putInt(500));
     assertRefused(".blob", p -> p.blob = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN));
+  }
+
+  static final class Guild {
+    public String name = "red";
+    @JsonManagedReference public Set<Recruit> recruits = new HashSet<>();
+  }
+
+  static final class Recruit {
+    public boolean knownByGuild;
+    @JsonBackReference public Guild guild;
+
+    @Override
+    public boolean equals(Object other) {
+      return other == this;
+    }
+
+    @Override
+    public int hashCode() {
+      return knownByGuild && guild != null ? guild.name.hashCode() : 0;
+    }
+  }
+
+  private static Value encodeGuild(boolean knownByGuild) {
+    Recruit recruit = new Recruit();
+    recruit.knownByGuild = knownByGuild;
+    recruit.guild = new Guild();
+    recruit.guild.recruits.add(recruit);
+    return Value.encode(Codecs.json(Guild.class), recruit.guild);
+  }
+
+  @Test
+  void aSetMustReadBackAbleToFindItsElements() {
+    assertThat(encodeGuild(false).bytes()).isNotEmpty();
+    assertThatThrownBy(() -> encodeGuild(true))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining(".recruits reads back unable to find");
+  }
+
+  @Test
+  void aTreeOfJacksonsMustNotHoldOneNodeTwice() {
+    Codec<ObjectNode> codec = Codecs.json(ObjectNode.class);
+    ObjectNode player = JsonNodeFactory.instance.objectNode();
+    ObjectNode sword = player.putObject("hand").put("damage", 1L).put("sharp", true);
+    player.putArray("bag").add(sword.deepCopy());
+    assertThat(Value.encode(codec, player).bytes()).isNotEmpty();
+    assertThatThrownBy(() -> Value.encode(codec, player.deepCopy().put("luck", Double.NaN)))
+        .hasMessageContaining("DoubleNode, and reads back as a");
+    player.putArray("bag").add(sword);
+    assertThatThrownBy(() -> Value.encode(codec, player))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("reads back as two objects");
   }
 
   static class Line {

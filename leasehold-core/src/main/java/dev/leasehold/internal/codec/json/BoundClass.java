@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one binding makes of one class: the names under which it reads and writes its fields. */
@@ -39,6 +41,9 @@ final class BoundClass {
   /** The readable properties that are never stored under their names, such as unwrapped ones. */
   final Set<String> unwritten = new HashSet<>();
 
+  /** The properties of its unwrapped objects, under the names that they are stored by. */
+  private final List<Property> unwrapped = new ArrayList<>();
+
   /** For each second name under which a field may be stored, its first. */
   final Map<String, String> copies = new HashMap<>();
 
@@ -51,7 +56,7 @@ final class BoundClass {
 
   BoundClass(Class<?> type, List<Property> properties, List<Field> kept) {
     Retired dropped = type.getAnnotation(Retired.class);
-    this.retired = dropped == null ? List.of() : List.of(dropped.value());
+    this.retired = new ArrayList<>(dropped == null ? List.of() : List.of(dropped.value()));
     this.kept = kept.toArray(new Field[0]);
     ordered =
         type.isRecord()
@@ -62,6 +67,32 @@ final class BoundClass {
       readable.put(property.name, property);
       property.aliases.forEach(alias -> namesByAlias.put(alias, property.name));
     }
+  }
+
+  /** Notes that the fields of another class are stored among this one's. */
+  void addUnwrapped(BoundClass inner, UnaryOperator<String> naming) {
+    for (Property property : inner.stored()) {
+      String name = naming.apply(property.name);
+      unwrapped.add(new Property(name, property.type, List.of(), false, property.backed));
+    }
+    inner.namesByAlias.forEach(
+        (alias, name) -> {
+          if (!readable.containsKey(naming.apply(alias))) {
+            namesByAlias.putIfAbsent(naming.apply(alias), naming.apply(name));
+          }
+        });
+    inner.retired.stream()
+        .map(naming)
+        .filter(name -> !readable.containsKey(name))
+        .forEach(retired::add);
+  }
+
+  /** Returns the properties that a stored object has unless they are empty or new. */
+  List<Property> stored() {
+    return Stream.concat(
+            readable.values().stream().filter(property -> !unwritten.contains(property.name)),
+            unwrapped.stream())
+        .toList();
   }
 
   /** Returns a class's {@link Retired} as text. */

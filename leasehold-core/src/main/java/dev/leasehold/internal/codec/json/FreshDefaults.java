@@ -33,6 +33,14 @@ public final class FreshDefaults {
     }
   }
 
+  /** Waits until a default of the time in milliseconds would be another. */
+  public static void awaitClockTick() {
+    long untilNanos = System.nanoTime() + CLOCK_TICK_NANOS;
+    for (long left = CLOCK_TICK_NANOS; left > 0; left = untilNanos - System.nanoTime()) {
+      LockSupport.parkNanos(left);
+    }
+  }
+
   private byte @Nullable [] merge(byte[] stored, byte[] expected) throws IOException {
     Object first = codec.read(stored, true).value();
     if (Arrays.equals(codec.binding.write(first), stored)) {
@@ -45,7 +53,7 @@ public final class FreshDefaults {
     }
     // Only a key that lacks the very field that differs waits, so that a default of
     // System.currentTimeMillis() shows that it varies.
-    LockSupport.parkNanos(CLOCK_TICK_NANOS);
+    awaitClockTick();
     Object second = codec.read(stored, true).value();
     Node merged = Node.parse(stored, Map.of());
     return Comparison.difference(first, second, codec.keptFields) != null

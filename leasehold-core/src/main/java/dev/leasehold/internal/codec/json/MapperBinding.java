@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.util.NameTransformer;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -83,12 +84,16 @@ final class MapperBinding extends Binding {
     }
     bound.unwritten.addAll(bound.readable.keySet());
     for (BeanPropertyDefinition property : written.findProperties()) {
-      if (property.couldSerialize()
-          && config
-                  .getAnnotationIntrospector()
-                  .findUnwrappingNameTransformer(property.getAccessor())
-              == null) {
+      if (!property.couldSerialize()) {
+        continue;
+      }
+      NameTransformer unwrapping =
+          config.getAnnotationIntrospector().findUnwrappingNameTransformer(property.getAccessor());
+      if (unwrapping == null) {
         bound.unwritten.remove(property.getName());
+      } else if (bound.readable.containsKey(property.getName())
+          && property.getRawPrimaryType() != type) {
+        bound.addUnwrapped(bound(property.getRawPrimaryType()), unwrapping::transform);
       }
     }
     DerivedGetters.secondNames(written).forEach((name, second) -> bound.copies.put(second, name));

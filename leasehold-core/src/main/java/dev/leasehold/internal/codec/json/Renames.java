@@ -15,8 +15,8 @@ final class Renames {
    */
   static void refuse(BoundClass bound, Node stored, Node seen, List<Node> unknown) {
     List<String> present = stored.children.stream().map(f -> bound.currentName(f.name)).toList();
-    for (BoundClass.Property property : bound.readable.values()) {
-      if (present.contains(property.name()) || bound.unwritten.contains(property.name())) {
+    for (BoundClass.Property property : bound.stored()) {
+      if (present.contains(property.name())) {
         continue;
       }
       for (Node field : unknown) {

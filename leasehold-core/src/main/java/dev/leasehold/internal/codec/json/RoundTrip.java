@@ -116,6 +116,9 @@ final class RoundTrip {
       return givesBackElements(stored, seen, ordered);
     }
     if (seen.source instanceof Map) {
+      if (seen.children.size() > stored.children.size()) {
+        return false;
+      }
       for (Node entry : stored.children) {
         Node counterpart = entryOf(seen, entry.name, stored);
         if (counterpart == null || !givesBack(entry, counterpart, ordered, holdsObjects(seen))) {
@@ -253,7 +256,10 @@ final class RoundTrip {
   }
 
   private boolean givesBackElements(Node stored, Node seen, boolean ordered) {
-    if (stored.children.size() > seen.children.size()) {
+    // An object that is written as an array may have gained a field.
+    int gained = seen.children.size() - stored.children.size();
+    if (gained < 0
+        || (gained > 0 && (seen.source instanceof Collection || seen.type().isArray()))) {
       return false;
     }
     boolean list =
