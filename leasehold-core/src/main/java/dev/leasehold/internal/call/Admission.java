@@ -137,11 +137,15 @@ final class Admission implements Lines.Line {
     for (PendingCall call = line.peek(); call != null; call = line.peek()) {
       // Its own timer ends one that is too late.
       boolean wanted = !call.hasEnded() && nowNanos < lastStartNanos(call);
-      if (wanted && !hasRoom()) {
+      boolean shed = wanted && ration.hasWaitedTooLong(call, nowNanos);
+      if (wanted && !shed && !hasRoom()) {
         break;
       }
       line.remove();
-      if (wanted) {
+      if (shed) {
+        any = true;
+        call.router.giveUp(call, Router.OVERLOADED);
+      } else if (wanted) {
         any = true;
         context.timers.cancel(call);
         start(call, nowNanos);
@@ -152,7 +156,7 @@ final class Admission implements Lines.Line {
             ? Router.UNLIMITED
             : capacity + Math.max(LEAST_WINDOW / 2, capacity / 8) - young - old - line.size();
     if (ration.limit() != Ration.NONE) {
-      left = Math.min(left, 2 * ration.limit() + 2 - underWay - line.size());
+      left = Math.min(left, ration.limit() + Ration.LONGEST_LINE - underWay - line.size());
     }
     room = left;
     if (!line.isEmpty() || left <= 0) {

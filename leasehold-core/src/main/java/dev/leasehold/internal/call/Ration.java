@@ -14,6 +14,9 @@ import dev.leasehold.internal.member.Tuning;
 final class Ration {
   static final int NONE = Integer.MAX_VALUE;
 
+  /** A call that waits costs no CPU, while a caller that is refused at once may retry at once. */
+  static final int LONGEST_LINE = 512;
+
   private static final int LEAST = 2;
   private static final int MOST = 1 << 20;
   private static final long ROUND_NANOS = 2 * Tuning.ADMISSION_ROUND_NANOS;
@@ -26,6 +29,7 @@ final class Ration {
 
   // Parts of a call's timeout.
   private static final int OVERDUE = 2;
+  private static final int LONGEST_WAIT = 3;
   private static final int SLOW = 8;
   private static final int QUICK = 64;
 
@@ -55,6 +59,12 @@ final class Ration {
   boolean allows(int underWay) {
     held |= underWay >= limit;
     return underWay < limit;
+  }
+
+  /** Whether a call in line should give way to newer ones, which have more time left. */
+  boolean hasWaitedTooLong(PendingCall call, long nowNanos) {
+    return limit != NONE
+        && nowNanos - call.startNanos > (call.deadlineNanos - call.startNanos) / LONGEST_WAIT;
   }
 
   void timedOut() {

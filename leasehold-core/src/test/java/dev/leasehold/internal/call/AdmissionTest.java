@@ -304,6 +304,15 @@ class AdmissionTest {
   }
 
   @Test
+  void itRefusesNoneOfAFewHundredCallsAtOnceWhoseCallersCouldSpin() {
+    runOnAFullMachine(30);
+    refused = 0;
+    run(1, 300, 0, 0);
+
+    assertThat(refused).isZero();
+  }
+
+  @Test
   void itHoldsNoCallOnceTheMachineHasRoomAgain() {
     runOnAFullMachine(30);
     run(5_000, 5, 0, 10);
