@@ -107,12 +107,12 @@ class OversizeTransactionTest {
                 builder ->
                     builder.register(store).maxInFlight(50).timeout(Duration.ofSeconds(30))));
 
-    for (int i = 0; i < 3; i++) {
+    for (int i = 0; i < 12; i++) {
       game.blobs().put("blob" + i, new byte[100_000]);
       game.blobs().prefer("blob" + i);
     }
 
-    game.leasehold().transact(store, keys(game, 3), new byte[1 << 20]);
+    game.leasehold().transact(store, keys(game, 12), new byte[1 << 20]);
 
     assertThat(game.blobs().get("blob0")).hasSize(1 << 20);
   }
