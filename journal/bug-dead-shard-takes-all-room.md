@@ -41,3 +41,4 @@ Each kind of work can hold twice its limit, plus one value for each shard. With 
 ## Tests
 
 `DeadShardTest` has one for the commits, the jobs, the keys being taken, a member's own writes, large calls and scans. Each failed before.
+`OversizeTransactionTest.aLargeArgumentLeavesRoomForItsOwnLoans` failed with the first version.
