@@ -183,21 +183,6 @@ final class Fleet {
     need(Rig.sh(c).isEmpty(), c);
   }
 
-  /** As a volume snapshot: each folder at one instant. */
-  void snapshot(int... ports) {
-    signal("STOP", ports);
-    for (int p : ports)
-      need(Rig.sh("cp -a " + data(p) + " " + data(p) + ".snapshot").isEmpty(), "copy");
-    signal("CONT", ports);
-  }
-
-  void rollBack(int... ports) {
-    for (int p : ports)
-      need(
-          Rig.sh("rm -rf " + data(p) + " && mv " + data(p) + ".snapshot " + data(p)).isEmpty(),
-          "roll back");
-  }
-
   int leaderOf(String group) throws Exception {
     Matcher m = Pattern.compile(group + " +\\S+:(\\d+) +leader").matcher(cli("status").text);
     return m.find() ? Integer.parseInt(m.group(1)) : 0;

@@ -1,5 +1,6 @@
 package dev.leasehold.server;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A loss that no server remembers is not served while a process lives that saw more. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WitnessedLossTest extends ServersOnFolders {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final String OLDER = "their disks are older";
 
   @Test
@@ -102,7 +104,9 @@ class WitnessedLossTest extends ServersOnFolders {
         assertThat(table.get("key")).isEqualTo("old");
 
         CompletableFuture<Message> read = calls ? witness.read() : new CompletableFuture<>();
+        Instant end = Instant.now().plus(PATIENCE);
         while (answers(() -> table.get("key"))) {
+          assertThat(Instant.now()).as("the older value is still shown").isBefore(end);
           if (!calls) {
             witness.tellCoordinator();
           }
@@ -149,7 +153,7 @@ class WitnessedLossTest extends ServersOnFolders {
       patiently(() -> table.update("key", old -> "0"));
       idle.read().join();
       for (int round = 1; round <= 3; round++) {
-        List<Address> leader = List.of(client.awaitLeader(shard, Duration.ofMinutes(1)));
+        List<Address> leader = List.of(client.awaitLeader(shard, PATIENCE));
         wipe(leader);
         String value = "" + round;
         patiently(() -> table.update("key", old -> value));
@@ -204,16 +208,17 @@ class WitnessedLossTest extends ServersOnFolders {
   /** A group that has only just started looks the same, so the refusal must last. */
   private void awaitRefusal(String group) throws InterruptedException {
     String refusal = "Every replica of " + group + " answers, but none serves";
+    Instant end = Instant.now().plus(PATIENCE);
     do {
       output.getBuffer().setLength(0);
-    } while (run("status") == 0 || !output.toString().contains(refusal));
+    } while ((run("status") == 0 || !output.toString().contains(refusal)) && Instant.now().isBefore(end));
     assertRefusesSaying(refusal);
   }
 
   private Leasehold join() {
     return Leasehold.builder()
         .coordinators(coordinator.toString())
-        .startTimeout(Duration.ofMinutes(1))
+        .startTimeout(PATIENCE)
         .start();
   }
 
