@@ -10,4 +10,5 @@ acknowledged 1000. In `CoordinatorRollbackGivesTwoOwners` the coordinators forgo
 **Cost.** A call to a server and its answer each grow by about 20 bytes, and a renewal by as much for each group. Each election logs one more entry. A group whose replicas have all restarted, and a new shard, wait a second longer.
 The effect on speed was not measured. It needs level 0.7.1 at both ends, and in the group.
 
-**Tests.** `WitnessedLossTest` and `ReignsTest`.
+**Tests.** `WitnessedLossTest` and `ReignsTest`. With no marks kept, eight of the first's nine cases failed; the ninth is that of a sound group. The three programs passed three times each, and their controls once.
+Two short audits, one an upgrade from 0.7.0, halted no group. In one a deposed leader was shown its successor's mark, and merely stepped down.

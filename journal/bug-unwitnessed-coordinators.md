@@ -14,4 +14,4 @@ A server now leaves out the marks of a coordinator's groups if they come with an
 
 **What is left.** On PostgreSQL no server of the cluster outlives the coordinators' addresses. The database would have to record which coordinator it serves, which I did not attempt.
 
-**Test.** `ReplaceCommandTest.retiredCoordinatorsThatBeginWhileNoShardAnswersAdmitNobody`. Without the wait a member was admitted.
+**Test.** `ReplaceCommandTest.retiredCoordinatorsThatBeginWhileNoShardAnswersAdmitNobody`. Without the wait a member was admitted. With the rival's marks let through, the test timed out.

@@ -1,6 +1,5 @@
 package dev.leasehold.server;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +23,7 @@ import dev.leasehold.server.replication.StartedGroups;
 import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -211,15 +211,13 @@ class WitnessedLossTest extends ServersOnFolders {
     Instant end = Instant.now().plus(PATIENCE);
     do {
       output.getBuffer().setLength(0);
-    } while ((run("status") == 0 || !output.toString().contains(refusal)) && Instant.now().isBefore(end));
+    } while ((run("status") == 0 || !output.toString().contains(refusal))
+        && Instant.now().isBefore(end));
     assertRefusesSaying(refusal);
   }
 
   private Leasehold join() {
-    return Leasehold.builder()
-        .coordinators(coordinator.toString())
-        .startTimeout(PATIENCE)
-        .start();
+    return Leasehold.builder().coordinators(coordinator.toString()).startTimeout(PATIENCE).start();
   }
 
   private static boolean answers(Runnable call) {
