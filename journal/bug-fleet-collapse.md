@@ -28,25 +28,31 @@ during 50 s in which the lab, itself starved, collected none. Its calling thread
 | Before | 9,841 | 0 | 31 | 8 |
 | Begin at the first overdue round, and count timeouts like slow answers | 52,903 | about 3,000 | 0 | 0 |
 | Go by answers alone, and cut by a third in each round | 15,260 | about 200 | 17 | 0 |
-| **Count timeouts only while few answers are quick, and cut at once to what a round answers** | 53,337 | about 3,000 | 0 | 0 |
+| Count timeouts only while few answers are quick, and cut at once to what a round answers | 53,337 | about 3,000 | 0 | 0 |
 | The same, with `trades` | 51,698 | about 2,000 | 0 | 0 |
 | The same, at 120,000 | 98,921 | about 1,000 | 0 | 0 |
+| **That, with a line of 512 in place of a few** | 55,527 | about 5,000 | 0 | 0 |
+| The same, with `trades` | 53,074 | about 2,000 | 1 | 0 |
+| The same, while other work crowded the cores | 37,236 | about 3,000 | 27 | 2 |
 
 The first version was dropped on paper: on a busy machine, a dead shard's timeouts would have closed it to the healthy shards' calls. The second was too slow, since a collapse has hardly any answers, and it began from hundreds of calls.
-With `--rate 10000 --faults overload`, the fleet had no more errors about 10 s after the load was back, and lost no lease.
+The third refused at once all but a few calls, and the lab's loaders, which retry after 20 ms, then kept the cores full. 40 members on two cores loaded 20,000 keys in 23 s with no ration, in 42 and 112 s with that one, and in 19 s with the long line.
+A least ration of 8 alone gave 39 s. In the last row calls failed from the first seconds, at a low rate. The leases went during the warm-up, and the fleet came back under the full load.
+
+With the short line and `--rate 10000 --faults overload`, the fleet had no more errors about 10 s after the load was back, and lost no lease.
 
 The lab now fails a run in which under a tenth of the calls, or with no faults of the writes, were answered. A run that misses this bar or the slow store's goes on to its check.
 
 ## What it costs
 
-A member that is starved by other work, and whose calls are that slow, is limited too, though fewer calls do not make them quicker. Loading keys on two crowded cores then crawled. A starved member whose every call is for a dead shard refuses
-most new calls until one is answered. Under overload, reads keep more of their rate than writes do.
+A member that is starved by other work, and whose calls are that slow, is limited too, though fewer calls do not make them quicker. A starved member whose every call is for a dead shard holds or refuses
+most new calls until one is answered. A call that is answered under a ration may have waited for a third of its timeout. Under overload, reads keep more of their rate than writes do.
 
 ## What is left
 
-Shedding cannot free the cores that the callers' own threads use. With 160 members on the 8 cores and 100,000 calls a second, every member was at or near its least ration, and the machine was still full. Each server had a twentieth of a core, too little for
-about 3,500 probes and 1,400 questions about the map a second. Over 99% of the calls failed, and 187 leases were lost. `FullMachineStarvesServers` is a small case of that. The next thing to try is a longer pause between probes to a replica that has not answered the last one.
+Shedding cannot free the cores that the callers' own threads use. With the short line, 160 members on the 8 cores and 100,000 calls a second, every member was at or near its least ration, and the machine was still full. Each server had a twentieth of a core, too little for
+about 3,500 probes and 1,400 questions about the map a second. Over 99% of the calls failed, and 187 leases were lost. `FullMachineStarvesServers` is a small case of that, in which under 5% of the writes are answered. The next thing to try is a longer pause between probes to a replica that has not answered the last one.
 
-The first 10 to 20 s of a sudden overload still fail most calls, before the rations have closed and the queues have drained.
+The first 10 to 20 s of a sudden overload still fail most calls, before the rations have closed and the queues have drained. Leases can be lost then.
 
 **Test.** `AdmissionTest.aMemberWithFewCallsAndTooLittleCpuShedsThoseThatItCannotCarry` and `StarvedMemberTest`, which fail without the ration. For the lab, `LabTest.aRunInWhichNearlyEveryCallFailsIsCheckedAndThenFails` and `FiguresTest`.

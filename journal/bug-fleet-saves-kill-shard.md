@@ -21,8 +21,8 @@ So a node holds at most a sixteenth of its heap, one message, and about 32 KiB f
 With only the bound the shard lived, and the test's members then ran out of heap instead. They [sent each save again](bug-resends-jam-link.md) while the first copy still waited, and
 a message that moved to a new connection took twice its size. Both are fixed too.
 
-**Cost.** While a link waits, so do its sender's later small messages to that process. A caller that waits over 300 ms at an owner takes it for silent, and asks the directory for the key.
-A first in line that is slow, but sends over 64 KiB a second, keeps its place. A shard that is full still reads a whole request before it answers "busy", so about a third of the 900 saves
-ended within their 20 s on a shared machine, and the rest as unknown.
+**Cost.** While a link waits, so do its sender's later small messages to that process. A caller that waits over 300 ms at an owner takes it for silent, and asks the directory for the key. When 200 members each sent 4 MiB to an owner with 256 MiB of heap, all succeeded, but nearly all of its keys went to the callers.
+A first in line that is slow, but sends over 64 KiB a second, keeps its place. A shard that is full still reads a whole request before it answers "busy", so on a shared machine many of the 900 saves
+did not end within their 20 s, and were unknown: about two thirds in one run.
 
 **Test.** `HalfReadMessagesTest` sends three times the heap to a JVM of its own. `IntakeTest`, `ReceptionTest` and `HandoversTest.aSealHoldsOnlySoManyBytesOfRequests` have the rules. All failed without the bounds.

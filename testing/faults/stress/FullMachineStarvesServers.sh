@@ -1,5 +1,5 @@
-# 40 members and the servers share two cores, and the members' own threads make more calls than those can even refuse.
-# Each server then gets a twentieth of a core, too little to keep a leader and answer probes. Nearly every write fails.
+# 40 members and the servers share two cores, which the members' calling threads keep full however much is shed.
+# Each server then gets a twentieth of a core. Exit 1 if under a tenth of the writes are answered.
 # It needs about 5 GB of memory. With "control" the members make 500 calls a second.
 rate=40000
 [ "${1:-}" = control ] && rate=500
