@@ -1,6 +1,7 @@
 package dev.leasehold.api;
 
 import static dev.leasehold.api.Game.ADD;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -8,14 +9,20 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.leasehold.AsyncTable;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.RefusedException;
+import dev.leasehold.UpdateFailedException;
+import dev.leasehold.Watch;
 import dev.leasehold.testkit.Fault;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What callers do with their threads and stacks costs no other call. */
@@ -32,6 +39,58 @@ class CallersThreadsTest extends ClusterTest {
         .isInstanceOf(ExecutionException.class)
         .hasCauseInstanceOf(RefusedException.class);
     assertThat(starved.leasehold().stats().inFlight()).isZero();
+  }
+
+  @Test
+  void soCanThoseOfGetAllPutAllAndAWatch() throws Exception {
+    Game starved =
+        Game.of(cluster.member(builder -> builder.callbackExecutor(task -> {}).maxInFlight(8)));
+    Map<String, Long> purses = IntStream.range(0, 50).boxed().collect(toMap(i -> "p" + i, i -> 1L));
+    AsyncTable<Long> banks = starved.banks().withTimeout(LONG).async();
+    banks.putAll(purses).get(1, TimeUnit.MINUTES);
+    purses.keySet().forEach(b.banks()::prefer);
+    assertThat(banks.getAll(purses.keySet()).thenApply(Map::size).get(1, TimeUnit.MINUTES))
+        .isEqualTo(50);
+    try (Watch<Long> watch = starved.banks().watch("p1")) {
+      assertThat(watch.nextAsync().get(1, TimeUnit.MINUTES)).isOne();
+    }
+  }
+
+  @Test
+  void aPutAllThatMustPauseNeedsNoThreadOfTheCommonPool() throws Exception {
+    Game narrow = Game.of(cluster.member(builder -> builder.maxInFlight(1).timeout(LONG)));
+    Semaphore release = new Semaphore(0);
+    int threads = 2 * ForkJoinPool.getCommonPoolParallelism();
+    for (int i = 0; i < threads; i++) {
+      ForkJoinPool.commonPool().execute(release::acquireUninterruptibly);
+    }
+    try {
+      CompletableFuture<Void> refusedAtFirst;
+      try (var unused = cluster.loseRepliesTo(narrow.leasehold())) {
+        assertThat(narrow.banks().async().put("first", 1L)).isNotDone();
+        refusedAtFirst = narrow.banks().async().putAll(Map.of("k", 2L));
+      }
+      refusedAtFirst.get(1, TimeUnit.MINUTES);
+    } finally {
+      release.release(threads);
+    }
+    assertThat(a.banks().get("k")).isEqualTo(2);
+  }
+
+  @Test
+  void aLambdaMayUseAnEarlierFutureThatIsDoneButNotWaitForOne() {
+    AsyncTable<Long> banks = a.banks().withTimeout(LONG).async();
+    a.banks().put("price", 3L);
+    CompletableFuture<Long> known = b.banks().async().get("price");
+    known.join();
+    assertThat(banks.update("ada", gold -> known.join()).join()).isEqualTo(3);
+
+    try (var unused = cluster.cutOff(b.leasehold())) {
+      CompletableFuture<Long> open = b.banks().async().apply("price", ADD, 1L);
+      assertThatThrownBy(() -> a.banks().update("ada", gold -> open.join()))
+          .isInstanceOf(UpdateFailedException.class)
+          .hasCauseInstanceOf(IllegalStateException.class);
+    }
   }
 
   @Test

@@ -70,9 +70,14 @@ final class Audience {
     return stageLeft;
   }
 
-  /** The caller has completed this future itself, so no state reaches it or what follows it. */
-  synchronized void overrule(Seat seat) {
+  /**
+   * The caller has completed this future itself, so no state reaches it or what follows it.
+   *
+   * @param late whether the state had come, so that a callback may have had it already
+   */
+  synchronized void overrule(Seat seat, boolean late) {
     seat.overruled = true;
+    stageLeft |= late && seat.parent != null;
     heeded.removeIf(each -> !each.canHear());
   }
 

@@ -13,16 +13,11 @@ import dev.leasehold.Watch;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.key.Entries;
 import dev.leasehold.internal.key.Entry;
-import dev.leasehold.internal.value.Value;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -79,25 +74,7 @@ final class BlockingTable<V> implements Table<V> {
 
   @Override
   public Map<String, V> getAll(Collection<String> keys) {
-    gate.requireMayBlock();
-    Map<String, V> found = new LinkedHashMap<>();
-    List<String> left = calls.distinct(keys);
-    while (!left.isEmpty()) {
-      int count = Math.min(left.size(), gate.readsAtOnce(calls.table));
-      read(left.subList(0, count), found);
-      left = left.subList(count, left.size());
-    }
-    return found;
-  }
-
-  private void read(List<String> keys, Map<String, V> found) {
-    List<Supplier<@Nullable V>> reads = new ArrayList<>(keys.size());
-    for (String key : keys) {
-      V value = local(key);
-      CallFuture<Value, Value> pending = value == Entry.HIDDEN ? gate.begin(calls.get(key)) : null;
-      reads.add(() -> pending == null ? value : calls.decode(key, gate.await(pending)));
-    }
-    FutureTable.addPresent(found, keys, i -> reads.get(i).get());
+    return BulkGet.await(gate, calls, keys, this::local);
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,8 @@ final class BulkPut {
   private final Queue<Put> fresh = new ArrayDeque<>();
   private final Queue<Put> again = new ArrayDeque<>();
   private final Map<String, RuntimeException> failures = new LinkedHashMap<>();
-  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private final CompletableFuture<Void> done;
+  private final AtomicBoolean over = new AtomicBoolean();
   private int roundKeys = FIRST_ROUND_KEYS;
   private int rounds;
   private volatile @Nullable String stopped;
@@ -72,16 +74,18 @@ final class BulkPut {
   }
 
   private <V> BulkPut(
-      Gate gate, TableCalls<V> calls, Map<String, ? extends V> values, Executor executor) {
-    this.gate = gate;
+      Gate gate, TableCalls<V> calls, Map<String, ? extends V> values, Executor callbacks) {
     this.calls = calls;
-    this.executor = executor;
+    Errands errands = new Errands(callbacks);
+    executor = errands;
+    done = new AnswerFuture<>(errands);
     values.forEach(
         (key, value) -> {
           Objects.requireNonNull(value, () -> "The value of '" + key + "' is null");
           fresh.add(new Put(calls.key(key).name(), () -> Value.encode(calls.codec, value)));
         });
     keys = fresh.size();
+    this.gate = gate.beginBulk();
   }
 
   /**
@@ -92,9 +96,26 @@ final class BulkPut {
       Gate gate, TableCalls<V> calls, Map<String, ? extends V> values) {
     BulkPut bulk =
         new BulkPut(gate, calls, values, CallbackPool.forCall(gate.settings.callbacks()));
-    bulk.fresh.removeIf(put -> !bulk.encodeNow(put));
-    bulk.advance(List.of(), 0);
+    bulk.begin(() -> bulk.fresh.removeIf(put -> !bulk.encodeNow(put)));
     return NoWaitFuture.guard(bulk.done);
+  }
+
+  private void begin(Runnable preparation) {
+    try {
+      preparation.run();
+      advance(List.of(), 0);
+    } catch (RuntimeException | Error e) {
+      stopped = e.toString();
+      end(e);
+      throw e;
+    }
+  }
+
+  private void end(@Nullable Throwable failure) {
+    if (!over.getAndSet(true)) {
+      gate.endBulk();
+      var unused = failure == null ? done.complete(null) : done.completeExceptionally(failure);
+    }
   }
 
   private boolean encodeNow(Put put) {
@@ -117,7 +138,7 @@ final class BulkPut {
     BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     BulkPut bulk = new BulkPut(gate, calls, values, tasks::add);
     boolean interrupted = false;
-    bulk.advance(List.of(), 0);
+    bulk.begin(() -> {});
     while (!bulk.done.isDone()) {
       try {
         tasks.take().run();
@@ -156,7 +177,7 @@ final class BulkPut {
       }
       failure = failure();
     }
-    var unused = failure == null ? done.complete(null) : done.completeExceptionally(failure);
+    end(failure);
   }
 
   private void takeIn(List<Put> ended, long tookNanos) {
@@ -169,7 +190,7 @@ final class BulkPut {
       if (isPassing(put.failure)) {
         quick = false;
         again.add(put);
-        if (nowNanos - put.firstNanos > PATIENCE * gate.timeoutNanos || !gate.calls.isOpen()) {
+        if (nowNanos - put.firstNanos > PATIENCE * gate.timeoutNanos || !gate.isOpen()) {
           stopped = "It was not tried, since the put of '" + put.key + "' kept failing";
         }
       } else if (put.failure != null) {
@@ -242,7 +263,9 @@ final class BulkPut {
     // A full process refuses at once. An executor that runs tasks in place would recurse.
     boolean pause = tookNanos < QUICK_NANOS && round.stream().allMatch(put -> put.failure != null);
     if (pause) {
-      CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS).execute(next);
+      // Not through the common pool, whose threads may all be waiting for this.
+      CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(next);
     } else {
       next.run();
     }
@@ -255,16 +278,12 @@ final class BulkPut {
             step.run();
           } catch (RuntimeException | Error e) {
             stopped = e.toString();
-            done.completeExceptionally(
+            end(
                 new IllegalStateException(
                     "putAll has broken off, with any number of its keys written", e));
           }
         };
-    try {
-      executor.execute(guarded);
-    } catch (RuntimeException shutDown) {
-      guarded.run();
-    }
+    executor.execute(guarded);
   }
 
   private @Nullable RuntimeException failure() {

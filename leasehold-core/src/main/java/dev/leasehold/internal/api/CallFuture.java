@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One call, as its caller holds it. It turns the engine's answer into the caller's, on the executor
  * that it was given, where it also returns the call's share of the limits.
  */
-final class CallFuture<A, T> implements Completion<A>, Runnable {
+final class CallFuture<A, T> implements Completion<A>, Runnable, AnswerFuture.Work {
   /** Completes a blocking call, whose thread only waits. */
   static final Executor AT_ONCE = Runnable::run;
 
@@ -72,8 +72,14 @@ final class CallFuture<A, T> implements Completion<A>, Runnable {
     return step != Step.WAITING;
   }
 
-  /** Returns a future that completes once {@link #run} has something to deliver. */
-  synchronized CompletableFuture<?> whenAnswered() {
+  @Override
+  public boolean help() {
+    run();
+    return false;
+  }
+
+  @Override
+  public synchronized CompletableFuture<?> whenReady() {
     CompletableFuture<Boolean> signal = awaited != null ? awaited : new CompletableFuture<>();
     awaited = signal;
     return isAnswered() ? CompletableFuture.completedFuture(true) : signal;

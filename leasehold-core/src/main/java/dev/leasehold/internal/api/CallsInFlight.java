@@ -37,7 +37,10 @@ public final class CallsInFlight implements Callers {
   private final AtomicInteger weight = new AtomicInteger();
   private final AtomicLong carriedBytes = new AtomicLong();
   private final AtomicLong answerBytes = new AtomicLong();
+  private final AtomicInteger bulks = new AtomicInteger();
+  private final AtomicLong closingNanos = new AtomicLong(Long.MIN_VALUE);
   private volatile boolean open = true;
+  private volatile boolean stopped;
 
   /** Those that came while room was limited, and that the engine has yet to see. */
   final AtomicInteger onTheirWay = new AtomicInteger();
@@ -62,12 +65,15 @@ public final class CallsInFlight implements Callers {
   }
 
   /** Counts a call and returns null, or returns why it must be refused. */
-  @Nullable String enter(CallFuture<?, ?> call) {
+  @Nullable String enter(CallFuture<?, ?> call, boolean inBulk) {
     String refusal = count(call);
     if (refusal == null) {
       // A member that closes now either sees this call, or is seen by it.
       unanswered.add(call);
-      refusal = open || !unanswered.remove(call) ? null : "This member is closed";
+      refusal = admits(inBulk) || !unanswered.remove(call) ? null : "This member is closed";
+    }
+    if (refusal == null && !open) {
+      closingNanos.accumulateAndGet(call.deadlineNanos, Math::max);
     }
     if (refusal != null) {
       leave(call, 0);
@@ -161,9 +167,41 @@ public final class CallsInFlight implements Callers {
     return answerBytes.get() < mostBytes;
   }
 
-  /** Refuses further calls. */
-  public void shut() {
+  /** Refuses further calls. Those in flight have until their deadlines, or this time if later. */
+  public void shut(long nanos) {
     open = false;
+    closingNanos.accumulateAndGet(nanos, Math::max);
+    unanswered.forEach(call -> closingNanos.accumulateAndGet(call.deadlineNanos, Math::max));
+  }
+
+  /** Returns until when a closing member waits for its calls. Each part of a bulk call moves it. */
+  public long closingNanos() {
+    return closingNanos.get();
+  }
+
+  /** Ends every call, and refuses all that follow. */
+  public void stop(String reason) {
+    open = false;
+    stopped = true;
+    abandon(Long.MAX_VALUE, reason);
+  }
+
+  /** Counts a call that is made of many, and returns true, unless the member is closing. */
+  boolean beginBulk() {
+    bulks.incrementAndGet();
+    if (open) {
+      return true;
+    }
+    endBulk();
+    return false;
+  }
+
+  void endBulk() {
+    bulks.decrementAndGet();
+  }
+
+  boolean admits(boolean inBulk) {
+    return inBulk ? !stopped : open;
   }
 
   public boolean isOpen() {
@@ -171,7 +209,7 @@ public final class CallsInFlight implements Callers {
   }
 
   public boolean areAllAnswered() {
-    return unanswered.isEmpty();
+    return bulks.get() == 0 && unanswered.isEmpty();
   }
 
   int weight() {

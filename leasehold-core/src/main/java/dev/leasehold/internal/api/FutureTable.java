@@ -8,13 +8,10 @@ import dev.leasehold.Page;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.key.Entry;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -45,40 +42,11 @@ final class FutureTable<V> implements AsyncTable<V> {
 
   @Override
   public CompletableFuture<Map<String, V>> getAll(Collection<String> keys) {
-    return NoWaitFuture.guard(readAll(calls.distinct(keys), new LinkedHashMap<>()));
-  }
-
-  /** Reads in rounds. It loops while they end at once, since each would else deepen the stack. */
-  private CompletableFuture<Map<String, V>> readAll(List<String> keys, Map<String, V> found) {
-    List<String> left = keys;
-    while (true) {
-      int count = Math.min(left.size(), gate.readsAtOnce(calls.table));
-      CompletableFuture<Map<String, V>> round = read(left.subList(0, count), found);
-      List<String> rest = left.subList(count, left.size());
-      if (rest.isEmpty()) {
-        return round;
-      } else if (!round.isDone() || round.isCompletedExceptionally()) {
-        return round.thenCompose(unused -> readAll(rest, found));
-      }
-      left = rest;
+    try {
+      return NoWaitFuture.guard(BulkGet.async(gate, calls, keys, local));
+    } catch (CodecException e) {
+      return CompletableFuture.failedFuture(e);
     }
-  }
-
-  private CompletableFuture<Map<String, V>> read(List<String> keys, Map<String, V> found) {
-    List<CompletableFuture<@Nullable V>> reads = keys.stream().map(this::get).toList();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
-        .thenApply(unused -> addPresent(found, keys, i -> reads.get(i).getNow(null)));
-  }
-
-  static <V> Map<String, V> addPresent(
-      Map<String, V> present, List<String> keys, IntFunction<@Nullable V> values) {
-    for (int i = 0; i < keys.size(); i++) {
-      V value = values.apply(i);
-      if (value != null) {
-        present.put(keys.get(i), value);
-      }
-    }
-    return present;
   }
 
   @Override

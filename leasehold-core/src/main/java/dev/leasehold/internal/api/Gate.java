@@ -57,13 +57,16 @@ public final class Gate {
   final long timeoutNanos;
   final boolean failsFast;
 
+  /** Whether its calls are parts of one that began before the member was closed. */
+  private final boolean inBulk;
+
   public Gate(
       Env env,
       MemberSettings settings,
       CallsInFlight calls,
       OpenWatches watches,
       Entrance entrance) {
-    this(env, settings, calls, watches, entrance, settings.timeoutNanos(), false);
+    this(env, settings, calls, watches, entrance, settings.timeoutNanos(), false, false);
   }
 
   private Gate(
@@ -73,7 +76,9 @@ public final class Gate {
       OpenWatches watches,
       Entrance entrance,
       long timeoutNanos,
-      boolean failsFast) {
+      boolean failsFast,
+      boolean inBulk) {
+    this.inBulk = inBulk;
     this.failsFast = failsFast;
     this.watches = watches;
     this.env = env;
@@ -85,18 +90,38 @@ public final class Gate {
   }
 
   Gate withTimeout(Duration timeout) {
-    return new Gate(
-        env,
-        settings,
-        calls,
-        watches,
-        entrance,
-        MemberSettings.checkTimeout(timeout).toNanos(),
-        failsFast);
+    return view(MemberSettings.checkTimeout(timeout).toNanos(), failsFast, inBulk);
+  }
+
+  /** Returns a gate for calls that begin now, and must end by then. */
+  Gate until(long deadlineNanos) {
+    return view(Math.max(1, deadlineNanos - clock.nanos()), failsFast, inBulk);
   }
 
   Gate failFast() {
-    return new Gate(env, settings, calls, watches, entrance, timeoutNanos, true);
+    return view(timeoutNanos, true, inBulk);
+  }
+
+  /**
+   * Returns the gate for the parts of one call, which a closing member lets finish. {@link
+   * #endBulk} must follow, once and on that gate.
+   */
+  Gate beginBulk() {
+    return view(timeoutNanos, failsFast, calls.beginBulk());
+  }
+
+  void endBulk() {
+    if (inBulk) {
+      calls.endBulk();
+    }
+  }
+
+  boolean isOpen() {
+    return calls.admits(inBulk);
+  }
+
+  private Gate view(long nanos, boolean fast, boolean bulk) {
+    return new Gate(env, settings, calls, watches, entrance, nanos, fast, bulk);
   }
 
   /** Stamps a write. All but the id are its {@link Arguments}. */
@@ -186,7 +211,7 @@ public final class Gate {
     return (RuntimeException) Objects.requireNonNull(wrapper.getCause()).fillInStackTrace();
   }
 
-  private <A, T> CallFuture<A, T> submit(
+  <A, T> CallFuture<A, T> submit(
       PreparedCall<A, ?> call, Function<A, T> decode, Executor executor) {
     long startNanos = clock.nanos();
     CallFuture<A, T> future =
@@ -197,7 +222,7 @@ public final class Gate {
     int room = entrance.room(call.stamp() != null);
     boolean limited = room != Router.UNLIMITED;
     String refusal =
-        limited && calls.onTheirWay.get() >= room ? Router.OVERLOADED : calls.enter(future);
+        limited && calls.onTheirWay.get() >= room ? Router.OVERLOADED : calls.enter(future, inBulk);
     if (refusal != null) {
       future.refuse(refusal);
       return future;

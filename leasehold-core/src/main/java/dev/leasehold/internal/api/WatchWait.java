@@ -18,15 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class WatchWait<T extends @Nullable Object> {
   final Audience audience = new Audience();
 
-  private final Stage<T> future = new Stage<>(audience.root);
+  private final Stage<T> future;
   private final Function<Value, T> decode;
-  private final Executor executor;
+  private final Errands errands;
   private final Consumer<WatchWait<?>> onChange;
 
   /** {@code onChange} hears that a caller has given up, or has come back. */
   WatchWait(Function<Value, T> decode, Executor executor, Consumer<WatchWait<?>> onChange) {
     this.decode = decode;
-    this.executor = executor;
+    errands = new Errands(executor);
+    future = new Stage<>(audience.root);
     this.onChange = onChange;
   }
 
@@ -40,18 +41,19 @@ final class WatchWait<T extends @Nullable Object> {
   }
 
   void give(Value state) {
-    CallFuture.run(() -> future.settle(() -> decode.apply(state)), executor);
+    errands.execute(() -> future.settle(() -> decode.apply(state)));
   }
 
   void cancel() {
-    CallFuture.run(() -> future.cancel(false), executor);
+    errands.execute(() -> future.cancel(false));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A method that sets a timeout returns this.
-  private final class Stage<U extends @Nullable Object> extends CompletableFuture<U> {
+  private final class Stage<U extends @Nullable Object> extends AnswerFuture<U> {
     private final Audience.Seat seat;
 
     Stage(Audience.Seat seat) {
+      super(errands);
       this.seat = seat;
     }
 
@@ -108,7 +110,7 @@ final class WatchWait<T extends @Nullable Object> {
 
     private boolean overruled(boolean ended) {
       if (ended) {
-        audience.overrule(seat);
+        audience.overrule(seat, future.isDone());
         onChange.accept(WatchWait.this);
       }
       return ended;

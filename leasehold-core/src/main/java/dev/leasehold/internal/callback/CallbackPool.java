@@ -2,10 +2,12 @@ package dev.leasehold.internal.callback;
 
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.protocol.Timing;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -19,42 +21,72 @@ import org.jspecify.annotations.Nullable;
  * callback waits for a future or a blocking call, up to {@link #MOST_THREADS}. Idle ones end.
  *
  * <p>A bound alone would deadlock once every thread waited for a future whose completion is queued
- * behind them. So a callback that is still running when one of its own calls ends gets one helper
- * thread for that. It keeps its place until the helper is done, which bounds the helpers too. A
- * wait for another call takes its answer itself, unless it is for a future that combines several.
- * For that case, threads are added once nothing has moved for longer than a call may take.
+ * behind them. A wait for one call takes its answer itself, but a wait for a future that combines
+ * several cannot. So a callback that is still running when one of its own calls ends gets a helper
+ * thread for that, while there are any. And once nothing moves, more threads take completions from
+ * the back of the queue, where those that are waited for usually are.
  */
 public final class CallbackPool implements Executor {
   static final int MOST_THREADS = 64;
 
+  static final int MOST_HELPERS = 2 * MOST_THREADS;
+
   private static final int RUNNING_THREADS = 2;
   private static final int MOST_RELIEVERS = 1024;
+  private static final long STILL_NANOS = 400 * Timing.MILLISECOND_NANOS;
+
+  /** A fork-join pool of Java 17 stops for good once 32,768 threads have idled out: JDK-8351933. */
+  private static final int THREADS_PER_POOL = 1000;
+
   private static final long IDLE_SECONDS = 2;
   private static final ThreadLocal<@Nullable Running> RUNNING = new ThreadLocal<>();
 
-  private final Workers workers;
-  private final Executor helpers;
+  private final @Nullable ClassLoader loader = Thread.currentThread().getContextClassLoader();
+  private final Deque<Runnable> queue = new ConcurrentLinkedDeque<>();
+  private final Runnable runOldest = this::runOldest;
+  private final AtomicInteger workersMade = new AtomicInteger();
   private final AtomicInteger relievers = new AtomicInteger();
-
-  /** Whether a worker has begun a completion since the last look, and when a look last saw so. */
-  private volatile boolean moved;
-
-  private long movedNanos;
+  private final Progress byWorkers = new Progress();
+  private final Progress byRelievers = new Progress();
+  private final int threadsPerPool;
+  private final Executor helpers;
+  private volatile ForkJoinPool workers;
   private volatile @Nullable DirectCallbacks direct;
 
   /** Callbacks get the context class loader of the thread that calls this. */
   public CallbackPool() {
+    this(THREADS_PER_POOL);
+  }
 
-    ClassLoader loader = Thread.currentThread().getContextClassLoader();
-    workers = new Workers(loader);
+  CallbackPool(int threadsPerPool) {
+    this.threadsPerPool = threadsPerPool;
+    workers = newWorkers();
     helpers =
         new ThreadPoolExecutor(
             0,
-            Integer.MAX_VALUE,
+            MOST_HELPERS,
             IDLE_SECONDS,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
             task -> prepare(new Thread(task), loader));
+  }
+
+  private ForkJoinPool newWorkers() {
+    workersMade.set(0);
+    return new ForkJoinPool(
+        RUNNING_THREADS,
+        pool -> {
+          workersMade.incrementAndGet();
+          return prepare(new ForkJoinWorkerThread(pool) {}, loader);
+        },
+        null,
+        true,
+        0,
+        MOST_THREADS,
+        1,
+        full -> true,
+        IDLE_SECONDS,
+        TimeUnit.SECONDS);
   }
 
   private static <T extends Thread> T prepare(T thread, @Nullable ClassLoader loader) {
@@ -74,27 +106,38 @@ public final class CallbackPool implements Executor {
   }
 
   /**
-   * Doubles the threads if completions wait, and none has begun for so long. One thread calls it
-   * now and then.
+   * Doubles the relievers if completions wait and none has begun of late, or none at the front of
+   * the queue for {@code patienceNanos}. One thread calls it now and then.
    */
   public void relieveIfStuck(long nowNanos, long patienceNanos) {
-    if (moved || !workers.hasQueuedSubmissions()) {
-      moved = false;
-      movedNanos = nowNanos;
-    } else if (nowNanos - movedNanos > patienceNanos) {
-      int more = Math.min(MOST_THREADS + relievers.get(), MOST_RELIEVERS - relievers.get());
-      relievers.addAndGet(more);
-      for (int i = 0; i < more; i++) {
-        helpers.execute(this::relieve);
+    if (workersMade.get() >= threadsPerPool) {
+      workers = newWorkers();
+    }
+    boolean idle = queue.isEmpty();
+    long frontNanos = byWorkers.stillFor(nowNanos, idle);
+    long backNanos = byRelievers.stillFor(nowNanos, idle);
+    if (frontNanos > patienceNanos || Math.min(frontNanos, backNanos) > STILL_NANOS) {
+      int running = relievers.get();
+      for (int more = Math.min(Math.max(1, running), MOST_RELIEVERS - running); more > 0; more--) {
+        try {
+          prepare(new Thread(this::relieve), loader).start();
+        } catch (OutOfMemoryError noThread) {
+          return;
+        }
       }
     }
   }
 
   private void relieve() {
-    for (ForkJoinTask<?> task = workers.take(); task != null; task = workers.take()) {
-      task.quietlyInvoke();
+    relievers.incrementAndGet();
+    try {
+      for (Runnable next = queue.pollLast(); next != null; next = queue.pollLast()) {
+        byRelievers.note();
+        run(next);
+      }
+    } finally {
+      relievers.decrementAndGet();
     }
-    relievers.decrementAndGet();
   }
 
   @Override
@@ -105,13 +148,39 @@ public final class CallbackPool implements Executor {
     }
   }
 
+  /** Throws if no thread could be started. The completion is then the caller's again. */
   private void enqueue(Runnable completion) {
-    workers.execute(() -> run(completion));
+    queue.add(completion);
+    try {
+      workers.execute(runOldest);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      if (queue.removeLastOccurrence(completion)) {
+        throw e;
+      }
+    }
+  }
+
+  private void enqueueOrLeaveToRelievers(Runnable completion) {
+    try {
+      enqueue(completion);
+    } catch (RuntimeException | OutOfMemoryError noThread) {
+      queue.add(completion);
+    }
+  }
+
+  private void runOldest() {
+    Runnable completion = queue.poll();
+    if (completion != null) {
+      byWorkers.note();
+      run(completion);
+    }
   }
 
   /** From now on, quick callbacks run on the engine's thread; see {@link DirectCallbacks}. */
   public void borrowThreadOf(Node engine) {
-    DirectCallbacks quicker = new DirectCallbacks(engine, this::enqueue);
+    DirectCallbacks quicker =
+        new DirectCallbacks(
+            engine::inOwnTurn, engine::replaceThread, this::enqueueOrLeaveToRelievers);
     engine.afterEachTurn(quicker::runWaiting);
     direct = quicker;
   }
@@ -131,17 +200,12 @@ public final class CallbackPool implements Executor {
             }
           };
       enqueue(once);
-      caller.helped =
-          caller.helped == null
-              ? CompletableFuture.runAsync(() -> run(once), helpers)
-              : caller.helped.whenCompleteAsync((done, failure) -> run(once), helpers);
+      // If no helper is to be had, this stage fails, and the next one tries again.
+      caller.helped = caller.helped.whenCompleteAsync((done, failure) -> run(once), helpers);
     }
   }
 
   private void run(Runnable completion) {
-    if (!moved && ForkJoinTask.inForkJoinPool()) {
-      moved = true;
-    }
     Running running = new Running();
     RUNNING.set(running);
     long beganNanos = Clock.SYSTEM.nanos();
@@ -153,40 +217,37 @@ public final class CallbackPool implements Executor {
       if (quicker != null) {
         quicker.took(beganNanos, Clock.SYSTEM.nanos());
       }
-      CompletableFuture<Void> helped;
       synchronized (running) {
         running.returned = true;
-        helped = running.helped;
-      }
-      if (helped != null) {
-        helped.join();
       }
     }
   }
 
-  private static final class Workers extends ForkJoinPool {
-    Workers(@Nullable ClassLoader loader) {
-      super(
-          RUNNING_THREADS,
-          pool -> prepare(new ForkJoinWorkerThread(pool) {}, loader),
-          null,
-          true,
-          0,
-          MOST_THREADS,
-          1,
-          full -> true,
-          IDLE_SECONDS,
-          TimeUnit.SECONDS);
+  /** When completions last began, as one thread's looks see it. */
+  private static final class Progress {
+    private volatile boolean moved;
+    private long movedNanos;
+
+    void note() {
+      if (!moved) {
+        moved = true;
+      }
     }
 
-    @Nullable ForkJoinTask<?> take() {
-      return pollSubmission();
+    long stillFor(long nowNanos, boolean idle) {
+      if (moved || idle) {
+        moved = false;
+        movedNanos = nowNanos;
+      }
+      return nowNanos - movedNanos;
     }
   }
 
-  /** One callback, from its start until its helper has finished. */
+  /** One callback, and the work of its helper. */
   private static final class Running {
+    private static final CompletableFuture<Boolean> NONE = CompletableFuture.completedFuture(true);
+
     boolean returned;
-    @Nullable CompletableFuture<Void> helped;
+    CompletableFuture<Boolean> helped = NONE;
   }
 }

@@ -2,7 +2,6 @@ package dev.leasehold.internal.callback;
 
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Daemons;
-import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -10,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Completes futures on the engine's thread, after its turn, which saves waking another. The engine
@@ -36,7 +36,8 @@ final class DirectCallbacks {
   private static final long STANDBY_IDLE_NANOS = 2 * Timing.SECOND_NANOS;
   private static final long NONE = -1;
 
-  private final Node engine;
+  private final BooleanSupplier inEnginesTurn;
+  private final Runnable replaceThread;
   private final Executor pool;
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean standingBy = new AtomicBoolean();
@@ -52,14 +53,15 @@ final class DirectCallbacks {
    */
   private volatile long paidNanos;
 
-  DirectCallbacks(Node engine, Executor pool) {
-    this.engine = engine;
+  DirectCallbacks(BooleanSupplier inEnginesTurn, Runnable replaceThread, Executor pool) {
+    this.inEnginesTurn = inEnginesTurn;
+    this.replaceThread = replaceThread;
     this.pool = pool;
   }
 
   /** Takes a completion if it can wait for the end of the present turn. */
   boolean offer(Runnable completion) {
-    if (!engine.inOwnTurn()) {
+    if (!inEnginesTurn.getAsBoolean()) {
       return false;
     }
     if (waiting.isEmpty()) {
@@ -142,8 +144,7 @@ final class DirectCallbacks {
             && now - began >= STUCK_NANOS
             && runningNanos.compareAndSet(began, NONE)) {
           took(began, now);
-          engine.replaceThread();
-          passOn();
+          replaceEnginesThread();
         } else if (now - offeredNanos >= LOOK_NANOS) {
           // The turn itself is held up, by an update or a command.
           passOn();
@@ -151,6 +152,18 @@ final class DirectCallbacks {
       }
       standingBy.set(false);
     } while (!isIdle() && !standingBy.getAndSet(true));
+  }
+
+  /** The old thread will not come back, so this goes on until one can be started. */
+  private void replaceEnginesThread() {
+    for (boolean started = false; !started; passOn()) {
+      try {
+        replaceThread.run();
+        started = true;
+      } catch (OutOfMemoryError noThread) {
+        LockSupport.parkNanos(LOOK_NANOS);
+      }
+    }
   }
 
   private boolean isIdle() {

@@ -129,7 +129,7 @@ public final class Assembly {
 
   /** Refuses new calls, finishes those in flight, and gives up every key. It does not block. */
   public CompletableFuture<Void> close() {
-    calls.shut();
+    calls.shut(env.clock().nanos() + settings.timeoutNanos());
     watches.close();
     // Made here, so that the engine cannot run out of memory before it knows of the close. If this
     // thread does, a later close asks again.
@@ -138,9 +138,14 @@ public final class Assembly {
     return closed;
   }
 
+  /** Returns how long a closing member may still wait for its own calls. It can be negative. */
+  long closingLeftNanos() {
+    return calls.closingNanos() - env.clock().nanos();
+  }
+
   private void left() {
     try {
-      calls.abandon(Long.MAX_VALUE, "The member closed during the call");
+      calls.stop("The member closed during the call");
     } finally {
       closed.complete(null);
     }
@@ -148,10 +153,11 @@ public final class Assembly {
 
   /** Stops answering at once, as a crash would. */
   public void abort() {
-    calls.shut();
+    calls.shut(Long.MIN_VALUE);
     watches.close();
-    calls.abandon(Long.MAX_VALUE, "The member stopped during the call");
+    calls.stop("The member stopped during the call");
     endLease();
+    closed.complete(null);
   }
 
   private void endLease() {

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class MemberProcess {
   private static final Logger LOG = LoggerFactory.getLogger(MemberProcess.class);
 
-  /** Beyond the calls' timeout: a second for others' calls, and a lease for the coordinator. */
+  /** Beyond the calls' deadlines: a second for others' calls, and a lease for the coordinator. */
   private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long REOPEN_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -167,10 +167,11 @@ public final class MemberProcess {
     if (engineNode.inLoop()) {
       throw new IllegalStateException("close() must not be called from an update or a command");
     }
-    if (await(
-            assembly.close().thenApply(unused -> true),
-            launch.settings().timeoutNanos() + CLOSE_NANOS)
-        == null) {
+    CompletableFuture<Boolean> closed = assembly.close().thenApply(unused -> true);
+    while (!closed.isDone() && assembly.closingLeftNanos() + CLOSE_NANOS > 0) {
+      await(closed, assembly.closingLeftNanos() + CLOSE_NANOS);
+    }
+    if (!closed.isDone()) {
       LOG.warn(
           "Closing without having given up this member's keys; others will wait for its lease");
       abort();

@@ -20,6 +20,7 @@ import dev.leasehold.store.Store;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ final class Supervisor implements Actor {
   private record Joined(Lease lease, Layout layout) {}
 
   /** One step of closing: what it waits for, for how long at most, and what comes next. */
-  private record Drain(BooleanSupplier drained, long limitNanos, Runnable then) {}
+  private record Drain(BooleanSupplier drained, LongSupplier limitNanos, Runnable then) {}
 
   /** Enough that freeing it frees a whole region of the heap, under any collector. */
   private static final int RESERVE_BYTES =
@@ -184,7 +185,7 @@ final class Supervisor implements Actor {
       return nextNanos;
     }
     long nowNanos = engine.context.now();
-    if (nowNanos < drain.limitNanos && !drain.drained.getAsBoolean()) {
+    if (nowNanos < drain.limitNanos.getAsLong() && !drain.drained.getAsBoolean()) {
       // A caller that gives up tells the engine nothing.
       return Math.min(nextNanos, nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS);
     }
@@ -216,17 +217,19 @@ final class Supervisor implements Actor {
         };
     long nowNanos = engine.context.now();
     long handedOverNanos = nowNanos + (host.mover.close(nowNanos) ? Tuning.HANDING_OVER_NANOS : 0);
-    drain(
-        () -> calls.areAllAnswered() && engine.context.now() >= handedOverNanos,
-        settings.timeoutNanos(),
-        () -> {
-          host.leave();
-          drain(() -> !host.hasJobs(), Tuning.LEAVING_NANOS, dropKeys);
-        });
+    drain =
+        new Drain(
+            () -> calls.areAllAnswered() && engine.context.now() >= handedOverNanos,
+            calls::closingNanos,
+            () -> {
+              host.leave();
+              drain(() -> !host.hasJobs(), Tuning.LEAVING_NANOS, dropKeys);
+            });
   }
 
   private void drain(BooleanSupplier drained, long limitNanos, Runnable then) {
-    drain = new Drain(drained, engine().context.now() + limitNanos, then);
+    long untilNanos = engine().context.now() + limitNanos;
+    drain = new Drain(drained, () -> untilNanos, then);
   }
 
   /**

@@ -40,7 +40,7 @@ public record Effect(
         values.set(i, Value.ABSENT);
       }
     }
-    UserCode.setRunning(true);
+    boolean nested = UserCode.enter();
     try {
       ScratchCells cells = new ScratchCells(codecs, values, clock);
       Value result = logic.run(cells);
@@ -59,7 +59,7 @@ public record Effect(
           Value.of(FailureText.of(e).getBytes(StandardCharsets.UTF_8)),
           e);
     } finally {
-      UserCode.setRunning(false);
+      UserCode.leave(nested);
     }
   }
 

@@ -57,7 +57,7 @@ public final class HeapGauge {
       Object twin =
           value.size() <= MAX_TWIN_BYTES ? Value.of(value.bytes()).decodeWhole(codec) : null;
       return HeapSize.of(decoded, twin);
-    } catch (RuntimeException | LinkageError | StackOverflowError undecodable) {
+    } catch (Throwable undecodable) {
       // Its reader will hear of that. Nothing decoded is kept.
       return 0;
     }

@@ -30,9 +30,17 @@ public final class UserCode {
     }
   }
 
-  static void setRunning(boolean running) {
-    RUNNING.set(running);
-    RUNS.addAndGet(stripe(), running ? 1 : -1);
+  /** Returns what {@link #leave} needs. Such code can run another member's in its own thread. */
+  static boolean enter() {
+    boolean nested = isRunning();
+    RUNNING.set(true);
+    RUNS.incrementAndGet(stripe());
+    return nested;
+  }
+
+  static void leave(boolean nested) {
+    RUNNING.set(nested);
+    RUNS.decrementAndGet(stripe());
   }
 
   private static int stripe() {

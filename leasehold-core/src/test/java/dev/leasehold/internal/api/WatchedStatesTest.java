@@ -2,7 +2,9 @@ package dev.leasehold.internal.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.value.Value;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class WatchedStatesTest {
@@ -26,6 +28,23 @@ class WatchedStatesTest {
     Audience wait = new Audience();
     wait.leave(wait.follow(wait.root));
     assertThat(isNewsAfterFlippingBack(wait)).isTrue();
+  }
+
+  @Test
+  void soMayAStageThatWasCancelledWhileItsCallbackRan() {
+    WatchWait<Value> wait = new WatchWait<>(state -> state, Runnable::run, changed -> {});
+    CompletableFuture<Void> stage = wait.future().thenAcceptAsync(state -> {}, unfinished -> {});
+    wait.give(Value.ABSENT);
+    stage.cancel(false);
+    assertThat(isNewsAfterFlippingBack(wait.audience)).isTrue();
+  }
+
+  @Test
+  void aStageThatWasCancelledBeforeTheStateCameHasNot() {
+    WatchWait<Value> wait = new WatchWait<>(state -> state, Runnable::run, changed -> {});
+    wait.future().thenAccept(state -> {}).cancel(false);
+    wait.give(Value.ABSENT);
+    assertThat(isNewsAfterFlippingBack(wait.audience)).isFalse();
   }
 
   @Test

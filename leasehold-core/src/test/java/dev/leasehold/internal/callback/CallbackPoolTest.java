@@ -2,10 +2,15 @@ package dev.leasehold.internal.callback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.protocol.Timing;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -63,6 +68,62 @@ class CallbackPoolTest {
       Thread.sleep(10);
     }
     assertThat(CompletableFuture.allOf(waits)).succeedsWithin(1, TimeUnit.MINUTES);
+  }
+
+  @Test
+  void moreWaitingCallbacksThanThereCanBeThreadsAreRelieved() throws InterruptedException {
+    List<CompletableFuture<Void>> awaited =
+        Stream.generate(CompletableFuture<Void>::new).limit(3000).toList();
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(
+            awaited.stream()
+                .map(each -> CompletableFuture.runAsync(each::join, pool))
+                .toArray(CompletableFuture[]::new));
+    awaited.forEach(each -> pool.execute(() -> each.complete(null)));
+    for (long nanos = 0; !all.isDone(); nanos += Timing.SECOND_NANOS) {
+      pool.relieveIfStuck(nanos, Long.MAX_VALUE);
+      Thread.sleep(10);
+    }
+    assertThat(all).isCompleted();
+  }
+
+  /** Each link asks for the next, and then waits. */
+  private void chain(int links, CompletableFuture<Void> release, CountDownLatch ended) {
+    if (links > 0) {
+      var unused =
+          call(
+              () -> {
+                chain(links - 1, release, ended);
+                await(release);
+                ended.countDown();
+              });
+    }
+  }
+
+  @Test
+  void aChainOfCallbacksThatWaitSharesABoundedNumberOfThreads() throws InterruptedException {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    CountDownLatch ended = new CountDownLatch(600);
+    chain(600, release, ended);
+    for (int before = -1; waiting.get() > before; Thread.sleep(500)) {
+      before = waiting.get();
+    }
+    int atOnce = mostWaiting.get();
+    release.complete(null);
+    ended.await();
+
+    assertThat(atOnce).isLessThanOrEqualTo(CallbackPool.MOST_THREADS + CallbackPool.MOST_HELPERS);
+  }
+
+  @Test
+  void theWorkersGetANewPoolBeforeItsCountOfThreadsCanWrap() {
+    CallbackPool brief = new CallbackPool(1);
+    ForkJoinPool first = CompletableFuture.supplyAsync(ForkJoinTask::getPool, brief).join();
+    brief.relieveIfStuck(0, Long.MAX_VALUE);
+
+    assertThat(CompletableFuture.supplyAsync(ForkJoinTask::getPool, brief).join())
+        .isNotNull()
+        .isNotSameAs(first);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.wire.Message;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -101,6 +102,25 @@ class DirectCallbacksTest implements Actor {
               release.join();
             });
     assertThat(answer).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void theEngineGetsItsNewThreadOnceOneCanBeStarted() {
+    AtomicInteger tries = new AtomicInteger();
+    Runnable replace =
+        () -> {
+          if (tries.incrementAndGet() < 3) {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+          release.complete(null);
+        };
+    DirectCallbacks direct = new DirectCallbacks(() -> true, replace, task -> {});
+    // The standby passes a completion on if this thread is slow to run it.
+    do {
+      direct.offer(release::join);
+    } while (direct.runWaiting());
+
+    assertThat(tries).hasValue(3);
   }
 
   @Test

@@ -120,4 +120,21 @@ class HeapGaugeTest {
   void bytesThatDoNotDecodeAreCountedAsTheyAre() {
     assertThat(new HeapGauge(JSON).bytes(Value.of(new byte[1000]))).isBetween(1000, 1100);
   }
+
+  @Test
+  void aValueWhoseCodecThrowsAnErrorCountsOnlyItsBytes() {
+    Codec<String> codec =
+        new Codec<>() {
+          @Override
+          public byte[] encode(String value) {
+            return new byte[0];
+          }
+
+          @Override
+          public String decode(byte[] bytes) {
+            throw new AssertionError("no such pet");
+          }
+        };
+    assertThat(new HeapGauge(codec).bytes(Value.of(new byte[1000]))).isBetween(1000, 1100);
+  }
 }

@@ -1,0 +1,58 @@
+package dev.leasehold.internal.api;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps that lead to one future. Each runs once: on the callbacks' executor, or on a thread
+ * that waits for that future, whichever comes first.
+ */
+final class Errands implements Executor, AnswerFuture.Work {
+  private final Executor callbacks;
+  private final Queue<Runnable> steps = new ArrayDeque<>(1);
+  private @Nullable CompletableFuture<Boolean> ready;
+
+  Errands(Executor callbacks) {
+    this.callbacks = callbacks;
+  }
+
+  @Override
+  public void execute(Runnable step) {
+    CompletableFuture<Boolean> signal;
+    synchronized (this) {
+      steps.add(step);
+      signal = ready;
+      ready = null;
+    }
+    if (signal != null) {
+      signal.complete(true);
+    }
+    CallFuture.run(this::help, callbacks);
+  }
+
+  @Override
+  public synchronized CompletableFuture<?> whenReady() {
+    if (!steps.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    if (ready == null) {
+      ready = new CompletableFuture<>();
+    }
+    return ready;
+  }
+
+  @Override
+  public boolean help() {
+    Runnable step;
+    synchronized (this) {
+      step = steps.poll();
+    }
+    if (step != null) {
+      step.run();
+    }
+    return true;
+  }
+}
