@@ -7,3 +7,6 @@
 **Fix.** The watch cannot know which of the two the caller has, so the next wait gets the present state in any case. That may repeat a state, which is the lesser fault.
 
 **Test.** `WatchedStatesTest`, whose first case failed before the fix.
+
+A second test found the same after `orTimeout` or `cancel` of a stage whose callback was still running (`WatchMissesFlipBackAfterOrTimeout`). That now counts in the same way, if the state had come by then.
+A stage that is given up before it has cannot have run, so no state is repeated. `WatchedStatesTest` has both cases.

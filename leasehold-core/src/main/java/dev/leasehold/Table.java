@@ -68,7 +68,7 @@ public interface Table<V> {
 
   /**
    * Returns the keys that are present. Each read is linearizable, but they are not one snapshot.
-   * Many keys, or large values, are read in several rounds, each with its own timeout.
+   * Many keys, or large values, are read in several rounds. They share the timeout, which begins anew whenever some megabytes have come.
    */
   Map<String, V> getAll(Collection<String> keys);
 

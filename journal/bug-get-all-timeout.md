@@ -1,0 +1,11 @@
+# `getAll` outlasted its timeout, or timed out with no fault
+
+**Found by** model-run tests of the clients (X70), and under stress. With a timeout of 100 ms, `GetAllOutlastsTimeout` waited for seconds, since each of 10,000 rounds had its own.
+`GetAllAfterSmallReads` asked for 630 MB in one round, since the table's last values had been small, and timed out.
+
+The two pull in opposite directions. With one deadline, the second can never succeed in 3 s, though 0.6.0's manual lets it. Rounds that start small would cost every `getAll` round trips, and still meet large values after small ones.
+
+**Fix.** The rounds share one timeout. It begins anew after a round by whose end a budget of bytes has come (4 to 16 MiB), and reads that timed out in that round are made again, in rounds that now know the size.
+So a call on small values ends by its deadline, and one on large values takes at most one more timeout for each budget. The blocking and the asynchronous call now share `BulkGet`.
+
+**Test.** `GetAllTimeoutTest`.
