@@ -69,12 +69,17 @@ class GetAllTimeoutTest extends ClusterTest {
   @ValueSource(booleans = {false, true})
   void aReadThatTimedOutBesideLargeValuesIsMadeAgain(boolean async) {
     List<String> keys = new ArrayList<>(put(a, "large", 5, 1 << 20));
-    keys.addAll(put(b, "late", 1, 1));
+    Table<byte[]> owners = b.leasehold().table("saves", Codecs.bytes());
+    owners.expiringAfter(Duration.ofHours(1)).put("due", new byte[1]);
+    owners.prefer("due");
+    keys.add("due");
     List<String> small = put(a, "small", 1, 1);
     Leasehold reader = cluster.member(builder -> builder.maxMemoryBytes(64 << 20));
     Table<byte[]> table = reader.table("saves", Codecs.bytes());
     table.getAll(small);
+    // A read of a key that is due waits for its owner.
     Fault cut = cluster.cutOff(b.leasehold());
+    cluster.advanceTime(Duration.ofHours(2));
     reader.onCall(
         (name, call, procedure, nanos, failure) -> {
           if (failure != null) {
@@ -83,6 +88,6 @@ class GetAllTimeoutTest extends ClusterTest {
         });
 
     assertThat(getAll(table.withTimeout(Duration.ofSeconds(2)), keys, async).keySet())
-        .containsExactlyElementsOf(keys);
+        .containsExactlyElementsOf(keys.subList(0, 5));
   }
 }
