@@ -68,7 +68,8 @@ public interface Table<V> {
 
   /**
    * Returns the keys that are present. Each read is linearizable, but they are not one snapshot.
-   * Many keys, or large values, are read in several rounds. They share the timeout, which begins anew whenever some megabytes have come.
+   * Many keys, or large values, are read in several rounds. They share the timeout, which begins
+   * anew whenever some megabytes have come.
    */
   Map<String, V> getAll(Collection<String> keys);
 
