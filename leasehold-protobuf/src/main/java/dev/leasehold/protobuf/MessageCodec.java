@@ -23,6 +23,7 @@ final class MessageCodec<M extends Message> implements Schema<M> {
   private final Parser<M> parser;
   private final Parser<M> parserOfKnown;
   private final Set<Descriptor> types = new HashSet<>();
+  private final boolean hasEnums;
 
   @SuppressWarnings("unchecked") // A message's parser makes messages of its class.
   MessageCodec(M prototype) {
@@ -30,6 +31,10 @@ final class MessageCodec<M extends Message> implements Schema<M> {
     parser = (Parser<M>) prototype.getParserForType();
     parserOfKnown = DiscardUnknownFieldsParser.wrap(parser);
     addTypes(prototype.getDescriptorForType());
+    hasEnums =
+        types.stream()
+            .flatMap(type -> type.getFields().stream())
+            .anyMatch(field -> field.getJavaType() == FieldDescriptor.JavaType.ENUM);
   }
 
   private void addTypes(Descriptor type) {
@@ -62,10 +67,14 @@ final class MessageCodec<M extends Message> implements Schema<M> {
   @Override
   public Reading<M> read(byte[] bytes, boolean checked) {
     M known = parse(parserOfKnown, bytes);
-    if (checked || Arrays.equals(write(known), bytes)) {
+    if (checked) {
       return new Reading<>(known, null);
     }
-    return withUnknown(bytes);
+    // Equal bytes do not prove a constant known: this parser keeps the number of one that is not.
+    if (hasEnums) {
+      UnknownNumbers.requireKnownConstants(known);
+    }
+    return Arrays.equals(write(known), bytes) ? new Reading<>(known, null) : withUnknown(bytes);
   }
 
   @SuppressWarnings("unchecked") // A builder makes messages of its own type.

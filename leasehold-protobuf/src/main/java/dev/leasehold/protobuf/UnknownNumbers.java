@@ -1,6 +1,7 @@
 package dev.leasehold.protobuf;
 
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
@@ -10,9 +11,41 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the fields of a message that this build does not know, at every depth. */
+/** Finds the fields and constants of a message that this build does not know, at every depth. */
 final class UnknownNumbers {
   private UnknownNumbers() {}
+
+  /**
+   * Throws {@link CodecException} if the message holds an enum constant that this build lacks. A
+   * closed enum's is among the unknown fields. An open enum's is in its own field, where a reserved
+   * number may stay.
+   */
+  static void requireKnownConstants(Message message) {
+    requireKnownFieldsParsed(message);
+    message.getAllFields().forEach(UnknownNumbers::requireKnownConstants);
+  }
+
+  private static void requireKnownConstants(FieldDescriptor field, Object value) {
+    if (value instanceof Message nested) {
+      requireKnownConstants(nested);
+    } else if (value instanceof List<?> list) {
+      list.forEach(element -> requireKnownConstants(field, element));
+    } else if (value instanceof EnumValueDescriptor constant
+        && constant.getType().findValueByNumber(constant.getNumber()) == null
+        && !constant.getType().isReservedNumber(constant.getNumber())) {
+      throw StoredFields.changed(field);
+    }
+  }
+
+  /** The parser puts what it cannot take for a known field among the unknown ones. */
+  private static void requireKnownFieldsParsed(Message message) {
+    for (int number : message.getUnknownFields().asMap().keySet()) {
+      FieldDescriptor known = message.getDescriptorForType().findFieldByNumber(number);
+      if (known != null) {
+        throw StoredFields.changed(known);
+      }
+    }
+  }
 
   /**
    * Drops the fields whose numbers are reserved.
@@ -20,13 +53,10 @@ final class UnknownNumbers {
    * @throws CodecException if a known field is stored in a form that would read as its default
    */
   static Message screened(Message message) {
+    requireKnownFieldsParsed(message);
     Descriptor type = message.getDescriptorForType();
     UnknownFieldSet.Builder kept = message.getUnknownFields().toBuilder();
     for (int number : message.getUnknownFields().asMap().keySet()) {
-      FieldDescriptor known = type.findFieldByNumber(number);
-      if (known != null) {
-        throw StoredFields.changed(known);
-      }
       if (type.isReservedNumber(number)) {
         kept.clearField(number);
       }

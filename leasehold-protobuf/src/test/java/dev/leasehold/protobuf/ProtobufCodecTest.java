@@ -3,11 +3,16 @@ package dev.leasehold.protobuf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldOptions;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.Message;
 import com.google.protobuf.Struct;
 import com.google.protobuf.TextFormat;
+import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.Value;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -251,5 +256,88 @@ class ProtobufCodecTest {
     newer.put("ada", NEW.player("gold: 1 title: 'Countess'"));
     players(Build.of("", GOLD + "reserved_range { start: 3 end: 4 }")).update("ada", p -> p);
     assertThat(newer.get("ada")).isEqualTo(NEW.player("gold: 1"));
+  }
+
+  private static UnknownFieldSet constant99(int field) {
+    return UnknownFieldSet.newBuilder().mergeVarintField(field, 99).build();
+  }
+
+  private static void assertUnreadable(Message stored, String field) {
+    Codec<Message> codec = ProtobufCodec.of(stored.getDefaultInstanceForType());
+    assertThatThrownBy(() -> codec.decode(stored.toByteArray()))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining(field);
+  }
+
+  @Test
+  void aGeneratedClassDoesNotReadANewConstantOfAClosedEnumInItsLastField() {
+    FieldDescriptorProto single =
+        FieldDescriptorProto.newBuilder()
+            .setName("sword")
+            .setUnknownFields(constant99(FieldDescriptorProto.TYPE_FIELD_NUMBER))
+            .build();
+    assertUnreadable(single, "FieldDescriptorProto.type");
+    assertUnreadable(
+        DescriptorProto.newBuilder().addField(single).addReservedName("later").build(),
+        "FieldDescriptorProto.type");
+    assertUnreadable(
+        FieldOptions.newBuilder()
+            .addTargets(FieldOptions.OptionTargetType.TARGET_TYPE_FILE)
+            .setUnknownFields(constant99(FieldOptions.TARGETS_FIELD_NUMBER))
+            .build(),
+        "FieldOptions.targets");
+  }
+
+  @Test
+  void aGeneratedClassNeitherReadsNorWritesANewConstantOfAnOpenEnum() {
+    Struct struct =
+        Struct.newBuilder().putFields("k", Value.newBuilder().setNullValueValue(7).build()).build();
+    assertUnreadable(struct, "Value.null_value");
+    Table<Struct> table =
+        cluster.member().table("t", ProtobufCodec.of(Struct.getDefaultInstance()));
+    assertThatThrownBy(() -> table.put("k", struct)).isInstanceOf(CodecException.class);
+    assertThat(table.get("k")).isNull();
+  }
+
+  private static Build withKinds(String further) {
+    return Build.of(
+        "field { name: 'kind' number: 2 type_name: 'Player.Kind' }",
+        """
+        enum_type { name: 'Kind' value { name: 'SWORD' number: 0 } %s }
+        nested_type { name: 'SlotsEntry' options { map_entry: true }
+          field { name: 'key' number: 1 type: TYPE_STRING }
+          field { name: 'value' number: 2 type_name: 'Kind' } }
+        field { name: 'held' number: 3 type_name: 'Kind' }
+        field { name: 'seen' number: 4 label: LABEL_REPEATED type_name: 'Kind' }
+        field { name: 'slots' number: 5 label: LABEL_REPEATED type_name: 'SlotsEntry' }
+        """
+            .formatted(further));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "held: %s",
+        "seen: [SWORD, %s]",
+        "bag { kind: %s }",
+        "slots { key: 'a' value: %s }"
+      })
+  void aConstantOfAnOpenEnumIsReadOnlyIfItIsKnownOrReserved(String place) {
+    Build old = withKinds("");
+    Build next = withKinds("value { name: 'AXE' number: 1 }");
+    Table<DynamicMessage> older = players(old);
+    Table<DynamicMessage> newer = players(next);
+    older.put("ada", old.player(place.replace("%s", "SWORD")));
+    older.update("ada", player -> player);
+
+    DynamicMessage axe = next.player(place.replace("%s", "AXE"));
+    newer.put("ada", axe);
+    assertThatThrownBy(() -> older.get("ada"))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("constant");
+    assertThatThrownBy(() -> older.update("ada", player -> old.player("")))
+        .hasCauseInstanceOf(CodecException.class);
+    players(withKinds("reserved_range { start: 1 end: 1 }")).update("ada", player -> player);
+    assertThat(newer.get("ada")).isEqualTo(axe);
   }
 }
