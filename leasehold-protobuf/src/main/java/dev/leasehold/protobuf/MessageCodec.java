@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +26,17 @@ final class MessageCodec<M extends Message> implements Schema<M> {
   private final Set<Descriptor> types = new HashSet<>();
   private final boolean hasEnums;
 
+  /** The types that an {@code Any} may hold, or null if the schema has no {@code Any}. */
+  private final @Nullable PackedTypes packed;
+
   @SuppressWarnings("unchecked") // A message's parser makes messages of its class.
-  MessageCodec(M prototype) {
+  MessageCodec(M prototype, List<? extends Message> packable) {
     this.prototype = prototype;
     parser = (Parser<M>) prototype.getParserForType();
     parserOfKnown = DiscardUnknownFieldsParser.wrap(parser);
     addTypes(prototype.getDescriptorForType());
+    packable.forEach(each -> addTypes(each.getDescriptorForType()));
+    packed = types.stream().anyMatch(PackedTypes::isAny) ? new PackedTypes(packable) : null;
     hasEnums =
         types.stream()
             .flatMap(type -> type.getFields().stream())
@@ -66,6 +72,14 @@ final class MessageCodec<M extends Message> implements Schema<M> {
 
   @Override
   public Reading<M> read(byte[] bytes, boolean checked) {
+    Reading<M> reading = readOuter(bytes, checked);
+    return checked || packed == null
+        ? reading
+        : new Reading<>(reading.value(), packed.unknownIn(reading));
+  }
+
+  /** Reads a message without looking into any {@code Any}. */
+  Reading<M> readOuter(byte[] bytes, boolean checked) {
     M known = parse(parserOfKnown, bytes);
     if (checked) {
       return new Reading<>(known, null);
@@ -115,7 +129,8 @@ final class MessageCodec<M extends Message> implements Schema<M> {
   public boolean equals(@Nullable Object other) {
     return other instanceof MessageCodec<?> codec
         && prototype.getClass() == codec.prototype.getClass()
-        && prototype.getDescriptorForType().equals(codec.prototype.getDescriptorForType());
+        && prototype.getDescriptorForType().equals(codec.prototype.getDescriptorForType())
+        && Objects.equals(packed, codec.packed);
   }
 
   @Override

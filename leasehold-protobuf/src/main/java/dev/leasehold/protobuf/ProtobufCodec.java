@@ -2,6 +2,7 @@ package dev.leasehold.protobuf;
 
 import com.google.protobuf.Message;
 import dev.leasehold.Codec;
+import java.util.List;
 
 /**
  * Makes the codecs of messages in their binary form. A decoded message is shared by all readers.
@@ -15,6 +16,16 @@ public final class ProtobufCodec {
 
   /** Returns the codec for a message's type, such as {@code of(Player.getDefaultInstance())}. */
   public static <M extends Message> Codec<M> of(M prototype) {
-    return new MessageCodec<>(prototype);
+    return of(prototype, List.of());
+  }
+
+  /**
+   * Returns the codec for a type that can hold a {@code google.protobuf.Any}.
+   *
+   * @param packed a message of each type that an {@code Any} may hold, at any depth. What one of
+   *     another type holds cannot be checked, and counts as fields that this build does not know
+   */
+  public static <M extends Message> Codec<M> of(M prototype, List<? extends Message> packed) {
+    return new MessageCodec<>(prototype, packed);
   }
 }

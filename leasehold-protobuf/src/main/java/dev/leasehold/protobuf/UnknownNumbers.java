@@ -107,7 +107,8 @@ final class UnknownNumbers {
             "declare their numbers reserved");
   }
 
-  private static Stream<Message> all(Object value) {
+  /** Returns the messages in a value, at every depth. */
+  static Stream<Message> all(Object value) {
     if (value instanceof Message message) {
       return Stream.concat(
           Stream.of(message),

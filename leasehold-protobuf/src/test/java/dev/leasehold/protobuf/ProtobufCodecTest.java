@@ -3,6 +3,7 @@ package dev.leasehold.protobuf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Any;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldOptions;
@@ -24,6 +25,7 @@ import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -339,5 +341,66 @@ class ProtobufCodecTest {
         .hasCauseInstanceOf(CodecException.class);
     players(withKinds("reserved_range { start: 1 end: 1 }")).update("ada", player -> player);
     assertThat(newer.get("ada")).isEqualTo(axe);
+  }
+
+  /** Each call has its own descriptor of Any, as a process has, so that no refusal spreads. */
+  private Table<DynamicMessage> mail(Message... packed) throws Exception {
+    FileDescriptor file =
+        FileDescriptor.buildFrom(Any.getDescriptor().getFile().toProto(), new FileDescriptor[0]);
+    DynamicMessage any = DynamicMessage.getDefaultInstance(file.findMessageTypeByName("Any"));
+    List<Message> types = new ArrayList<>(List.of(packed));
+    types.add(any);
+    return cluster.member().table("mail", ProtobufCodec.of(any, types));
+  }
+
+  private Table<byte[]> rawMail() {
+    return cluster.member().table("mail", Codecs.bytes());
+  }
+
+  @Test
+  void anOldBuildDoesNotReplaceNewFieldsInsideAnAny() throws Exception {
+    Build old = Build.of("", GOLD);
+    Table<byte[]> raw = rawMail();
+    Table<DynamicMessage> older = mail(old.player(""));
+    raw.put("ada", Any.pack(NEW.player("gold: 1")).toByteArray());
+    DynamicMessage plain = older.update("ada", any -> any);
+    older.put("bob", plain.getDefaultInstanceForType());
+
+    Any packed = Any.pack(NEW.player("bag { enchant: 9 }"));
+    for (Any stored : List.of(packed, Any.pack(packed))) {
+      raw.put("ada", stored.toByteArray());
+      assertThatThrownBy(() -> older.update("ada", any -> plain))
+          .hasCauseInstanceOf(CodecException.class)
+          .hasMessageContaining("Item with the fields [2]");
+      assertThat(raw.get("ada")).isEqualTo(stored.toByteArray());
+    }
+    mail(NEW.player("")).update("ada", any -> any);
+    assertThat(older.get("ada")).isNotNull();
+    assertThatThrownBy(() -> older.put("bob", plain)).isInstanceOf(CodecException.class);
+  }
+
+  @Test
+  void anAnyOfAnUnlistedTypeIsReadButNotWritten() throws Exception {
+    byte[] stored = Any.pack(NEW.player(ADA)).toByteArray();
+    rawMail().put("ada", stored);
+    Table<DynamicMessage> unlisted = mail();
+    assertThatThrownBy(() -> unlisted.update("ada", any -> any))
+        .hasCauseInstanceOf(CodecException.class)
+        .hasMessageContaining("'Player' (not listed");
+    assertThat(unlisted.get("ada").toByteArray()).isEqualTo(stored);
+  }
+
+  @Test
+  void aGeneratedAnyIsWrittenOnlyWithAListedType() {
+    Codec<Any> codec =
+        ProtobufCodec.of(Any.getDefaultInstance(), List.of(Struct.getDefaultInstance()));
+    assertThat(codec).isNotEqualTo(ProtobufCodec.of(Any.getDefaultInstance()));
+    Table<Any> table = cluster.member().table("t", codec);
+    assertThatThrownBy(() -> table.put("k", Any.pack(NEW.player(ADA))))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("not listed");
+    Any unsorted = Any.pack(struct("b", "a", ""));
+    table.put("k", unsorted);
+    assertThat(table.update("k", any -> any)).isEqualTo(unsorted);
   }
 }

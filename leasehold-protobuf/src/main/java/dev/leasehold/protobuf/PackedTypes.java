@@ -1,0 +1,76 @@
+package dev.leasehold.protobuf;
+
+import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Message;
+import dev.leasehold.internal.codec.Schema.Reading;
+import dev.leasehold.internal.codec.UnknownFields;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The types that an {@code Any} may hold. It checks their bytes, which a parser passes over. */
+final class PackedTypes {
+  private final Map<String, MessageCodec<?>> byName = new HashMap<>();
+
+  PackedTypes(List<? extends Message> prototypes) {
+    for (Message each : prototypes) {
+      byName.put(each.getDescriptorForType().getFullName(), new MessageCodec<>(each, List.of()));
+    }
+  }
+
+  static boolean isAny(Descriptor type) {
+    return type.getFullName().equals("google.protobuf.Any");
+  }
+
+  /** Returns what is unknown in a message and in all that is packed in it, or null if nothing. */
+  @Nullable UnknownFields unknownIn(Reading<? extends Message> reading) {
+    List<UnknownFields> found = new ArrayList<>();
+    collect(reading, found);
+    if (found.isEmpty()) {
+      return null;
+    }
+    List<?> types = found.stream().flatMap(each -> each.types().stream()).distinct().toList();
+    return new UnknownFields(types, found.get(0).example(), found.get(0).removal());
+  }
+
+  private void collect(Reading<? extends Message> reading, List<UnknownFields> found) {
+    UnknownFields unknown = reading.unknown();
+    if (unknown != null) {
+      found.add(unknown);
+    }
+    UnknownNumbers.all(reading.value())
+        .filter(message -> isAny(message.getDescriptorForType()))
+        .forEach(any -> unpack(any, found));
+  }
+
+  private void unpack(Message any, List<UnknownFields> found) {
+    Descriptor type = any.getDescriptorForType();
+    String url = (String) any.getField(type.findFieldByNumber(Any.TYPE_URL_FIELD_NUMBER));
+    ByteString bytes = (ByteString) any.getField(type.findFieldByNumber(Any.VALUE_FIELD_NUMBER));
+    String name = url.substring(url.lastIndexOf('/') + 1);
+    MessageCodec<?> codec = byName.get(name);
+    if (codec != null) {
+      collect(codec.readOuter(bytes.toByteArray(), false), found);
+    } else if (!url.isEmpty() || !bytes.isEmpty()) {
+      found.add(
+          new UnknownFields(
+              List.of(type),
+              "an Any of the type '" + name + "' (not listed in ProtobufCodec.of)",
+              "list that type all the same"));
+    }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PackedTypes types && byName.equals(types.byName);
+  }
+
+  @Override
+  public int hashCode() {
+    return byName.hashCode();
+  }
+}
