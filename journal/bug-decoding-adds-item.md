@@ -6,6 +6,7 @@
 
 **Fix.** A list, set, array or map must have no more elements than are stored. An object that is written as an array still may.
 
-**Cost.** A class that merges new defaults into a stored map, or pads a list, cannot read the values that it would change until it lists that field in `@Retired`. The manual had always said so.
+**Cost.** A class that merges new defaults into a stored map, or pads a list, writes no more once it has read such a value, until it lists that field in `@Retired`. Its reads still show the added elements.
+The first fix refused the read too. But 0.6.0 read those values, and a stricter codec must still read what is stored, so they now count as having unknown fields.
 
-**Test.** Three new rows of `ReproductionTest.whatDecodingWouldChangeIsNeitherReadNorOverwritten`, which failed before the fix.
+**Test.** `ReproductionTest.whatDecodingOnlyAddsToIsReadButNotOverwritten`. Its three cases failed before the first fix.

@@ -126,9 +126,7 @@ public final class LeaseKeeper implements Actor {
 
   private void told(long earliestMillis, long latestMillis) {
     if (waiting != null) {
-      // After an outage the request is old, though the answer is not.
-      long ageNanos = Math.min(env.clock().nanos() - askedNanos, RENEWAL_NANOS);
-      membership.toldTime(earliestMillis, latestMillis, ageNanos);
+      membership.toldTime(earliestMillis, latestMillis, env.clock().nanos() - askedNanos);
     }
   }
 

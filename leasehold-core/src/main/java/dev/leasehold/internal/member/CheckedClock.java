@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
  * thread may read it.
  */
 public final class CheckedClock implements Clock {
+  /** After an outage a request is old though its answer is not, so no age counts for more. */
+  private static final long MOST_AGE_NANOS = 500 * Timing.MILLISECOND_NANOS;
+
   private static final long WARNING_MILLIS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(CheckedClock.class);
 
@@ -40,16 +43,19 @@ public final class CheckedClock implements Clock {
 
   /**
    * Takes the coordinator's time, which it read at most {@code ageNanos} ago. A time that a
-   * majority gave is not given up for one that is in dispute: then this returns false.
+   * majority gave is not given up for one that is in dispute, or that may have lain unread through
+   * a pause: then this returns false.
    */
   public boolean told(long millis, long latestMillis, long ageNanos) {
     Told last = told;
-    if (latestMillis > millis && last != null && last.disputeMillis == 0) {
+    if ((latestMillis > millis || ageNanos >= MOST_AGE_NANOS)
+        && last != null
+        && last.disputeMillis == 0) {
       return false;
     }
     long nowNanos = machine.nanos();
     // Each of the two clocks is read in whole milliseconds.
-    long doubtMillis = ageNanos / Timing.MILLISECOND_NANOS + 3;
+    long doubtMillis = Math.min(ageNanos, MOST_AGE_NANOS) / Timing.MILLISECOND_NANOS + 3;
     told =
         new Told(
             millis - 1 - nowNanos / Timing.MILLISECOND_NANOS, doubtMillis, latestMillis - millis);

@@ -196,9 +196,6 @@ class ReproductionTest {
 
   static Stream<Arguments> changed() {
     return Stream.of(
-        Arguments.of(Starter.class, "['potion']"),
-        Arguments.of(Starter.class, "[]"),
-        Arguments.of(Merged.class, "{'potion':1}"),
         Arguments.of(Tags.class, "['sword','sword']"),
         Arguments.of(Count.class, "null"),
         Arguments.of(Count.class, "'007'"),
@@ -255,6 +252,32 @@ class ReproductionTest {
     ObjectMapper mapper = new ObjectMapper().registerModule(new JavaTimeModule());
     assertThatThrownBy(() -> json(stored).decode(Codecs.json(mapper, type)))
         .isInstanceOf(CodecException.class);
+  }
+
+  static Stream<Arguments> grown() {
+    return Stream.of(
+        Arguments.of(Starter.class, "['potion']"),
+        Arguments.of(Starter.class, "[]"),
+        Arguments.of(Merged.class, "{'potion':1}"));
+  }
+
+  record Unrelated(List<String> names, Map<String, Integer> counts) {}
+
+  @ParameterizedTest
+  @MethodSource("grown")
+  void whatDecodingOnlyAddsToIsReadButNotOverwritten(Class<?> type, String field) {
+    readButDoNotWrite(Codecs.json(type), "{'v':" + field + "}");
+    assertThat(Codecs.json(Unrelated.class).encode(new Unrelated(List.of(), Map.of())))
+        .isNotEmpty();
+  }
+
+  private static <T> void readButDoNotWrite(Codec<T> codec, String stored) {
+    assertThat(Writes.put(codec, json(stored), json("{}")).cause())
+        .isInstanceOf(CodecException.class);
+    T read = json(stored).decode(codec);
+    assertThatThrownBy(() -> codec.encode(read))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("without the elements that decoding adds");
   }
 
   @ParameterizedTest

@@ -111,14 +111,10 @@ public final class JsonCodec<V> implements Schema<V> {
   RoundTrip reproduce(byte[] bytes, Object value) throws IOException {
     Node stored = Node.parse(bytes, Map.of());
     Node seen = trace(value).tree();
-    RoundTrip found = new RoundTrip(this, stored, seen, List.of());
+    RoundTrip found = compare(bytes, stored, seen, null);
     if (!found.changed.isEmpty()) {
-      // A field whose form differs each time, as an encrypted one does, cannot be compared.
-      List<String> varying = new RoundTrip(this, seen, traceAnew(bytes).tree(), List.of()).changed;
-      found = new RoundTrip(this, stored, seen, varying);
-      if (!found.changed.isEmpty()) {
-        found = RoundTrip.renumbered(this, stored, seen, varying);
-      }
+      // A value to which decoding only adds elements can be read, but must not be stored so.
+      found = compare(bytes, stored, seen, found.changed.get(0));
     }
     if (!found.changed.isEmpty()) {
       throw new CodecException(
@@ -131,6 +127,21 @@ public final class JsonCodec<V> implements Schema<V> {
     }
     if (!found.leftOut.isEmpty()) {
       StoredEmpties.noteFound(this);
+    }
+    return found;
+  }
+
+  private RoundTrip compare(byte[] bytes, Node stored, Node seen, @Nullable String grown)
+      throws IOException {
+    RoundTrip found = new RoundTrip(this, stored, seen, List.of(), grown);
+    if (!found.changed.isEmpty()) {
+      // A field whose form differs each time, as an encrypted one does, cannot be compared.
+      List<String> varying =
+          new RoundTrip(this, seen, traceAnew(bytes).tree(), List.of(), null).changed;
+      found = new RoundTrip(this, stored, seen, varying, grown);
+      if (!found.changed.isEmpty()) {
+        found = RoundTrip.renumbered(this, stored, seen, varying, grown);
+      }
     }
     return found;
   }

@@ -42,16 +42,26 @@ final class RoundTrip {
 
   private final SetProbe sets;
 
+  /** If not null, collections may have gained elements, and this names the first that has. */
+  private final @Nullable String grown;
+
   /** Null unless objects may have other ids, and be written whole in other places. */
   private final @Nullable ObjectIds ids;
 
   /** Compares all but the excused fields. */
-  RoundTrip(JsonCodec<?> codec, Node stored, Node seen, List<String> excused) {
-    this(codec, stored, seen, excused, null);
+  RoundTrip(
+      JsonCodec<?> codec, Node stored, Node seen, List<String> excused, @Nullable String grown) {
+    this(codec, stored, seen, excused, grown, null);
   }
 
   private RoundTrip(
-      JsonCodec<?> codec, Node stored, Node seen, List<String> excused, @Nullable ObjectIds ids) {
+      JsonCodec<?> codec,
+      Node stored,
+      Node seen,
+      List<String> excused,
+      @Nullable String grown,
+      @Nullable ObjectIds ids) {
+    this.grown = grown;
     this.codec = codec;
     this.seen = seen;
     this.excused = excused;
@@ -63,9 +73,10 @@ final class RoundTrip {
   }
 
   /** Compares as the constructor does, but takes object ids for names that each tree chooses. */
-  static RoundTrip renumbered(JsonCodec<?> codec, Node stored, Node seen, List<String> excused) {
+  static RoundTrip renumbered(
+      JsonCodec<?> codec, Node stored, Node seen, List<String> excused, @Nullable String grown) {
     return new RoundTrip(
-        codec, stored, seen, excused, new ObjectIds(stored, seen, codec.binding.idNames));
+        codec, stored, seen, excused, grown, new ObjectIds(stored, seen, codec.binding.idNames));
   }
 
   /** An excuse does not cover unknown fields that would be lost inside. */
@@ -82,14 +93,19 @@ final class RoundTrip {
    */
   @Nullable UnknownFields unknownFields() {
     if (holders.isEmpty()) {
-      return null;
+      return grown == null
+          ? null
+          : new UnknownFields(
+              codec.types(),
+              "a form of " + grown + " without the elements that decoding adds",
+              "or if those elements are meant, list the field in its class's @Retired");
     }
     Set<Object> types = new HashSet<>();
     for (Holder holder : holders) {
       Renames.refuse(codec.bound(holder.seen.type()), holder.stored, holder.seen, holder.unknown);
       types.add(holder.seen.type());
     }
-    if (codec.model() == 0 || !codec.types().containsAll(types)) {
+    if (grown != null || codec.model() == 0 || !codec.types().containsAll(types)) {
       // With a serializer or an unwrapped object, JSON does not show which class has a field.
       types.addAll(codec.types());
     }
@@ -116,7 +132,7 @@ final class RoundTrip {
       return givesBackElements(stored, seen, ordered);
     }
     if (seen.source instanceof Map) {
-      if (seen.children.size() > stored.children.size()) {
+      if (grown == null && seen.children.size() > stored.children.size()) {
         return false;
       }
       for (Node entry : stored.children) {
@@ -248,7 +264,7 @@ final class RoundTrip {
 
   private boolean isResultOf(Function<Object, @Nullable Node> getter, Node field, Node holder) {
     Node result = getter.apply(Objects.requireNonNull(holder.source));
-    return result != null && new RoundTrip(codec, field, result, excused).isExact();
+    return result != null && new RoundTrip(codec, field, result, excused, grown).isExact();
   }
 
   private boolean isExact() {
@@ -259,7 +275,9 @@ final class RoundTrip {
     // An object that is written as an array may have gained a field.
     int gained = seen.children.size() - stored.children.size();
     if (gained < 0
-        || (gained > 0 && (seen.source instanceof Collection || seen.type().isArray()))) {
+        || (gained > 0
+            && grown == null
+            && (seen.source instanceof Collection || seen.type().isArray()))) {
       return false;
     }
     boolean list =
