@@ -16,14 +16,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends claims, reads and look-ups through the procedure {@code load_2}. */
 final class Loads implements Lane.Work<Loads.Ask> {
   private final RowAges ages;
-  private final Duration retention;
+  private final Supplier<Duration> retention;
 
-  Loads(RowAges ages, Duration retention) {
+  Loads(RowAges ages, Supplier<Duration> retention) {
     this.retention = retention;
     this.ages = ages;
   }
@@ -54,7 +55,9 @@ final class Loads implements Lane.Work<Loads.Ask> {
   }
 
   static Ask lookUp(Key key, RequestId id, Duration retention, Consumer<Store.Lookup> caller) {
-    long number = id.generated() ? id.issuedAtMillis() : -id.issuedAtMillis();
+    // The sign has a meaning of its own, and no receipt is from before 1970.
+    long issuedMillis = Math.max(1, id.issuedAtMillis());
+    long number = id.generated() ? issuedMillis : -issuedMillis;
     return new Ask(key, number, Schema.requestBytes(id), false) {
       @Override
       void read(Buffer in, long horizonMillis, long oldNanos) {
@@ -91,7 +94,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
                 "load_2",
                 Lane.BATCH_BYTES,
                 System.currentTimeMillis(),
-                retention.toMillis(),
+                retention.get().toMillis(),
                 old.snapshot(),
                 Columns.bytes(batch, ask -> Schema.keyBytes(ask.key)),
                 Columns.numbers(batch, ask -> ask.number),

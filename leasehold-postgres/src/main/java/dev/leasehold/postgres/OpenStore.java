@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One process's store. Commits have a lane of their own, so a wave of claims delays no write. */
 final class OpenStore implements Store, Witnessed {
@@ -20,7 +21,7 @@ final class OpenStore implements Store, Witnessed {
   private final Lane<Loads.Ask> loads;
   private final Lane<QuickReads.Read> reads;
   private final Lane<Scans.Ask> scans;
-  private final Duration retention;
+  private final Supplier<Duration> retention;
   private final Witnesses witnesses;
   private final Upkeep upkeep;
   private final Alterations alterations;
@@ -29,7 +30,7 @@ final class OpenStore implements Store, Witnessed {
       Database database,
       List<Session> sessions,
       Admission admission,
-      Duration retention,
+      Supplier<Duration> retention,
       Executor engine)
       throws SQLException {
     this.retention = retention;
@@ -79,7 +80,7 @@ final class OpenStore implements Store, Witnessed {
 
   @Override
   public Call findReceipt(Key key, RequestId id, Consumer<Lookup> reply) {
-    return loads.add(Loads.lookUp(key, id, retention, reply));
+    return loads.add(Loads.lookUp(key, id, retention.get(), reply));
   }
 
   @Override

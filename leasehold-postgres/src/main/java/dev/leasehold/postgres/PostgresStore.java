@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.protocol.ToldRetention;
 import dev.leasehold.store.ClusterMemory;
 import dev.leasehold.store.Store;
 import java.io.EOFException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -147,7 +149,11 @@ public final class PostgresStore implements Store.Provider {
     Session first = sessions.get(0);
     try {
       admission.require(first);
-      return new OpenStore(database, sessions, admission, retention, engine);
+      Supplier<Duration> current =
+          memory instanceof ToldRetention told
+              ? () -> told.retentionOr(retention)
+              : () -> retention;
+      return new OpenStore(database, sessions, admission, current, engine);
     } catch (RuntimeException e) {
       first.close();
       throw e;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +21,13 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
   private static final int MAX_ROW_BYTES = 8 << 10;
 
   private final Database database;
-  private final Duration retention;
+  private final Supplier<Duration> retention;
   private final BiFunction<Key, Consumer<Store.Reading>, Call> slowly;
 
   /** {@code slowly} is called where replies are, on the engine's thread. */
   QuickReads(
       Database database,
-      Duration retention,
+      Supplier<Duration> retention,
       BiFunction<Key, Consumer<Store.Reading>, Call> slowly) {
     this.database = database;
     this.retention = retention;
@@ -44,7 +45,7 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
               "SELECT leasehold.read_old(?, ?, ?, ?, ?, ?)",
               database.lineage(),
               System.currentTimeMillis(),
-              retention.toMillis(),
+              retention.get().toMillis(),
               old.snapshot() + " " + Schema.KNOWS_EXPIRY,
               MAX_ROW_BYTES,
               Columns.bytes(batch, read -> Schema.keyBytes(read.key)));

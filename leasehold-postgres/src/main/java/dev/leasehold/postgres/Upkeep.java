@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,7 @@ final class Upkeep {
   private final Connections connections;
   private final Admission admission;
   private final Witnesses witnesses;
-  private final Duration retention;
+  private final Supplier<Duration> retention;
   private final Lane<Chore<?>> chores;
   private final Thread thread = new Thread(this::run, "leasehold-postgres-upkeep");
 
@@ -47,6 +48,10 @@ final class Upkeep {
 
   private volatile boolean hasNoted;
   private volatile boolean closed;
+
+  /** The retention comes with the mark. A process that is cut off may have missed a raise. */
+  private boolean knowsRetention;
+
   private @Nullable Mark lastSeen;
   private Future<?> standbyCheck = CompletableFuture.completedFuture(null);
   private @Nullable Throwable failure;
@@ -61,7 +66,7 @@ final class Upkeep {
       Connections connections,
       Admission admission,
       Witnesses witnesses,
-      Duration retention) {
+      Supplier<Duration> retention) {
     this.database = database;
     this.connections = connections;
     this.admission = admission;
@@ -140,6 +145,7 @@ final class Upkeep {
     } catch (UncheckedIOException | SQLException e) {
       LOG.debug("Could not read the cluster's mark", e);
     }
+    knowsRetention = look != null;
     if (look == null && !closed) {
       hasNoted = true;
       await(session -> noteUnmarkedUse(session, !closed));
@@ -204,11 +210,12 @@ final class Upkeep {
       purgedMillis = Long.MIN_VALUE;
     }
     long fromMillis = purgedMillis;
-    Long done = await(session -> purge(session, retention, fromMillis));
+    Duration kept = retention.get();
+    Long done = knowsRetention ? await(session -> purge(session, kept, fromMillis)) : null;
     if (done == null || done != -1) {
       purgedMillis = done == null ? fromMillis : done;
       purgeAtNanos =
-          now + Math.min(LONGEST_PURGE_GAP_NANOS, TimeUnit.NANOSECONDS.convert(retention) / 4);
+          now + Math.min(LONGEST_PURGE_GAP_NANOS, TimeUnit.NANOSECONDS.convert(kept) / 4);
     }
   }
 

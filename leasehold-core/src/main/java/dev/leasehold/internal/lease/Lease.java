@@ -13,6 +13,7 @@ public final class Lease {
   private volatile boolean renewsEarly;
   private volatile boolean ended;
   private volatile boolean allowsExpiry;
+  private volatile long retentionMillis;
 
   /** {@code renewEarly} runs, on any thread, when the clocks are found to disagree about it. */
   public Lease(Member member, Runnable renewEarly) {
@@ -62,6 +63,16 @@ public final class Lease {
 
   void allowExpiry() {
     allowsExpiry = true;
+  }
+
+  /** Returns how long receipts are kept, if a renewal has told that. */
+  public long retentionMillisOr(long untold) {
+    long told = retentionMillis;
+    return told == 0 ? untold : told;
+  }
+
+  void retainFor(long millis) {
+    retentionMillis = millis;
   }
 
   /** Ends the lease for good. */

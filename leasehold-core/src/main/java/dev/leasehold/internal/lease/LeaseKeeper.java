@@ -9,6 +9,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
 import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
+import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.LeaseMessages.TimeBetween;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
@@ -63,6 +64,7 @@ public final class LeaseKeeper implements Actor {
   private boolean midStep;
   private int requests;
   private @Nullable Runnable left;
+  private volatile @Nullable MemoryClient memory;
 
   /** The coordinator says so just before it grants a lease. */
   private boolean expiryInUse;
@@ -103,7 +105,9 @@ public final class LeaseKeeper implements Actor {
 
   /** Returns a way for other threads to ask the coordinator what it remembers of the store. */
   public MemoryClient memory(Layout layout) {
-    return new MemoryClient(env, rpc, layout);
+    MemoryClient client = new MemoryClient(env, rpc, layout);
+    memory = client;
+    return client;
   }
 
   @Override
@@ -116,12 +120,24 @@ public final class LeaseKeeper implements Actor {
       if (held != null) {
         held.lease.allowExpiry();
       }
+    } else if (message instanceof RetentionIs retention) {
+      told(retention);
     } else if (message instanceof TimeBetween times) {
       told(times.earliestMillis(), times.latestMillis());
     } else {
       rpc.receive(from, message);
     }
     midStep = false;
+  }
+
+  private void told(RetentionIs retention) {
+    if (held != null) {
+      held.lease.retainFor(retention.millis());
+    }
+    MemoryClient client = memory;
+    if (client != null) {
+      client.told(retention);
+    }
   }
 
   private void told(long earliestMillis, long latestMillis) {

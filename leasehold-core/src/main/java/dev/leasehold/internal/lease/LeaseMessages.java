@@ -107,6 +107,24 @@ public final class LeaseMessages {
     }
   }
 
+  /**
+   * How long the cluster keeps receipts. It comes just before a store's mark, and before a renewal
+   * from another leader than the one that admitted the member.
+   */
+  @Tag(172)
+  public record RetentionIs(long millis) implements Message {
+    public RetentionIs {
+      if (millis <= 0) {
+        throw new MalformedException("a retention of " + millis + " ms");
+      }
+    }
+
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_7_1) ? this : null;
+    }
+  }
+
   /** Sent in place of {@link TimeIs} while the leader knows only two clocks, and they differ. */
   @Tag(170)
   public record TimeBetween(long earliestMillis, long latestMillis) implements Message {

@@ -6,11 +6,13 @@ import dev.leasehold.internal.lease.DirectoryMessages.CountKeys;
 import dev.leasehold.internal.lease.DirectoryMessages.KeyCounts;
 import dev.leasehold.internal.lease.GatewayMessages.Gateways;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
+import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.protocol.ToldRetention;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.MapMessages.AskMap;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
@@ -21,6 +23,7 @@ import dev.leasehold.store.Call;
 import dev.leasehold.store.ClusterMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -31,9 +34,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the coordinator, through an actor's calls, on behalf of threads that may block. */
-public final class MemoryClient implements ClusterMemory, AutoCloseable {
+public final class MemoryClient implements ClusterMemory, ToldRetention, AutoCloseable {
   private static final long PATIENCE_SECONDS = 2;
   private static final byte[] EMPTY = {};
 
@@ -44,6 +48,7 @@ public final class MemoryClient implements ClusterMemory, AutoCloseable {
   /** Used on the actor's thread only. */
   private final Map<GroupId, ReplicaGroup> groups = new HashMap<>();
 
+  private volatile @Nullable Duration retention;
   private volatile boolean closed;
 
   /** Calls through {@code rpc}, which the actor of {@code env} drives. */
@@ -51,6 +56,16 @@ public final class MemoryClient implements ClusterMemory, AutoCloseable {
     this.env = env;
     this.rpc = rpc;
     this.layout = layout;
+  }
+
+  /** Takes what the coordinator has sent to the actor. */
+  public void told(RetentionIs news) {
+    retention = Duration.ofMillis(news.millis());
+  }
+
+  @Override
+  public Duration retentionOr(Duration untold) {
+    return Objects.requireNonNullElse(retention, untold);
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What every part of an engine works with: its time, its messages, its lease and its store. */
@@ -41,7 +42,7 @@ public final class Context {
   private @Nullable Locator locator;
   private @Nullable Store store;
   private long lastNumber;
-  private long retentionMillis = Long.MAX_VALUE;
+  private LongSupplier retentionMillis = () -> Long.MAX_VALUE;
   private boolean abandoned;
 
   /**
@@ -120,10 +121,10 @@ public final class Context {
 
   /** Returns how long the cluster keeps receipts. */
   public long retentionMillis() {
-    return retentionMillis;
+    return retentionMillis.getAsLong();
   }
 
-  public void retainFor(long millis) {
+  public void retainFor(LongSupplier millis) {
     retentionMillis = millis;
   }
 

@@ -206,7 +206,8 @@ public final class Engine implements Actor {
 
   void joined(Lease lease, Layout layout) {
     left();
-    context.retainFor(layout.receiptRetention().toMillis());
+    long retentionMillis = layout.receiptRetention().toMillis();
+    context.retainFor(() -> lease.retentionMillisOr(retentionMillis));
     Locator locator = context.locator();
     if (locator == null) {
       context.locateWith(new Locator(lastingRpc, layout));

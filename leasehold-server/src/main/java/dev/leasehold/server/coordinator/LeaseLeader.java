@@ -9,6 +9,7 @@ import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
+import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
@@ -94,6 +95,9 @@ final class LeaseLeader {
 
   /** This leader's count of one lease, with what it has proposed and not yet applied. */
   private static final class Count {
+    /** No other leader, whose cluster file may differ, can have answered its join. */
+    boolean knowsRetention;
+
     long heardNanos;
     long proposedSilenceNanos;
     int silencesBeingTakenBack;
@@ -151,6 +155,7 @@ final class LeaseLeader {
     }
     long lowestId =
         table.isNew() ? generation.firstMember(env.clock().wallMillis(), highestEarlierMember) : 1;
+    boolean isFirstTry = table.joinedWith(join.nonce()) == null;
     propose(
         new Admit(lowestId, join.nonce(), join.address()),
         () -> {
@@ -158,6 +163,7 @@ final class LeaseLeader {
           // Expiry may have been allowed while this entry was on its way.
           if (holder != null && !isTooOld(join, level)) {
             count(holder).level = level;
+            count(holder).knowsRetention |= isFirstTry;
             tellNews(caller);
             caller.reply(env, new Joined(holder.member.id(), layout.get()));
           }
@@ -223,6 +229,9 @@ final class LeaseLeader {
     if (!count.ending) {
       countRenewal.run();
       tellNews(caller);
+      if (!count.knowsRetention) {
+        tellRetention(caller);
+      }
       caller.reply(env, new Standing(true));
     }
   }
@@ -235,6 +244,10 @@ final class LeaseLeader {
     if (table.allowsExpiry()) {
       env.send(caller.address(), new ExpiryInUse());
     }
+  }
+
+  private void tellRetention(Caller caller) {
+    env.send(caller.address(), new RetentionIs(layout.get().receiptRetention().toMillis()));
   }
 
   void leave(Caller caller, Identity identity) {
@@ -273,7 +286,11 @@ final class LeaseLeader {
   }
 
   void swapMark(Caller caller, SwapMark swap) {
-    Runnable answer = () -> caller.reply(env, new Mark(table.storeMark()));
+    Runnable answer =
+        () -> {
+          tellRetention(caller);
+          caller.reply(env, new Mark(table.storeMark()));
+        };
     if (Arrays.equals(swap.expected(), swap.next())
         || !Arrays.equals(swap.expected(), table.storeMark())
         || (StoreMarks.isRestore(swap.expected(), swap.next()) && !endLeasesOf(swap.expected()))) {

@@ -109,7 +109,7 @@ class ReportsTest {
   private static long pagesReadByCalls(Session session, int firstVersion, int lastVersion)
       throws Exception {
     String pages = "select sum(heap_blks_hit + idx_blks_hit)::bigint from pg_statio_user_tables";
-    Loads loads = new Loads(new RowAges(() -> 0), TestServer.RETENTION);
+    Loads loads = new Loads(new RowAges(() -> 0), () -> TestServer.RETENTION);
     long before = session.query(Long.class, pages);
     for (int version = firstVersion; version <= lastVersion; version++) {
       Key key = TestMember.key("bank");

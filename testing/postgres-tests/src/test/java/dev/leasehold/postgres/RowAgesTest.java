@@ -59,7 +59,7 @@ class RowAgesTest {
   private long waitNanos(Session session, String name) throws Exception {
     List<Store.Reading> readings = new ArrayList<>();
     Loads.Ask read = Loads.read(TestMember.key(name), readings::add);
-    new Loads(ages, TestServer.RETENTION).send(session, List.of(read));
+    new Loads(ages, () -> TestServer.RETENTION).send(session, List.of(read));
     read.deliver();
     return readings.get(0).waitNanos();
   }

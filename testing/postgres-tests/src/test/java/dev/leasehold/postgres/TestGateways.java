@@ -26,8 +26,8 @@ final class TestGateways implements AutoCloseable {
   final ClusterFile cluster;
 
   private final Path folder;
-  private final Server coordinator;
   private final ArrayDeque<Runnable> stops = new ArrayDeque<>();
+  private Server coordinator;
 
   TestGateways(Path folder, Duration retention) throws IOException {
     this.folder = folder;
@@ -35,7 +35,18 @@ final class TestGateways implements AutoCloseable {
     cluster = ClusterFile.create(List.of(address), 1, List.of()).withReceiptRetention(retention);
     cluster.write(folder.resolve("cluster.properties"));
     coordinator = Server.start(cluster, address, folder.resolve("coordinator"));
-    stops.push(coordinator::abort);
+    stops.push(() -> coordinator.abort());
+    coordinator.ready().join();
+  }
+
+  /** Restarts the coordinator with another retention. Gateways keep the file that they had. */
+  void restartCoordinator(Duration retention) throws IOException {
+    coordinator.abort();
+    coordinator =
+        Server.start(
+            cluster.withReceiptRetention(retention),
+            cluster.coordinators().get(0),
+            folder.resolve("coordinator"));
     coordinator.ready().join();
   }
 
