@@ -14,3 +14,5 @@ A wait inside a lambda for a future of the JDK's own, such as an `allOf`, cannot
 A lead about the same guard was right by reading: `UserCode`'s flag did not nest, so a lambda that ran a second member's turn lost it. It now restores the flag. No test shows that.
 
 **Test.** `CallersThreadsTest`: `soCanThoseOfGetAllPutAllAndAWatch`, `aPutAllThatMustPause…` and `aLambdaMayUseAnEarlierFuture…`.
+
+A model-run test of the core found that `nextAsync().get(0, MILLISECONDS)` missed states that had arrived (`PolledWatchMissesStates`). It had the first row's cause, and the watch's part of that test covers it.

@@ -8,5 +8,6 @@
 
 **Cost.** A class that merges new defaults into a stored map, or pads a list, writes no more once it has read such a value, until it lists that field in `@Retired`. Its reads still show the added elements.
 The first fix refused the read too. But 0.6.0 read those values, and a stricter codec must still read what is stored, so they now count as having unknown fields.
+A model-run test of the fix then showed a wallet that fills a new currency with 0 (`ZeroFilledWalletUnreadable`). Such padding now counts as no change, and has a row in `anotherSpellingIsTheSameValue`.
 
 **Test.** `ReproductionTest.whatDecodingOnlyAddsToIsReadButNotOverwritten`. Its three cases failed before the first fix.

@@ -8,9 +8,10 @@ import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.testkit.EmbeddedCluster;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -62,10 +63,10 @@ class PropertiesTest {
 
   @Test
   void settingsReachTheMember() {
-    AtomicInteger callbacks = new AtomicInteger();
+    CompletableFuture<Boolean> used = new CompletableFuture<>();
     Executor counting =
         task -> {
-          callbacks.incrementAndGet();
+          used.complete(true);
           task.run();
         };
     runner
@@ -84,7 +85,8 @@ class PropertiesTest {
               Table<Long> gold = context.getBean(Leasehold.class).table("gold", Codecs.int64());
               gold.async().put("ada", 1L).get();
 
-              assertThat(callbacks).hasPositiveValue();
+              // A thread that waits may take the answer before the executor is offered it.
+              assertThat(used).succeedsWithin(Duration.ofMinutes(1));
               assertThat(gold.owner("ada").orElseThrow().toString()).contains("localhost");
             });
   }

@@ -192,6 +192,12 @@ class ReproductionTest {
     public int y;
   }
 
+  record Padded(List<Integer> v) {
+    Padded {
+      v = v.size() > 1 ? v : List.of(v.get(0), 0);
+    }
+  }
+
   record Spot(Point v) {}
 
   static Stream<Arguments> changed() {
@@ -222,6 +228,7 @@ class ReproductionTest {
   static Stream<Arguments> givenBack() {
     return Stream.of(
         Arguments.of(Spot.class, "[1]", "[1,0]"),
+        Arguments.of(Padded.class, "[5]", "[5,0]"),
         Arguments.of(Count.class, "'5'", "5"),
         Arguments.of(Ratio.class, "5", "5.0"),
         Arguments.of(Ban.class, "'2027-01-05T12:00:10.000Z'", "'2027-01-05T12:00:10Z'"),

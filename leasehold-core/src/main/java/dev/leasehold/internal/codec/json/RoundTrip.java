@@ -132,7 +132,7 @@ final class RoundTrip {
       return givesBackElements(stored, seen, ordered);
     }
     if (seen.source instanceof Map) {
-      if (grown == null && seen.children.size() > stored.children.size()) {
+      if (hasGrown(stored, seen)) {
         return false;
       }
       for (Node entry : stored.children) {
@@ -271,13 +271,22 @@ final class RoundTrip {
     return changed.isEmpty() && holders.isEmpty();
   }
 
+  /** Padding with zeros or nulls adds nothing. */
+  private boolean hasGrown(Node stored, Node seen) {
+    return grown == null
+        && seen.children.size() > stored.children.size()
+        && countFilled(seen) > countFilled(stored);
+  }
+
+  private static long countFilled(Node container) {
+    return container.children.stream().filter(child -> !child.isEmpty()).count();
+  }
+
   private boolean givesBackElements(Node stored, Node seen, boolean ordered) {
     // An object that is written as an array may have gained a field.
-    int gained = seen.children.size() - stored.children.size();
-    if (gained < 0
-        || (gained > 0
-            && grown == null
-            && (seen.source instanceof Collection || seen.type().isArray()))) {
+    if (stored.children.size() > seen.children.size()
+        || ((seen.source instanceof Collection || seen.type().isArray())
+            && hasGrown(stored, seen))) {
       return false;
     }
     boolean list =
