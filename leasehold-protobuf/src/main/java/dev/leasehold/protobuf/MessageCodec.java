@@ -9,6 +9,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.UnknownFields;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -85,10 +86,18 @@ final class MessageCodec<M extends Message> implements Schema<M> {
       return new Reading<>(known, null);
     }
     // Equal bytes do not prove a constant known: this parser keeps the number of one that is not.
-    if (hasEnums) {
-      UnknownNumbers.requireKnownConstants(known);
+    UnknownFields constants = hasEnums ? UnknownNumbers.constantsIn(known) : null;
+    Reading<M> reading =
+        Arrays.equals(write(known), bytes) ? new Reading<>(known, null) : withUnknown(bytes);
+    if (constants == null) {
+      return reading;
     }
-    return Arrays.equals(write(known), bytes) ? new Reading<>(known, null) : withUnknown(bytes);
+    // Where there are both kinds, any type may be the one to hold something unknown.
+    return new Reading<>(
+        reading.value(),
+        reading.unknown() == null
+            ? constants
+            : new UnknownFields(types, constants.example(), constants.removal()));
   }
 
   @SuppressWarnings("unchecked") // A builder makes messages of its own type.

@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.UnknownFields;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,25 +17,37 @@ final class UnknownNumbers {
   private UnknownNumbers() {}
 
   /**
-   * Throws {@link CodecException} if the message holds an enum constant that this build lacks. A
-   * closed enum's is among the unknown fields. An open enum's is in its own field, where a reserved
-   * number may stay.
+   * Returns the constants of open enums that this build neither has nor reserves, or null if there
+   * are none. They read as what they are, a number with no name.
+   *
+   * @throws CodecException if it lacks one of a closed enum, which would read as the default
    */
-  static void requireKnownConstants(Message message) {
-    requireKnownFieldsParsed(message);
-    message.getAllFields().forEach(UnknownNumbers::requireKnownConstants);
+  static @Nullable UnknownFields constantsIn(Message message) {
+    List<FieldDescriptor> fields = new ArrayList<>();
+    for (Message each : all(message).toList()) {
+      requireKnownFieldsParsed(each);
+      each.getAllFields()
+          .forEach(
+              (field, value) -> {
+                if (isUnknownConstant(value)) {
+                  fields.add(field);
+                }
+              });
+    }
+    return fields.isEmpty()
+        ? null
+        : new UnknownFields(
+            fields.stream().map(FieldDescriptor::getContainingType).distinct().toList(),
+            "a constant in " + fields.get(0).getFullName(),
+            "declare its number reserved");
   }
 
-  private static void requireKnownConstants(FieldDescriptor field, Object value) {
-    if (value instanceof Message nested) {
-      requireKnownConstants(nested);
-    } else if (value instanceof List<?> list) {
-      list.forEach(element -> requireKnownConstants(field, element));
-    } else if (value instanceof EnumValueDescriptor constant
-        && constant.getType().findValueByNumber(constant.getNumber()) == null
-        && !constant.getType().isReservedNumber(constant.getNumber())) {
-      throw StoredFields.changed(field);
-    }
+  private static boolean isUnknownConstant(Object value) {
+    return value instanceof List<?> list
+        ? list.stream().anyMatch(UnknownNumbers::isUnknownConstant)
+        : value instanceof EnumValueDescriptor constant
+            && constant.getType().findValueByNumber(constant.getNumber()) == null
+            && !constant.getType().isReservedNumber(constant.getNumber());
   }
 
   /** The parser puts what it cannot take for a known field among the unknown ones. */

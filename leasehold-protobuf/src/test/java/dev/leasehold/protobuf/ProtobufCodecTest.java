@@ -291,10 +291,9 @@ class ProtobufCodecTest {
   }
 
   @Test
-  void aGeneratedClassNeitherReadsNorWritesANewConstantOfAnOpenEnum() {
+  void aGeneratedClassDoesNotWriteANewConstantOfAnOpenEnum() {
     Struct struct =
         Struct.newBuilder().putFields("k", Value.newBuilder().setNullValueValue(7).build()).build();
-    assertUnreadable(struct, "Value.null_value");
     Table<Struct> table =
         cluster.member().table("t", ProtobufCodec.of(Struct.getDefaultInstance()));
     assertThatThrownBy(() -> table.put("k", struct)).isInstanceOf(CodecException.class);
@@ -324,7 +323,7 @@ class ProtobufCodecTest {
         "bag { kind: %s }",
         "slots { key: 'a' value: %s }"
       })
-  void aConstantOfAnOpenEnumIsReadOnlyIfItIsKnownOrReserved(String place) {
+  void aConstantOfAnOpenEnumIsWrittenOverOnlyIfItIsKnownOrReserved(String place) {
     Build old = withKinds("");
     Build next = withKinds("value { name: 'AXE' number: 1 }");
     Table<DynamicMessage> older = players(old);
@@ -334,11 +333,13 @@ class ProtobufCodecTest {
 
     DynamicMessage axe = next.player(place.replace("%s", "AXE"));
     newer.put("ada", axe);
-    assertThatThrownBy(() -> older.get("ada"))
-        .isInstanceOf(CodecException.class)
-        .hasMessageContaining("constant");
     assertThatThrownBy(() -> older.update("ada", player -> old.player("")))
         .hasCauseInstanceOf(CodecException.class);
+    DynamicMessage read = older.get("ada");
+    assertThat(read.toByteArray()).isEqualTo(axe.toByteArray());
+    assertThatThrownBy(() -> older.put("bo", read))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("constant");
     players(withKinds("reserved_range { start: 1 end: 1 }")).update("ada", player -> player);
     assertThat(newer.get("ada")).isEqualTo(axe);
   }
