@@ -9,3 +9,5 @@ The two pull in opposite directions. With one deadline, the second can never suc
 So a call on small values ends by its deadline, and one on large values takes at most one more timeout for each budget. The blocking and the asynchronous call now share `BulkGet`.
 
 **Test.** `GetAllTimeoutTest`.
+
+**Still open in part.** All the reads of the first round are still asked at once. On a machine with a load of 400, `GetAllAfterSmallReads` failed in two runs of three, since too little arrived within one timeout.
