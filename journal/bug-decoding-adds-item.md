@@ -11,3 +11,6 @@ The first fix refused the read too. But 0.6.0 read those values, and a stricter 
 A model-run test of the fix then showed a wallet that fills a new currency with 0 (`ZeroFilledWalletUnreadable`). Such padding now counts as no change, and has a row in `anotherSpellingIsTheSameValue`.
 
 **Test.** `ReproductionTest.whatDecodingOnlyAddsToIsReadButNotOverwritten`. Its three cases failed before the first fix.
+
+**Still open in part.** A model-run test of the last fix found two more cases, which 0.7.0 has too. An item with a random id is excused as a field that varies (`AddedItemWithFreshIdIsStored`); no excuse should cover growth.
+A map's entry whose value is an empty list counts as padding (`AddedItemWithoutRunesIsStored`). Seen once, with no program: additions to a `JsonNode` or a `@JsonAnyGetter` map are stored, and one at a list's front is unreadable.
