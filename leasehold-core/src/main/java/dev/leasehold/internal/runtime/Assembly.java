@@ -76,6 +76,7 @@ public final class Assembly {
       BooleanSupplier mustNotBlock,
       Executor spareThread,
       Security security,
+      HeapReserve reserve,
       Runnable closer) {
     this.security = security;
     checkedClock = new CheckedClock(engineEnv.clock());
@@ -87,7 +88,8 @@ public final class Assembly {
     calls = new CallsInFlight(settings);
     OwnedKeys keys = new OwnedKeys(counters, settings.observer());
     keeper = new LeaseKeeper(keeperEnv, coordinators, engineEnv.self(), new KeeperLink());
-    supervisor = new Supervisor(env, settings, counters, keys, calls, watches, keeper.book());
+    supervisor =
+        new Supervisor(env, settings, counters, keys, calls, watches, keeper.book(), reserve);
     CallersLink link = new CallersLink();
     client = new Client(new Gate(env, settings, calls, watches, link), keys, counters, link);
   }

@@ -68,6 +68,7 @@ public final class MemberProcess {
             engineNode::inLoop,
             task -> Daemons.of("leasehold-overdue", task).start(),
             launch.security(),
+            HeapReserve.ofOneRegion(),
             this::close);
   }
 

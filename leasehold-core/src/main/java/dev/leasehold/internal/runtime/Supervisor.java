@@ -34,13 +34,6 @@ final class Supervisor implements Actor {
   /** One step of closing: what it waits for, for how long at most, and what comes next. */
   private record Drain(BooleanSupplier drained, LongSupplier limitNanos, Runnable then) {}
 
-  /** Enough that freeing it frees a whole region of the heap, under any collector. */
-  private static final int RESERVE_BYTES =
-      (int) Math.min(32 << 20, Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 1024));
-
-  /** Given up when an engine fails, since even letting go of one takes a little memory. */
-  private static volatile byte @Nullable [] reserve;
-
   private final Env env;
   private final MemberSettings settings;
   private final Counters counters;
@@ -48,6 +41,7 @@ final class Supervisor implements Actor {
   private final CallsInFlight calls;
   private final OpenWatches watches;
   private final AddressBook book;
+  private final HeapReserve reserve;
 
   /** Null between letting go of one that has failed and building the next. */
   private volatile @Nullable Engine engine;
@@ -67,7 +61,9 @@ final class Supervisor implements Actor {
       OwnedKeys keys,
       CallsInFlight calls,
       OpenWatches watches,
-      AddressBook book) {
+      AddressBook book,
+      HeapReserve reserve) {
+    this.reserve = reserve;
     this.book = book;
     this.watches = watches;
     this.env = env;
@@ -79,9 +75,7 @@ final class Supervisor implements Actor {
   }
 
   private Engine newEngine() {
-    if (reserve == null) {
-      reserve = new byte[RESERVE_BYTES];
-    }
+    reserve.take();
     Engine next = new Engine(new Context(env, settings, counters), keys, calls, book);
     bequest.accept(next.router);
     return next;
@@ -90,7 +84,7 @@ final class Supervisor implements Actor {
   /** Hears that a turn has thrown. It allocates nothing, since memory may be what was lacking. */
   void failed() {
     broken = true;
-    reserve = null;
+    reserve.giveUp();
     Engine failed = engine;
     if (failed != null) {
       failed.context.abandon();

@@ -25,6 +25,10 @@ public final class OwnJvm {
     try {
       int status = jvm.waitFor();
       assertThat(status).as(Files.readString(output)).isZero();
+    } catch (InterruptedException e) {
+      // A timeout's own report would say nothing of what the JVM did.
+      System.err.println(Files.readString(output));
+      throw e;
     } finally {
       jvm.destroyForcibly();
     }

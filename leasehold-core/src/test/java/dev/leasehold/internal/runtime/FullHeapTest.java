@@ -6,11 +6,13 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.Table;
+import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.net.OwnJvm;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Store;
@@ -21,8 +23,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +42,12 @@ class FullHeapTest {
   @Timeout(60)
   void theMemberLetsGoOfItAndServesAgain(String collector, @TempDir Path folder) throws Exception {
     OwnJvm.assertPasses(FullHeapTest.class, folder, "-Xmx96m", collector);
+  }
+
+  @Test
+  @Timeout(60)
+  void alsoWhileAnotherMemberOfItsProcessIsFailing(@TempDir Path folder) throws Exception {
+    OwnJvm.assertPasses(FullHeapTest.class, folder, "-Xmx96m", "-XX:+UseG1GC", "-Dneighbour=true");
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -62,6 +73,9 @@ class FullHeapTest {
     CountDownLatch ended = new CountDownLatch(1);
     CompletableFuture<?> unused = last.whenComplete((result, failure) -> ended.countDown());
     own.silent.await();
+    if (Boolean.getBoolean("neighbour")) {
+      startFailingMember(servers.env());
+    }
     own.greedy = true;
     // Waiting in any other way would take memory.
     for (int i = 0; i < 2000 && ended.getCount() > 0; i++) {
@@ -78,6 +92,45 @@ class FullHeapTest {
         .failsWithin(PATIENCE)
         .withThrowableThat()
         .withMessageContaining("an earlier write of its thread");
+  }
+
+  /** Starts a member whose engine fails, and which never gets as far as building the next. */
+  private static void startFailingMember(Env servers) throws InterruptedException {
+    AtomicBoolean thrown = new AtomicBoolean();
+    CountDownLatch failed = new CountDownLatch(1);
+    table(
+        servers,
+        new Hooks() {
+          @Override
+          public Store wrap(Store store) {
+            thrown.set(true);
+            throw new IllegalStateException("The store cannot be used");
+          }
+
+          @Override
+          public Actor wrap(Actor actor) {
+            return new Actor() {
+              @Override
+              public void receive(Address from, Message message) {
+                actor.receive(from, message);
+              }
+
+              @Override
+              public void disconnected(Address peer) {}
+
+              @Override
+              public long endTurn() {
+                if (thrown.get() && actor instanceof Supervisor) {
+                  failed.countDown();
+                  Semaphore never = new Semaphore(0);
+                  never.acquireUninterruptibly();
+                }
+                return actor.endTurn();
+              }
+            };
+          }
+        });
+    failed.await();
   }
 
   private static Table<String> table(Env servers, Hooks hooks) {

@@ -18,6 +18,7 @@ import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.runtime.Assembly;
+import dev.leasehold.internal.runtime.HeapReserve;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
@@ -96,6 +97,7 @@ final class Service implements Observer {
             () -> false,
             Runnable::run,
             Security.loopbackOnly(),
+            HeapReserve.none(),
             () -> {});
     // An old build opens its tables as it uses them, so others' calls may find one missing.
     for (int key = 0; key < cluster.mix.keys() && !oldBuild; key++) {
