@@ -1,10 +1,7 @@
 package dev.leasehold.postgres;
 
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.concurrent.ThreadLocalRandom;
-import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,14 +24,6 @@ final class Alterations {
         WHEN NOT indisvalid THEN 'abandoned'
         ELSE 'missing' END
       FROM (VALUES (1)) one LEFT JOIN pg_index ON indexrelid = to_regclass('leasehold.' || ?)
-      """;
-
-  /** A pooler makes up its process id, and would pass the settings on to its other clients. */
-  private static final String NO_TIMEOUTS =
-      """
-      SELECT set_config(name, '0', false) FROM pg_settings
-      WHERE name IN ('statement_timeout', 'lock_timeout', 'transaction_timeout')
-        AND pg_backend_pid() = %s
       """;
 
   private static final Index BY_KEY =
@@ -107,12 +96,11 @@ final class Alterations {
   private boolean build(Index index) throws SQLException {
     String state = ask(String.class, INDEX_STATE, index.name);
     if (state.equals("abandoned")) {
-      runPatiently("DROP INDEX CONCURRENTLY leasehold." + index.name);
+      new IndexStatement(database, "DROP INDEX CONCURRENTLY leasehold." + index.name).run();
     } else if (state.equals("missing")) {
       LOG.info("Indexing the receipts by {}", index.note);
-      runPatiently(
-          "CREATE INDEX CONCURRENTLY %s ON leasehold.receipts (%s)"
-              .formatted(index.name, index.columns));
+      String create = "CREATE INDEX CONCURRENTLY %s ON leasehold.receipts (%s)";
+      new IndexStatement(database, create.formatted(index.name, index.columns)).run();
     }
     return state.equals("ready");
   }
@@ -120,23 +108,6 @@ final class Alterations {
   private <T> T ask(Class<T> answer, String sql, Object... arguments) throws SQLException {
     try (Session session = new Session(database)) {
       return session.query(answer, sql, arguments);
-    }
-  }
-
-  /** The connection is not used again, since it keeps these settings. */
-  private void runPatiently(String sql) throws SQLException {
-    Connection connection = database.connector.connect();
-    try (Statement statement = connection.createStatement()) {
-      connection.setAutoCommit(true);
-      statement.execute(
-          NO_TIMEOUTS.formatted(connection.unwrap(PGConnection.class).getBackendPID()));
-      connection.setNetworkTimeout(Runnable::run, 0);
-      statement.execute(sql);
-    } catch (SQLException e) {
-      throw new SQLException(
-          Session.reason(e) + ". If a timeout keeps ending it, run it with none: " + sql, e);
-    } finally {
-      Session.discard(connection);
     }
   }
 

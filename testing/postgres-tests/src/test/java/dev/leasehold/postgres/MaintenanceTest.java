@@ -2,6 +2,7 @@ package dev.leasehold.postgres;
 
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
@@ -20,6 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** What an operator does to a database changes no answer, and stops no write for long. */
 @Timeout(180)
@@ -53,7 +56,7 @@ class MaintenanceTest {
                             + "&options=-c%20default_transaction_isolation="
                             + level)
                     .connections(6)));
-    TestServer.await(member.client().store()::canErase);
+    SERVER.awaitAlterations();
     member.claim("bo", 1).get();
     var receipt = TestMember.receiptOfNow();
     member.commit(write("bo", 1, 1, "sword", receipt)).get();
@@ -83,6 +86,28 @@ class MaintenanceTest {
       assertThat(commit.get()).as(rewrite).isTrue();
     }
     assertThat(SERVER.sql("select halted from leasehold.store")).containsExactly("f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"alter table leasehold.receipts add noise float", "analyze leasehold.receipts"})
+  void theBuildOfAnIndexGivesWayToAnOperatorWhomItWaitsFor(String maintenance) throws Exception {
+    Past.FORMAT_2.load(SERVER);
+    // With these timeouts, it is always the operator who finds a deadlock, and fails.
+    try (Connection operator =
+        transaction(
+            "set transaction isolation level repeatable read; set deadlock_timeout = '30s'; select")) {
+      SERVER.connect(PostgresStore.at(SERVER.postgres.url() + "&options=-c%20deadlock_timeout=1h"));
+      String waitsForOperator =
+          "select 1 from pg_stat_progress_create_index where current_locker_pid = "
+              + operator.unwrap(PGConnection.class).getBackendPID();
+      TestServer.await(() -> !SERVER.sql(waitsForOperator).isEmpty());
+
+      assertThatCode(() -> operator.createStatement().execute(maintenance))
+          .doesNotThrowAnyException();
+      operator.commit();
+    }
+    SERVER.awaitAlterations();
   }
 
   /** CLUSTER stands for VACUUM FULL too, which is the same code but cannot be held open. */
