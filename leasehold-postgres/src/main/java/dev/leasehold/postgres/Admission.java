@@ -27,6 +27,7 @@ final class Admission {
   private final Database database;
   private final ClusterMemory memory;
   private final String clusterId;
+  private final OneCoordinator coordinator;
 
   private volatile @Nullable Survey admitted;
 
@@ -34,6 +35,7 @@ final class Admission {
     this.database = database;
     this.memory = memory;
     this.clusterId = clusterId;
+    coordinator = new OneCoordinator(memory);
     permit = new Permit(memory, System::nanoTime);
   }
 
@@ -41,6 +43,11 @@ final class Admission {
   Survey require(Session session) throws SQLException {
     Survey survey = admitted;
     return survey != null ? survey : admit(session, null);
+  }
+
+  /** Returns only if the database serves the coordinator that this process has reached. */
+  void requireCoordinator(Session session, Survey survey) throws SQLException {
+    coordinator.require(session, survey);
   }
 
   /** Returns only if an answer that has just come from that server may be passed on. */
@@ -83,6 +90,7 @@ final class Admission {
       // The coordinator was rebuilt. Any process that runs will tell it of the right database.
       awaitFirstMark();
     }
+    requireCoordinator(session, survey);
     obtainPermit(session, survey);
     // A running process goes on looking for the calls that it knows, however old they are by now.
     if (isStart) {

@@ -95,6 +95,7 @@ final class Schema {
               scripts(
                   "calls.sql",
                   "admission.sql",
+                  "coordinator.sql",
                   "expiry.sql",
                   "batches.sql",
                   "reads.sql",

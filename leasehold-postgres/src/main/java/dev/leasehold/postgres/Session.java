@@ -101,6 +101,7 @@ final class Session implements AutoCloseable {
     Survey server = admission.require(this);
     Answer<T> answer;
     try {
+      admission.requireCoordinator(this, server);
       answer = callIn(server, type, procedure, arguments);
     } catch (SQLException e) {
       if (OTHER_SENDERS.equals(e.getSQLState())) {

@@ -13,6 +13,7 @@ import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.LeaseMessages.TimeBetween;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
+import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
@@ -122,6 +123,11 @@ public final class LeaseKeeper implements Actor {
       }
     } else if (message instanceof RetentionIs retention) {
       told(retention);
+    } else if (message instanceof CoordinatorIs coordinator) {
+      MemoryClient client = memory;
+      if (client != null) {
+        client.told(coordinator);
+      }
     } else if (message instanceof TimeBetween times) {
       told(times.earliestMillis(), times.latestMillis());
     } else {

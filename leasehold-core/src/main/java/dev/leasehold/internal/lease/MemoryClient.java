@@ -7,11 +7,13 @@ import dev.leasehold.internal.lease.DirectoryMessages.KeyCounts;
 import dev.leasehold.internal.lease.GatewayMessages.Gateways;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
+import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.protocol.ToldCoordinator;
 import dev.leasehold.internal.protocol.ToldRetention;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.MapMessages.AskMap;
@@ -37,7 +39,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the coordinator, through an actor's calls, on behalf of threads that may block. */
-public final class MemoryClient implements ClusterMemory, ToldRetention, AutoCloseable {
+public final class MemoryClient
+    implements ClusterMemory, ToldRetention, ToldCoordinator, AutoCloseable {
   private static final long PATIENCE_SECONDS = 2;
   private static final byte[] EMPTY = {};
 
@@ -49,6 +52,7 @@ public final class MemoryClient implements ClusterMemory, ToldRetention, AutoClo
   private final Map<GroupId, ReplicaGroup> groups = new HashMap<>();
 
   private volatile @Nullable Duration retention;
+  private volatile @Nullable Coordinator coordinator;
   private volatile boolean closed;
 
   /** Calls through {@code rpc}, which the actor of {@code env} drives. */
@@ -61,6 +65,17 @@ public final class MemoryClient implements ClusterMemory, ToldRetention, AutoClo
   /** Takes what the coordinator has sent to the actor. */
   public void told(RetentionIs news) {
     retention = Duration.ofMillis(news.millis());
+  }
+
+  /** The same. */
+  public void told(CoordinatorIs news) {
+    List<String> servers = news.servers().stream().map(Address::toString).sorted().toList();
+    coordinator = new Coordinator(news.generation(), news.history(), servers, news.hasMark());
+  }
+
+  @Override
+  public @Nullable Coordinator coordinator() {
+    return coordinator;
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
 import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
+import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.member.Tuning;
@@ -165,6 +166,9 @@ final class LeaseLeader {
             count(holder).level = level;
             count(holder).knowsRetention |= isFirstTry;
             tellNews(caller);
+            if (layout.get().shards().isEmpty()) {
+              tellCoordinator(caller);
+            }
             caller.reply(env, new Joined(holder.member.id(), layout.get()));
           }
         });
@@ -250,6 +254,13 @@ final class LeaseLeader {
     env.send(caller.address(), new RetentionIs(layout.get().receiptRetention().toMillis()));
   }
 
+  private void tellCoordinator(Caller caller) {
+    boolean hasMark = table.storeMark().length > 0;
+    env.send(
+        caller.address(),
+        new CoordinatorIs(generation.number(), log.history(), log.replicas(), hasMark));
+  }
+
   void leave(Caller caller, Identity identity) {
     Holder holder = table.find(identity);
     Runnable answer = () -> caller.reply(env, new Standing(false));
@@ -289,6 +300,7 @@ final class LeaseLeader {
     Runnable answer =
         () -> {
           tellRetention(caller);
+          tellCoordinator(caller);
           caller.reply(env, new Mark(table.storeMark()));
         };
     if (Arrays.equals(swap.expected(), swap.next())

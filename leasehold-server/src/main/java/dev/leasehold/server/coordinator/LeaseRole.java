@@ -69,6 +69,7 @@ public final class LeaseRole implements Role<Runnable> {
   private final GatewayList gateways = new GatewayList();
   private AddressBook book = new AddressBook();
   private BooleanSupplier vouchedFor = () -> true;
+  private boolean awaitsMark;
   private LeaseTable table = new LeaseTable();
   private @Nullable LeaseLeader leader;
   private @Nullable ShapeLeader shapeLeader;
@@ -115,6 +116,20 @@ public final class LeaseRole implements Role<Runnable> {
 
   private boolean mayBeRival() {
     return table.isNew() && !vouchedFor.getAsBoolean();
+  }
+
+  /**
+   * Has a group that remembers no store take no member back. That may still know gateways of
+   * another coordinator, and only the database can say which of the two is the cluster's.
+   */
+  public LeaseRole awaitingMark(boolean awaits) {
+    awaitsMark = awaits;
+    return this;
+  }
+
+  private boolean mustWait(Join join) {
+    return mayBeRival()
+        || (awaitsMark && !join.clusterId().isEmpty() && table.storeMark().length == 0);
   }
 
   /** Has the replica share its server's book. */
@@ -183,7 +198,7 @@ public final class LeaseRole implements Role<Runnable> {
     } else if (body instanceof ListGateways) {
       caller.reply(
           env, gateways.listFor(caller.address(), table.holders().size(), env.clock().nanos()));
-    } else if (leader.full() || (body instanceof Join && mayBeRival())) {
+    } else if (leader.full() || (body instanceof Join early && mustWait(early))) {
       caller.busy(env);
     } else if (body instanceof Renew renew && ours(renew.identity().clusterId())) {
       leader.renew(caller, renew.identity());

@@ -62,7 +62,7 @@ public final class Gateway implements AutoCloseable {
     rpc.book().sightings().keep();
     memory = new MemoryClient(node.env(), rpc, cluster.layout());
     role = new GatewayRole(node.env(), rpc, Runtime.getRuntime().maxMemory() / 8);
-    role.tellRetentionTo(memory::told);
+    role.tellNewsTo(memory);
     node.start(role);
     opener = new Thread(() -> open(provider), "gateway-open");
     opener.setDaemon(true);

@@ -7,6 +7,8 @@ import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.GatewayMessages.Gateways;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
+import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
+import dev.leasehold.internal.lease.MemoryClient;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.protocol.Witnessed;
 import dev.leasehold.internal.rpc.Busy;
@@ -38,7 +40,6 @@ import dev.leasehold.store.Store;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes members' requests to the store, and tells the coordinator while that store answers. */
@@ -69,7 +70,7 @@ public final class GatewayRole implements Actor {
   /** The oldest first. */
   private final Map<Caller, Waiting> waiting = new LinkedHashMap<>();
 
-  private Consumer<RetentionIs> onRetention = news -> {};
+  private @Nullable MemoryClient memory;
   private @Nullable Store store;
   private boolean leaving;
   private long bytes;
@@ -105,9 +106,9 @@ public final class GatewayRole implements Actor {
     announceNanos = env.clock().nanos();
   }
 
-  /** Passes on what the coordinator says of the retention. Call it before the role starts. */
-  public void tellRetentionTo(Consumer<RetentionIs> listener) {
-    onRetention = listener;
+  /** Passes on what the coordinator says with a mark. Call it before the role starts. */
+  public void tellNewsTo(MemoryClient client) {
+    memory = client;
   }
 
   public void serve(Store opened) {
@@ -139,8 +140,10 @@ public final class GatewayRole implements Actor {
       if (isServing() && (waiting.isEmpty() || env.clock().nanos() - progressNanos < STUCK_NANOS)) {
         env.send(from, new Leading(probe.call()));
       }
-    } else if (message instanceof RetentionIs news) {
-      onRetention.accept(news);
+    } else if (message instanceof RetentionIs news && memory != null) {
+      memory.told(news);
+    } else if (message instanceof CoordinatorIs news && memory != null) {
+      memory.told(news);
     } else {
       rpc.receive(from, message);
     }

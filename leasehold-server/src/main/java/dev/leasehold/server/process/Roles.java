@@ -101,6 +101,7 @@ final class Roles {
                         })
                     .vouchedForBy(this.memory::isVouchedFor)
                     .expectingGateways(!cluster.gateways().isEmpty())
+                    .awaitingMark(!cluster.gateways().isEmpty())
                     .using(book));
     replicas.add(0, leases);
     // A server that starts empty learns from the lease group which partitions were added.

@@ -50,6 +50,11 @@ public interface ReplicatedLog<T> {
   /** Returns the group's replicas, this one included. */
   List<Address> replicas();
 
+  /** Returns a number that changes when the group begins from empty folders, or by trust-disk. */
+  default long history() {
+    return 0;
+  }
+
   /**
    * Returns what every replica can read, and so which entries may be appended. It rises soon after
    * all have been seen at the new level, and never falls. {@link Role#apply} must not depend on it.

@@ -357,6 +357,11 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   }
 
   @Override
+  public long history() {
+    return Terms.history(disk.term());
+  }
+
+  @Override
   public Level level() {
     return groupLevel.get();
   }

@@ -145,6 +145,24 @@ class LeaseRoleTest {
     assertThat(joined).isEmpty();
   }
 
+  @Test
+  void behindGatewaysAMemberIsTakenBackOnlyOnceTheDatabaseHasAcceptedTheCoordinator() {
+    Script empty =
+        new Script(
+            s ->
+                new LeaseRole(s, s, Script.LAYOUT, Generation.ONLY, Audit.NONE).awaitingMark(true));
+    Join again = new Join("one", 8, Script.CLIENT);
+    List<Message> answers = empty.call(again);
+    empty.quorum();
+    assertThat(answers).noneMatch(Joined.class::isInstance);
+
+    empty.call(new SwapMark(new byte[0], new byte[] {1}));
+    empty.quorum();
+    answers = empty.call(again);
+    empty.quorum();
+    assertThat(answers).singleElement().isInstanceOf(Joined.class);
+  }
+
   private void assertStillAMember() {
     List<Message> answers = script.call(renew);
     script.quorum();
