@@ -26,7 +26,7 @@ A replica that was left out refuses votes and drops answers of the new history. 
 - The orders leave together, and each raises a term on disk. If the command dies between them, a second run sees two histories and refuses, though the later is empty. Nothing is overwritten.
 - When the list of replicas changes, old servers that were cut off and are still running could form a majority of the old list. The command refuses if it can reach one.
 - The lease group cannot be asked about members while it has no leader, so its own order was given without that check. [It now hears them](bug-trust-disk-on-leases.md).
-- With an old cluster file, silent replicas that the file lacks may be a majority of the real group. The rescue through `replace` looks just the same from the survivor, so a refusal would end that too. The command names them, also without `--accept-loss`. This is from reading; nobody has run it.
+- With an old cluster file, silent replicas that the file lacks may be a majority of the real group. The rescue through `replace` looks just the same from the survivor, so a refusal would end that too. [The operator must now name them](bug-trust-disk-old-file.md).
 - A replica of an earlier release that was cut off, and has not restarted, has no check for a later history (from reading).
 - If the command's clock is behind the commit marks and only some replicas have seen those, they begin different histories and elect nobody (from reading). Nothing is overwritten.
 

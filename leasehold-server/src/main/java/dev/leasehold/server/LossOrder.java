@@ -2,9 +2,12 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
+import dev.leasehold.server.config.LiveGroups;
+import dev.leasehold.server.inspect.KnownCoordinators;
 import dev.leasehold.server.inspect.LostData;
 import dev.leasehold.server.inspect.MapCheck;
 import dev.leasehold.server.replication.ReplicaClient;
@@ -14,7 +17,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * What {@code trust-disk} does for one group. No replica can show that its disk is whole, so every
@@ -34,6 +39,7 @@ final class LossOrder {
   private final ReplicaClient client;
   private final Group group;
   private final Address named;
+  private final List<Address> gone;
   private final PrintWriter out;
 
   private interface Condition {
@@ -41,11 +47,17 @@ final class LossOrder {
   }
 
   LossOrder(
-      ClusterFile cluster, ReplicaClient client, Group group, Address server, PrintWriter out) {
+      ClusterFile cluster,
+      ReplicaClient client,
+      Group group,
+      Address server,
+      List<Address> gone,
+      PrintWriter out) {
     this.cluster = cluster;
     this.client = client;
     this.group = group;
     this.named = group.replicaIn(server);
+    this.gone = gone.stream().map(group::replicaIn).toList();
     this.out = out;
   }
 
@@ -61,15 +73,15 @@ final class LossOrder {
       say("%s has a leader, and needs no override.".formatted(group.name()));
       return false;
     }
+    List<Address> dropped = led ? List.of() : dropped(answers);
     if (!led) {
       requireAbleToGoOn(answers);
+      requireGone(dropped);
       requireUpgraded(answers);
     }
     say("%s: %s. %s.".formatted(group.name(), led ? missedMove() : loss(answers), sideEffect()));
-    if (!led && !unlisted(answers).isEmpty()) {
-      say(
-          "Its replicas also know of %s, which the cluster file lacks and which do not answer. They will be dropped, and must never run again: if they are only cut off, they may go on serving. Unless you have replaced them, this file is an old one."
-              .formatted(unlisted(answers)));
+    if (!dropped.isEmpty()) {
+      say("%s will be dropped from it, and must never run again.".formatted(dropped));
     }
     if (!accepted) {
       return true;
@@ -123,16 +135,47 @@ final class LossOrder {
     return answers;
   }
 
-  /** The group will be as the file lists it, which an old file must not bring about. */
-  private void requireAbleToGoOn(List<ReplicaStatus> answers) throws IOException {
-    List<Address> known = known(answers);
-    for (ReplicaStatus other : ListedServers.ask(client, unlisted(answers)).answers().values()) {
+  /** Returns the replicas that the file lacks. The group will be as the file lists it. */
+  private List<Address> dropped(List<ReplicaStatus> answers) throws IOException {
+    List<Address> unlisted =
+        Stream.concat(known(answers).stream(), knownElsewhere().stream())
+            .distinct()
+            .filter(replica -> !group.replicas().contains(replica))
+            .toList();
+    Map<Address, ReplicaStatus> running = ListedServers.ask(client, unlisted).answers();
+    for (ReplicaStatus other : running.values()) {
       if (other.group().equals(group.name())) {
         throw new IOException(
             "%s is a replica of %s too, and may have its newest writes. Use a cluster file that lists it, or stop it for good"
                 .formatted(other.replica(), group.name()));
       }
     }
+    return unlisted.stream().filter(replica -> !running.containsKey(replica)).toList();
+  }
+
+  /** The replicas that answer may all have missed a replacement, which other groups heard of. */
+  private List<Address> knownElsewhere() {
+    if (group.kind() != Group.Kind.SHARD) {
+      return KnownCoordinators.of(cluster).stream().map(group::replicaIn).toList();
+    }
+    return LiveGroups.map(cluster, Tier.SHARDS)
+        .filter(map -> group.index() < map.groups().size())
+        .map(map -> map.replicas(group.index()))
+        .orElse(List.of());
+  }
+
+  /** Nothing here can tell a dead replica from one that is cut off, and goes on serving. */
+  private void requireGone(List<Address> dropped) throws IOException {
+    List<Address> silent = dropped.stream().filter(replica -> !gone.contains(replica)).toList();
+    if (!silent.isEmpty()) {
+      throw new IOException(
+          "%s was left as it is. It also has the replicas %s, which the cluster file lacks. They do not answer, but may only be cut off, and have its newest writes. Use a current file. If you have replaced their servers, and those will never run again, name them with --gone"
+              .formatted(group.name(), silent));
+    }
+  }
+
+  private void requireAbleToGoOn(List<ReplicaStatus> answers) throws IOException {
+    List<Address> known = known(answers);
     for (Address replica : absent(answers)) {
       if (!known.isEmpty() && !known.contains(replica)) {
         throw new IOException(
@@ -205,10 +248,6 @@ final class LossOrder {
         .flatMap(answer -> answer.replicas().stream())
         .distinct()
         .toList();
-  }
-
-  private List<Address> unlisted(List<ReplicaStatus> answers) {
-    return known(answers).stream().filter(r -> !group.replicas().contains(r)).toList();
   }
 
   private boolean isMajority(long count) {

@@ -62,7 +62,7 @@ final class ReplaceCommand implements Callable<Integer> {
           config.path, successor);
       if (!led) {
         System.out.printf(
-            "%s has no leader to fill it. If most of its hosts are gone, stop this command, replace the others too, and run trust-disk.%n",
+            "%s has no leader to fill it. If most of its hosts are gone, stop this command, replace the others too, and run trust-disk with --gone.%n",
             first.name());
       }
       make(client, first);

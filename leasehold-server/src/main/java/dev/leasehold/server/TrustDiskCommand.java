@@ -7,6 +7,8 @@ import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.replication.ReplicaClient;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -35,6 +37,14 @@ final class TrustDiskCommand implements Callable<Integer> {
       description = "Does it. Without this, only says what may be lost.")
   boolean acceptLoss;
 
+  @Option(
+      names = "--gone",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Servers of the group that the cluster file no longer lists, and that will never run again.")
+  List<Address> gone = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = config.read();
@@ -45,11 +55,11 @@ final class TrustDiskCommand implements Callable<Integer> {
     boolean needed;
     try (ReplicaClient client = cluster.client()) {
       Group first = cluster.groupsOf(server).get(0);
-      needed = new LossOrder(cluster, client, first, server, out).give(acceptLoss);
+      needed = new LossOrder(cluster, client, first, server, gone, out).give(acceptLoss);
       if (first.kind() == Group.Kind.LEASES) {
         // Only a lease group that has a leader knows which partitions there are.
         for (Group partition : LiveGroups.ask(cluster).of(Group.Kind.DIRECTORY)) {
-          needed |= new LossOrder(cluster, client, partition, server, out).give(acceptLoss);
+          needed |= new LossOrder(cluster, client, partition, server, gone, out).give(acceptLoss);
         }
       }
     }

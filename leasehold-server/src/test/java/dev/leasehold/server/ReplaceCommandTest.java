@@ -259,7 +259,8 @@ class ReplaceCommandTest {
       start(successor);
     }
     // It refuses until the closed member's lease has ended.
-    until(() -> run("trust-disk", "--server", hosts.get(0), "--accept-loss") == 0);
+    String gone = "--gone=" + hosts.get(1) + "," + hosts.get(2);
+    until(() -> run("trust-disk", "--server", hosts.get(0), "--accept-loss", gone) == 0);
 
     try (Leasehold member = join()) {
       assertThat(member.table("gold", Codecs.int64()).get("ada")).isEqualTo(7);

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.ListedServers;
+import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.process.Server;
 import dev.leasehold.server.replication.EarlierReplica;
@@ -145,9 +147,12 @@ class TrustDiskTest {
     assertThat(output).contains("lists " + fresh.get(1), "Start that server empty");
 
     start(fresh.get(1));
-    assertThat(run("trust-disk", "--server=" + a)).isOne();
-    assertThat(output).contains("also know of", b.toString(), c.toString(), "never run again");
-    assertThat(trust(a)).as(() -> output).isZero();
+    assertThat(run("trust-disk", "--server=" + a, "--accept-loss", "--gone=" + b)).isOne();
+    assertThat(output).contains("also has the replicas [" + c + "]");
+    String gone = "--gone=" + b + "," + c;
+    assertThat(run("trust-disk", "--server=" + a, gone)).isOne();
+    assertThat(output).contains("will be dropped", b.toString(), c.toString(), "never run again");
+    assertThat(run("trust-disk", "--server=" + a, "--accept-loss", gone)).as(() -> output).isZero();
     assertThat(run("status")).as(() -> output).isZero();
     stop(a);
     try (ReplicaClient client = cluster.client()) {
@@ -171,6 +176,51 @@ class TrustDiskTest {
     cluster.edit(root.resolve("cluster"), file -> file.replacing(c, TestPorts.servers(1).get(0)));
     assertThat(trust(b)).isOne();
     assertThat(output).contains(c + " is a replica of shard-0 too");
+  }
+
+  /** The one disk that answers knows of the replacements, or else only the coordinator does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldFileDropsNoReplicasThatAreOnlySilent(boolean diskKnows) throws IOException {
+    ClusterFile old = cluster;
+    List<Address> fresh = TestPorts.servers(2);
+    stop(a);
+    Folders.copy(data(a), root.resolve("before"));
+    start(a);
+    servers.get(a).ready().join();
+    try (ReplicaClient client = cluster.client()) {
+      List<Address> replicas = new ArrayList<>(shard);
+      for (int i = 0; i < 2; i++) {
+        Address replaced = replicas.set(i + 1, fresh.get(i));
+        cluster = cluster.replacing(replaced, fresh.get(i));
+        start(fresh.get(i));
+        client.setReplicas(replicas, Duration.ofSeconds(60));
+        client.awaitCaughtUp(fresh.get(i), Duration.ofSeconds(60));
+        stop(replaced);
+      }
+      until(() -> client.status(a).filter(s -> s.replicas().containsAll(fresh)).isPresent());
+    }
+    until(
+        () ->
+            LiveGroups.map(old, Tier.SHARDS)
+                .filter(map -> map.replicas(0).containsAll(fresh))
+                .isPresent());
+    stop(a, fresh.get(0), fresh.get(1));
+    cluster = old;
+    if (diskKnows) {
+      stop(old.coordinators().get(0));
+      start(old.coordinators().get(0));
+    } else {
+      Folders.delete(data(a));
+      Folders.copy(root.resolve("before"), data(a));
+    }
+    Folders.delete(data(b));
+    Folders.delete(data(c));
+    start(a, b, c);
+
+    assertThat(trust(a)).as(() -> output).isOne();
+    assertThat(output).contains("only be cut off", "" + fresh.get(0), "" + fresh.get(1));
+    assertThat(servers.get(a).ready()).isNotDone();
   }
 
   private int trust(Address server) {

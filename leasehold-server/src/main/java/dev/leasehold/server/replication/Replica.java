@@ -182,6 +182,10 @@ public final class Replica<T> implements AutoCloseable {
       throw new DamagedDiskException(
           "The log and the snapshot in " + settings.folder() + " cannot be used together");
     }
+    if (!raft.getCurrentConf().isEmpty()) {
+      // Commands ask a replica for its list to find out whether a cluster file is an old one.
+      applier.takeReplicas();
+    }
     Pipeline pipeline;
     try {
       pipeline = new Pipeline(raftNode.env(), raft, pool, applier::hasRoom, this::fail);
