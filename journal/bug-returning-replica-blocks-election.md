@@ -1,9 +1,14 @@
-# A replica from before a `replace` blocks an election
+# A replica from before a `replace` blocked an election
 
-**Open.** Found by a model-run test of the servers. In a group of five, one server was down during a `replace`. After a power failure no leader was elected, though every disk was whole.
+**Found by** a model-run test of the servers, with `ReturningReplicaBlocksElection`. In a group of five, one server was down during a `replace`. After a power failure no leader was elected, though every disk was whole.
 
-**Cause.** The election after a whole restart must be unanimous, and JRaft refuses the pre-vote of a candidate that is not on the voter's old list.
+**Cause.** The election after a whole restart must be unanimous, so only the newest log can win. That was the new server's, and JRaft refuses the pre-vote of a candidate that is not on the voter's list.
 
-**A way, not tried.** Grant such a pre-vote if the candidate's log is newer, as is done for a voter with no list.
+**Fix.** `RaftLink` shows JRaft every pre-vote under a listed name. JRaft's other checks remain: no leader is heard, the term is not old, and the candidate's log is no older.
 
-**Test.** The program `ReturningReplicaBlocksElection`, which is expected to fail.
+**Why nothing can be lost.** A pre-vote stores nothing and elects nobody. It only lets the candidate ask for votes, and their rules are unchanged; JRaft never looked at the list for those.
+Nor can a replaced server disturb the group. It stands only if its own log still lists it, and that log is older than any that has dropped it.
+
+**Cost.** None.
+
+**Test.** `ReplicaGroupTest.aReplicaThatMissedAReplacementVotesForTheNewServer`. Without the fix nobody led in 60 s.

@@ -23,6 +23,8 @@ sender has caught up, and `RaftCalls` holds doubtful grants back from JRaft unti
 A replica that is copying does acknowledge entries, once its poll is complete. Those acknowledgements are true, and
 without them a leader with one other dead replica could never commit up to the index that the copy must reach.
 
+Its vote [counts in full](votes-while-catching-up.md) for a candidate whose log reaches that index.
+
 ## What it costs
 
 From starting the JVM to caught up, for a killed leader of three under 1,000 entries a second: 749 to 947 ms in six

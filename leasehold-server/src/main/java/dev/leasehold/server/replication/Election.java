@@ -11,7 +11,8 @@ import java.util.Set;
 /**
  * One round of a candidate's requests for votes. It decides which grants Raft may count: a vote of
  * a replica that has not caught up, the candidate's own too, counts only if all replicas agree.
- * Then some voter has an intact disk, and the winner's log is at least as new as that one's.
+ * Then some voter has an intact disk, and the winner's log is at least as new as that one's. A
+ * voter says itself whether it {@linkplain RestartRule#countsInFull counts in full} all the same.
  *
  * @param <G> a grant
  */
@@ -31,7 +32,7 @@ final class Election<G> {
   }
 
   /** Takes a grant, and returns the grants that may be counted because of it. */
-  List<G> granted(Address voter, boolean voterCaughtUp, G grant, long nowNanos) {
+  List<G> granted(Address voter, boolean inFull, G grant, long nowNanos) {
     if (nowNanos - startNanos > OPEN_NANOS || !undecided.remove(voter)) {
       return List.of();
     }
@@ -39,7 +40,7 @@ final class Election<G> {
       held.add(grant);
       return held;
     }
-    if (candidateCaughtUp && voterCaughtUp) {
+    if (candidateCaughtUp && inFull) {
       return List.of(grant);
     }
     held.add(grant);

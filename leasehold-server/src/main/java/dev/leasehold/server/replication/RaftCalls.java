@@ -86,6 +86,10 @@ final class RaftCalls {
     return vote.getGroupId().equals(URGED);
   }
 
+  static LogPosition lastOf(RequestVoteRequest vote) {
+    return new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex());
+  }
+
   void call(Address peer, Message request, InvokeCallback callback, long timeoutMillis) {
     long now = env.clock().nanos();
     Election<Runnable> election = null;
@@ -93,7 +97,7 @@ final class RaftCalls {
     Message body = request;
     if (request instanceof RequestVoteRequest vote) {
       // A pre-vote at or below the floor may go out: its answers raise this replica's term.
-      LogPosition last = new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex());
+      LogPosition last = lastOf(vote);
       if (!(vote.getPreVote() ? rule.mayElect(last) : rule.mayVote(vote.getTerm(), last))) {
         return;
       }
@@ -166,7 +170,7 @@ final class RaftCalls {
         && result.body() instanceof RequestVoteResponse vote
         && vote.getGranted()) {
       call.election
-          .granted(call.peer, result.caughtUp(), deliver, env.clock().nanos())
+          .granted(call.peer, result.inFull(), deliver, env.clock().nanos())
           .forEach(Runnable::run);
     } else {
       deliver.run();

@@ -136,7 +136,7 @@ final class RaftLink implements Actor {
     if (message instanceof RaftMessages.Result result) {
       calls.answered(result);
     } else if (message instanceof RaftMessages.RaftCall call) {
-      handle(call.body(), new Answerer(from, call.id(), rule.caughtUp()));
+      handle(call.body(), new Answerer(from, call.id(), countsInFull(call.body())));
     } else if (message instanceof RaftMessages.Report report) {
       rule.reported(Peers.replicaAt(from), report);
     } else if (message instanceof RaftMessages.Poll poll && pipeline != null) {
@@ -145,6 +145,12 @@ final class RaftLink implements Actor {
       }
       env.send(from, report(poll.nonce()));
     }
+  }
+
+  private boolean countsInFull(com.google.protobuf.Message request) {
+    return request instanceof RequestVoteRequest vote
+        ? rule.countsInFull(RaftCalls.lastOf(vote))
+        : rule.caughtUp();
   }
 
   private RaftMessages.Report report(long nonce) {
@@ -239,9 +245,8 @@ final class RaftLink implements Actor {
   }
 
   private com.google.protobuf.Message vote(RequestVoteRequest request) {
-    LogPosition last = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     // JRaft's leader can grant a pre-vote against itself, to a follower that wakes from a pause.
-    if (!rule.mayVote(request.getTerm(), last)
+    if (!rule.mayVote(request.getTerm(), RaftCalls.lastOf(request))
         || (request.getPreVote() ? raft.isLeader() : isPromised(request))) {
       long term = Math.max(rule.floorTerm(), folder.term());
       return RequestVoteResponse.newBuilder().setGranted(false).setTerm(term).build();
@@ -251,7 +256,10 @@ final class RaftLink implements Actor {
       return RequestVoteResponse.newBuilder().setGranted(true).setTerm(folder.term()).build();
     }
     if (request.getPreVote()) {
-      return raft.handlePreVoteRequest(request);
+      // Nor may it go by a list from before a replacement. It still compares the logs, and a
+      // candidate whose log is no older, and which is on its own list, has the newer list.
+      String listed = raft.getCurrentConf().listPeers().get(0).toString();
+      return raft.handlePreVoteRequest(request.toBuilder().setServerId(listed).build());
     }
     calls.lease.forfeit(request.getTerm() - 1);
     return raft.handleRequestVoteRequest(request);
@@ -311,17 +319,17 @@ final class RaftLink implements Actor {
   private final class Answerer implements RpcContext {
     private final Address caller;
     private final long id;
-    private final boolean caughtUp;
+    private final boolean inFull;
 
-    Answerer(Address caller, long id, boolean caughtUp) {
+    Answerer(Address caller, long id, boolean inFull) {
       this.caller = caller;
       this.id = id;
-      this.caughtUp = caughtUp;
+      this.inFull = inFull;
     }
 
     @Override
     public void sendResponse(Object answer) {
-      Message result = new RaftMessages.Result(id, caughtUp, (com.google.protobuf.Message) answer);
+      Message result = new RaftMessages.Result(id, inFull, (com.google.protobuf.Message) answer);
       raftThread.execute(
           () -> {
             installs.remove(id);

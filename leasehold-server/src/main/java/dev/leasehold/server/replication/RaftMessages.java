@@ -83,8 +83,8 @@ final class RaftMessages {
     }
   }
 
-  /** The answer to a call, and whether its sender had caught up when the call arrived. */
-  record Result(long id, boolean caughtUp, com.google.protobuf.Message body) implements Message {
+  /** The answer to a call, and whether a vote in it counts in full; see {@link RestartRule}. */
+  record Result(long id, boolean inFull, com.google.protobuf.Message body) implements Message {
     @Override
     public int tag() {
       return RESULT;
@@ -92,7 +92,7 @@ final class RaftMessages {
 
     @Override
     public void write(Buffer out) {
-      putBody(out.writeLong(id).writeBoolean(caughtUp), body);
+      putBody(out.writeLong(id).writeBoolean(inFull), body);
     }
   }
 

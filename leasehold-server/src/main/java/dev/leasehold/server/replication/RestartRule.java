@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *       term that they report is its floor. Until then it takes part in nothing.
  *   <li>It copies a leader of at least that term up to the leader's last index, which covers every
  *       acknowledgement that the leader may still be counting. It casts no vote in that term.
- *   <li>In between, its vote counts only in a unanimous election; see {@link Election}.
+ *   <li>In between, its vote counts in full for a candidate whose log reaches that index, as it
+ *       would after the copy. For any other it counts only in a unanimous {@link Election}.
  * </ol>
  *
  * <p>That keeps every entry while only a minority of the disks is bad. Where it can be seen that
@@ -37,6 +38,10 @@ final class RestartRule {
   private List<Address> replicas;
   private RaftMessages.@Nullable Report newestSound;
   private RaftMessages.@Nullable Report leader;
+
+  /** Where the log of the first leader that it could follow ended. It has forgotten none beyond. */
+  private @Nullable LogPosition bound;
+
   private GroupMemory.Past past = GroupMemory.Past.UNKNOWN;
   private @Nullable LogPosition committed;
   private LogPosition bestCandidate = LogPosition.NONE;
@@ -128,16 +133,21 @@ final class RestartRule {
       newestSound = report;
       replicas = report.replicas();
     }
+    // An empty majority may have had a term that no report has shown yet.
+    boolean polling = !polled || (awaitsDisks() && !lossAccepted);
     reports.put(from, report);
-    if (!polled) {
-      floorTerm = Math.max(floorTerm, report.term());
-      polled = meetsEveryQuorum();
+    if (polling) {
+      floorTerm = Math.max(floorTerm, Math.max(report.term(), highestReported()));
+      polled = polled || meetsEveryQuorum();
     }
     if (report.leading() && (leader == null || report.term() > leader.term())) {
       leader = report;
     }
     if (polled && disk.isBlank() && !isMostEmpty()) {
       disk.setRefilling(seesLog() || disk.lastIndex() > 0);
+    }
+    if (bound == null && !lossAccepted && leader != null && mayFollow(leader.term())) {
+      bound = new LogPosition(leader.term(), leader.lastIndex());
     }
   }
 
@@ -161,6 +171,11 @@ final class RestartRule {
   private boolean isMostEmpty() {
     long blankPeers = heard().stream().filter(RaftMessages.Report::isBlank).count();
     return disk.isBlank() && seesLog() && 1 + blankPeers > replicas.size() / 2;
+  }
+
+  /** Disks that were emptied after this replica had found its leader hide nothing from it. */
+  private boolean awaitsDisks() {
+    return bound == null && isMostEmpty();
   }
 
   void applied(long index) {
@@ -223,7 +238,7 @@ final class RestartRule {
       return null;
     } else if (!polled) {
       return ofOtherHistory.isEmpty() ? null : Loss.OTHER_HISTORY;
-    } else if (isMostEmpty()) {
+    } else if (awaitsDisks()) {
       return Loss.MOST_EMPTY;
     } else if (disk.isBlank() && !seesLog()) {
       return past == GroupMemory.Past.NEW && disk.lastIndex() == 0 ? null : Loss.ALL_EMPTY;
@@ -258,8 +273,11 @@ final class RestartRule {
 
   /** Returns the highest term that this replica has heard of. */
   long highestTerm() {
-    long reported = heard().stream().mapToLong(RaftMessages.Report::term).max().orElse(0);
-    return Math.max(Math.max(reported, disk.term()), committed().term());
+    return Math.max(Math.max(highestReported(), disk.term()), committed().term());
+  }
+
+  private long highestReported() {
+    return heard().stream().mapToLong(RaftMessages.Report::term).max().orElse(0);
   }
 
   /** Returns the furthest that the other servers know the group to have committed. */
@@ -271,7 +289,7 @@ final class RestartRule {
     return polled
         && term >= floorTerm
         && !isLeftOutOf(term)
-        && (isExcused() || (mayJoinLog() && term >= committed().term()));
+        && (isExcused() || ((bound != null || mayJoinLog()) && term >= committed().term()));
   }
 
   /** Whether to vote for a candidate whose log ends at {@code last}. It may be this replica. */
@@ -289,7 +307,12 @@ final class RestartRule {
     }
     return last.index() == 0
         ? !seesLog()
-        : mayJoinLog() && committed != null && !committed.isAheadOf(last);
+        : (countsInFull(last) || mayJoinLog()) && committed != null && !committed.isAheadOf(last);
+  }
+
+  /** Whether a log that ends there holds all that this replica may have helped to commit. */
+  boolean countsInFull(LogPosition last) {
+    return caughtUp || (bound != null && !bound.isAheadOf(last));
   }
 
   /** Until it has seen the log in a report, a blank replica has not counted who else is blank. */

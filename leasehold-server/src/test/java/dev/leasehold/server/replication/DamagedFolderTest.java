@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.Damage;
 import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.replication.log.FileLog;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -140,6 +144,33 @@ class DamagedFolderTest {
     Folders.delete(group.folder(victim).toPath().resolve("snapshots"));
 
     assertThatThrownBy(() -> group.start(victim)).hasMessageContaining("follows is missing");
+    assertNothingLost();
+  }
+
+  @Test
+  void aLeaderWhoseLogIsDamagedStopsAlone() throws Exception {
+    Address away = group.followers().get(0);
+    group.kill(away);
+    group.add(++added, LARGE);
+    group.add(++added, Long.BYTES);
+    assertNothingLost();
+    Address leader = group.leader();
+    // The entries are still in memory, where the damage would not show.
+    FileLog log = group.part(leader, "log", FileLog.class);
+    log.truncateSuffix(Long.MAX_VALUE);
+    for (Path file : Folders.list(group.folder(leader).toPath().resolve("log"))) {
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, -1), LARGE / 2);
+      }
+    }
+
+    group.start(away);
+    while (group.failures.isEmpty()) {
+      Thread.sleep(10);
+    }
+    assertThat(group.failures).containsOnlyKeys(leader);
+    assertThat(group.failures.remove(leader)).hasMessageContaining("is damaged");
+    group.kill(leader);
     assertNothingLost();
   }
 

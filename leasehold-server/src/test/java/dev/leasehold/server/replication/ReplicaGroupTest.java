@@ -306,6 +306,40 @@ class ReplicaGroupTest {
     assertNothingLost();
   }
 
+  @Test
+  void aReplicaThatMissedAReplacementVotesForTheNewServer() throws Exception {
+    group = new TestGroup(root, 3);
+    Address absent = group.followers().get(0);
+    Address old = group.followers().get(1);
+    Address successor = TestPorts.servers(1).get(0);
+    add(1, SMALL);
+    assertNothingLost();
+    File before = root.resolve("before").toFile();
+    group.kill(absent);
+    FileUtils.copyDirectory(group.folder(absent), before);
+    group.start(absent);
+    assertNothingLost();
+    group.addresses.set(group.addresses.indexOf(old), successor);
+    group.start(successor);
+    group.client.setReplicas(group.addresses, PATIENCE);
+    group.kill(old);
+    assertNothingLost();
+
+    // Only the new server has the newest log, and so can win.
+    Address veteran =
+        group.addresses.stream()
+            .filter(a -> !a.equals(successor) && !a.equals(absent))
+            .findFirst()
+            .orElseThrow();
+    group.kill(veteran);
+    add(1, SMALL);
+    group.killAll();
+    group.wipe(absent);
+    FileUtils.copyDirectory(before, group.folder(absent));
+    group.startAll();
+    assertNothingLost();
+  }
+
   private void awaitStepDown(Address replica) throws InterruptedException {
     while (group.role(replica).leading) {
       Thread.sleep(10);

@@ -103,6 +103,30 @@ class RestartRuleTest {
   }
 
   @Test
+  void aCopyFromASoundLeaderGoesOnWhenAnotherReplicaIsEmptied() {
+    startEmpty();
+    follower(B, 4);
+    leader(C, 4, 10);
+    empty(B);
+    assertThat(rule.loss()).isNull();
+    assertThat(rule.mayFollow(4)).isTrue();
+    assertThat(rule.mayVote(5, new LogPosition(4, 9))).isFalse();
+    assertThat(rule.mayVote(5, new LogPosition(4, 10))).isTrue();
+    rule.applied(10);
+    assertThat(rule.caughtUp()).isTrue();
+  }
+
+  @Test
+  void whatAnEmptyPeerHadNotToldRaisesTheFloorOnceItDoes() {
+    startEmpty();
+    empty(B);
+    leader(C, 4, 10);
+    follower(B, 5);
+    assertThat(rule.mayFollow(4)).isFalse();
+    assertThat(rule.mayFollow(5)).isTrue();
+  }
+
+  @Test
   void afterAnOrderEveryReplicaThatIsPresentMustAgree() {
     group = List.of(A, B, C, D, E);
     rule = restart(4);
@@ -282,6 +306,18 @@ class RestartRuleTest {
     assertThat(rule.mayVote(6, LOG)).isFalse();
     assertThat(rule.mayVote(7, LOG)).isTrue();
     assertThat(rule.toPoll(0)).isEmpty();
+  }
+
+  @Test
+  void itsVoteCountsInFullOnlyForALogThatReachesThatOfALeaderWhichItMayFollow() {
+    leader(B, 4, 10);
+    assertThat(rule.countsInFull(new LogPosition(4, 10))).as("before the poll").isFalse();
+    follower(C, 5);
+    assertThat(rule.countsInFull(new LogPosition(5, 20))).as("a deposed leader").isFalse();
+    leader(C, 5, 12);
+    assertThat(rule.countsInFull(new LogPosition(4, 20))).isFalse();
+    assertThat(rule.countsInFull(new LogPosition(5, 11))).isFalse();
+    assertThat(rule.countsInFull(new LogPosition(5, 12))).isTrue();
   }
 
   @Test

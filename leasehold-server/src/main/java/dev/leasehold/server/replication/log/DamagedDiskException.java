@@ -17,7 +17,7 @@ public final class DamagedDiskException extends IOException {
   public DamagedDiskException(String found, @Nullable Throwable cause) {
     super(
         found
-            + ". Once status shows that the group's other replicas have all caught up, move this server's data folder away and start it again: it will copy them.",
+            + ". Once status shows that the group's other replicas have all caught up, or that they run and elect no leader, move this server's data folder away and start it again: it will copy them.",
         cause);
     this.found = found;
   }
