@@ -136,6 +136,9 @@ metadata:
   name: servers
 spec:
   maxUnavailable: 1
+  # An unready server has not caught up, or has had no leader for seconds. Otherwise two of them
+  # would keep each other from the update that mends them.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels:
       app.kubernetes.io/name: leasehold-server
