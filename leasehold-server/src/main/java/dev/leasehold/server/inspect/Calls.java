@@ -8,7 +8,11 @@ import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.Answer;
 import dev.leasehold.internal.rpc.Envelopes;
+import dev.leasehold.internal.rpc.Leading;
+import dev.leasehold.internal.rpc.NotLeader;
+import dev.leasehold.internal.rpc.Probe;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
@@ -145,6 +149,15 @@ final class Calls implements AutoCloseable {
         (id, reply) -> members.forEach(member -> node.env().send(member, new Request(id, body))));
   }
 
+  /** Asks one replica who leads its group. */
+  Pending probe(Address replica) {
+    return start(
+        replica.toString(),
+        List.of(replica),
+        PATIENCE,
+        (id, reply) -> node.env().send(replica, new Probe(id)));
+  }
+
   /** Returns the release that a process runs, if it has just answered. */
   Optional<String> releaseOf(Address process) {
     return node.releaseOf(process);
@@ -181,10 +194,16 @@ final class Calls implements AutoCloseable {
     public void receive(Address from, Message message) {
       rpc.receive(from, message);
       if (message instanceof Reply reply) {
-        Waiting call = waiting.get(reply.call());
-        if (call != null) {
-          call.answer.complete(reply.body());
-        }
+        complete(reply.call(), reply.body());
+      } else if (message instanceof NotLeader || message instanceof Leading) {
+        complete(((Answer) message).call(), message);
+      }
+    }
+
+    private void complete(long id, Message answer) {
+      Waiting call = waiting.get(id);
+      if (call != null) {
+        call.answer.complete(answer);
       }
     }
 

@@ -101,6 +101,7 @@ public final class StatusCommand extends InspectCommand {
     List<ReplicaLine> lines = new ArrayList<>();
     boolean whole = true;
     List<Group> leaderless = new ArrayList<>();
+    List<Address> followers = new ArrayList<>();
     for (Group group : inquiry.liveGroups().all()) {
       boolean led = false;
       for (Address replica : group.replicas()) {
@@ -118,16 +119,27 @@ public final class StatusCommand extends InspectCommand {
                     status.appliedIndex(),
                     versions.get(replica)));
       }
-      if (!led) {
-        leaderless.add(group);
-      }
       List<ReplicaStatus> answers =
           group.replicas().stream().map(statuses::get).filter(Objects::nonNull).toList();
+      if (led) {
+        answers.stream()
+            .filter(answer -> answer.state() == ReplicaStatus.State.FOLLOWER)
+            .forEach(answer -> followers.add(answer.replica()));
+      } else {
+        leaderless.add(group);
+      }
       whole &= !LostData.hasTwoHistories(answers);
       LostData.in(group, answers).ifPresent(problems::add);
       Optional<String> unlisted = ListedServers.unlisted(group, answers);
       whole &= unlisted.isEmpty();
       unlisted.ifPresent(problems::add);
+    }
+    List<Address> cutOff = FollowerCheck.cutOff(inquiry.calls, followers);
+    if (!cutOff.isEmpty()) {
+      whole = false;
+      problems.add(
+          "The followers %s do not hear their leaders, and so get no writes. Check the Raft ports."
+              .formatted(cutOff));
     }
     if (!leaderless.isEmpty()) {
       problems.add("No leader in " + leaderless.stream().map(Group::name).toList() + ".");

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.net.LinkFilter;
 import dev.leasehold.server.Main;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.process.Server;
+import dev.leasehold.server.replication.Replica;
+import dev.leasehold.server.replication.ReplicaClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +21,29 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class FailingClusterTest {
+  @Test
+  void aFollowerWhoseRaftLinkIsCutIsNotHealthy(@TempDir Path folder) throws IOException {
+    try (TestCluster cluster = new TestCluster(folder, 3, Protection.LOOPBACK);
+        ReplicaClient client = cluster.file.client()) {
+      List<Address> shard = cluster.file.shards().get(0);
+      Address leader = client.awaitLeader(shard, Duration.ofSeconds(60));
+      Address cut = shard.get(shard.get(0).equals(leader) ? 1 : 0);
+      int raftPort = cut.port() + Replica.RAFT_PORT_OFFSET;
+      LinkFilter.set((peer, outgoing) -> peer.port() != raftPort);
+      try {
+        TestCluster.until(
+            () -> {
+              TestCluster.Outcome status = cluster.run("status");
+              return status.status() == 3
+                  && (status.out() + status.err()).contains("[" + cut + "] do not hear");
+            });
+      } finally {
+        LinkFilter.set(null);
+      }
+      TestCluster.until(() -> cluster.run("status").status() == 0);
+    }
+  }
+
   @Test
   void commandsWorkOverTlsAndTellOfEachStageOfAnOutage(@TempDir Path folder) throws IOException {
     Path tls = folder.resolve("tls");
