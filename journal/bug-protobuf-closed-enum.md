@@ -8,6 +8,9 @@ closed enum's unknown number among its unknown fields even then, and writes it l
 
 **Fix.** If the schema has an enum, every message is searched for unknown constants, whatever its bytes. The same search finds [those of an open enum](bug-protobuf-open-enum.md).
 
+The first fix refused to read such a message. But 0.7.0 read it, and what is stored must still read. So the constant now counts as an unknown field: it reads as not set, as Protocol Buffers define, and no write may rest on it.
+Declaring its number `reserved` does not lift that, as it does for an open enum, since dropping the constant would turn a map's entry into another.
+
 **Cost.** One walk by reflection over a message whose schema has an enum, whenever unchecked bytes are decoded. It was not measured.
 
-**Test.** `ProtobufCodecTest.aGeneratedClassDoesNotReadANewConstantOfAClosedEnumInItsLastField`, which failed before the fix.
+**Test.** `ProtobufCodecTest.aGeneratedClassReadsANewConstantOfAClosedEnumAsAnUnknownField` and `aConstantOfAClosedEnumIsReadButNeverWrittenOver`. All five cases failed before the second fix.

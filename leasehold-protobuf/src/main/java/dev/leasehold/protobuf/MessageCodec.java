@@ -85,10 +85,11 @@ final class MessageCodec<M extends Message> implements Schema<M> {
     if (checked) {
       return new Reading<>(known, null);
     }
+    boolean same = Arrays.equals(write(known), bytes);
+    Reading<M> reading = same ? new Reading<>(known, null) : withUnknown(bytes);
     // Equal bytes do not prove a constant known: this parser keeps the number of one that is not.
-    UnknownFields constants = hasEnums ? UnknownNumbers.constantsIn(known) : null;
-    Reading<M> reading =
-        Arrays.equals(write(known), bytes) ? new Reading<>(known, null) : withUnknown(bytes);
+    UnknownFields constants =
+        hasEnums || !same ? UnknownNumbers.constantsIn(reading.value()) : null;
     if (constants == null) {
       return reading;
     }

@@ -52,7 +52,7 @@ final class StoredFields {
 
   static CodecException changed(FieldDescriptor field) {
     return new CodecException(
-        field.getFullName() + " is stored with a type or a constant that this build lacks", null);
+        field.getFullName() + " is stored with a type that this build lacks", null);
   }
 
   private static void count(

@@ -17,15 +17,17 @@ final class UnknownNumbers {
   private UnknownNumbers() {}
 
   /**
-   * Returns the constants of open enums that this build neither has nor reserves, or null if there
-   * are none. They read as what they are, a number with no name.
+   * Returns the constants that this build lacks, or null if there are none. One of an open enum
+   * reads as a number with no name, and passes if it is reserved. One of a closed enum reads as not
+   * set, so no copy keeps it.
    *
-   * @throws CodecException if it lacks one of a closed enum, which would read as the default
+   * @throws CodecException if another known field is stored in a form that would read as its
+   *     default
    */
   static @Nullable UnknownFields constantsIn(Message message) {
     List<FieldDescriptor> fields = new ArrayList<>();
     for (Message each : all(message).toList()) {
-      requireKnownFieldsParsed(each);
+      fields.addAll(closedConstantsIn(each));
       each.getAllFields()
           .forEach(
               (field, value) -> {
@@ -39,7 +41,7 @@ final class UnknownNumbers {
         : new UnknownFields(
             fields.stream().map(FieldDescriptor::getContainingType).distinct().toList(),
             "a constant in " + fields.get(0).getFullName(),
-            "declare its number reserved");
+            "keep the constant in its enum, or in an open enum declare its number reserved");
   }
 
   private static boolean isUnknownConstant(Object value) {
@@ -50,23 +52,41 @@ final class UnknownNumbers {
             && !constant.getType().isReservedNumber(constant.getNumber());
   }
 
-  /** The parser puts what it cannot take for a known field among the unknown ones. */
-  private static void requireKnownFieldsParsed(Message message) {
-    for (int number : message.getUnknownFields().asMap().keySet()) {
-      FieldDescriptor known = message.getDescriptorForType().findFieldByNumber(number);
-      if (known != null) {
-        throw StoredFields.changed(known);
-      }
-    }
+  /**
+   * The parser puts what it cannot take for a known field among the unknown ones. Returns the
+   * fields in which that is an enum's constant, and throws for any other.
+   */
+  private static List<FieldDescriptor> closedConstantsIn(Message message) {
+    List<FieldDescriptor> fields = new ArrayList<>(0);
+    message
+        .getUnknownFields()
+        .asMap()
+        .forEach(
+            (number, stored) -> {
+              FieldDescriptor known = message.getDescriptorForType().findFieldByNumber(number);
+              if (known != null && !holdsConstants(known, stored)) {
+                throw StoredFields.changed(known);
+              }
+              if (known != null) {
+                fields.add(known);
+              }
+            });
+    return fields;
   }
 
-  /**
-   * Drops the fields whose numbers are reserved.
-   *
-   * @throws CodecException if a known field is stored in a form that would read as its default
-   */
+  /** A generated class sets aside a map's whole entry. */
+  private static boolean holdsConstants(FieldDescriptor field, UnknownFieldSet.Field stored) {
+    boolean map = field.isMapField();
+    FieldDescriptor value = map ? field.getMessageType().findFieldByName("value") : field;
+    return value.getJavaType() == FieldDescriptor.JavaType.ENUM
+        && (map ? stored.getVarintList() : stored.getLengthDelimitedList()).isEmpty()
+        && stored.getFixed32List().isEmpty()
+        && stored.getFixed64List().isEmpty()
+        && stored.getGroupList().isEmpty();
+  }
+
+  /** Drops the fields whose numbers are reserved. */
   static Message screened(Message message) {
-    requireKnownFieldsParsed(message);
     Descriptor type = message.getDescriptorForType();
     UnknownFieldSet.Builder kept = message.getUnknownFields().toBuilder();
     for (int number : message.getUnknownFields().asMap().keySet()) {
@@ -97,8 +117,7 @@ final class UnknownNumbers {
    * @param unset the fields whose stored default this build cannot tell from none
    */
   static @Nullable UnknownFields in(Message message, List<FieldDescriptor> unset) {
-    List<Message> holders =
-        all(message).filter(each -> !each.getUnknownFields().asMap().isEmpty()).toList();
+    List<Message> holders = all(message).filter(each -> !unknownNumbersOf(each).isEmpty()).toList();
     List<Descriptor> types =
         Stream.concat(
                 holders.stream().map(Message::getDescriptorForType),
@@ -116,8 +135,14 @@ final class UnknownNumbers {
             "declare their numbers reserved; otherwise declare them optional")
         : new UnknownFields(
             types,
-            type + " with the fields " + holders.get(0).getUnknownFields().asMap().keySet(),
+            type + " with the fields " + unknownNumbersOf(holders.get(0)),
             "declare their numbers reserved");
+  }
+
+  private static List<Integer> unknownNumbersOf(Message message) {
+    return message.getUnknownFields().asMap().keySet().stream()
+        .filter(number -> message.getDescriptorForType().findFieldByNumber(number) == null)
+        .toList();
   }
 
   /** Returns the messages in a value, at every depth. */

@@ -23,6 +23,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.Transfer;
 import dev.leasehold.UpdateFailedException;
+import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -47,14 +48,18 @@ class ProtobufCodecTest {
   /** One version of a schema of players who have a bag of items. */
   private record Build(FileDescriptor file) {
     static Build of(String itemFields, String playerFields) {
+      return of("proto3", itemFields, playerFields);
+    }
+
+    static Build of(String syntax, String itemFields, String playerFields) {
       String schema =
           """
-          syntax: 'proto3'
+          syntax: '%s'
           message_type { name: 'Item' field { name: 'name' number: 1 type: TYPE_STRING } %s }
           message_type { name: 'Player' %s
             field { name: 'bag' number: 2 label: LABEL_REPEATED type_name: 'Item' } }
           """
-              .formatted(itemFields, playerFields);
+              .formatted(syntax, itemFields, playerFields);
       try {
         return new Build(
             FileDescriptor.buildFrom(
@@ -264,25 +269,26 @@ class ProtobufCodecTest {
     return UnknownFieldSet.newBuilder().mergeVarintField(field, 99).build();
   }
 
-  private static void assertUnreadable(Message stored, String field) {
-    Codec<Message> codec = ProtobufCodec.of(stored.getDefaultInstanceForType());
-    assertThatThrownBy(() -> codec.decode(stored.toByteArray()))
-        .isInstanceOf(CodecException.class)
-        .hasMessageContaining(field);
+  private static void assertReadButNotWritten(Message stored, String field) {
+    Schema<Message> codec = (Schema<Message>) ProtobufCodec.of(stored.getDefaultInstanceForType());
+    // A plain decoding would stop this JVM's writes of the generated class.
+    Schema.Reading<Message> reading = codec.read(stored.toByteArray(), false);
+    assertThat(reading.value().getAllFields()).isEqualTo(stored.getAllFields());
+    assertThat(reading.unknown().refusal()).hasMessageContaining(field);
   }
 
   @Test
-  void aGeneratedClassDoesNotReadANewConstantOfAClosedEnumInItsLastField() {
+  void aGeneratedClassReadsANewConstantOfAClosedEnumAsAnUnknownField() {
     FieldDescriptorProto single =
         FieldDescriptorProto.newBuilder()
             .setName("sword")
             .setUnknownFields(constant99(FieldDescriptorProto.TYPE_FIELD_NUMBER))
             .build();
-    assertUnreadable(single, "FieldDescriptorProto.type");
-    assertUnreadable(
+    assertReadButNotWritten(single, "FieldDescriptorProto.type");
+    assertReadButNotWritten(
         DescriptorProto.newBuilder().addField(single).addReservedName("later").build(),
         "FieldDescriptorProto.type");
-    assertUnreadable(
+    assertReadButNotWritten(
         FieldOptions.newBuilder()
             .addTargets(FieldOptions.OptionTargetType.TARGET_TYPE_FILE)
             .setUnknownFields(constant99(FieldOptions.TARGETS_FIELD_NUMBER))
@@ -301,7 +307,12 @@ class ProtobufCodecTest {
   }
 
   private static Build withKinds(String further) {
+    return withKinds("proto3", further);
+  }
+
+  private static Build withKinds(String syntax, String further) {
     return Build.of(
+        syntax,
         "field { name: 'kind' number: 2 type_name: 'Player.Kind' }",
         """
         enum_type { name: 'Kind' value { name: 'SWORD' number: 0 } %s }
@@ -342,6 +353,31 @@ class ProtobufCodecTest {
         .hasMessageContaining("constant");
     players(withKinds("reserved_range { start: 1 end: 1 }")).update("ada", player -> player);
     assertThat(newer.get("ada")).isEqualTo(axe);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "held: AXE",
+        "seen: [AXE, SWORD]",
+        "bag { kind: AXE }",
+        "slots { key: 'a' value: AXE }"
+      })
+  void aConstantOfAClosedEnumIsReadButNeverWrittenOver(String text) {
+    Build next = withKinds("proto2", "value { name: 'AXE' number: 1 }");
+    Table<DynamicMessage> newer = players(next);
+    newer.put("ada", next.player(text));
+    for (String further : List.of("", "reserved_range { start: 1 end: 1 }")) {
+      Build old = withKinds("proto2", further);
+      Table<DynamicMessage> older = players(old);
+      assertThatThrownBy(() -> older.update("ada", player -> old.player("")))
+          .hasCauseInstanceOf(CodecException.class)
+          .hasMessageContaining("a constant in");
+      assertThat(older.get("ada")).isNotNull();
+      assertThatThrownBy(() -> older.put("bo", old.player(text.replace("AXE", "SWORD"))))
+          .isInstanceOf(CodecException.class);
+    }
+    assertThat(newer.get("ada")).isEqualTo(next.player(text));
   }
 
   /** Each call has its own descriptor of Any, as a process has, so that no refusal spreads. */
