@@ -12,5 +12,12 @@ A model-run test of the fix then showed a wallet that fills a new currency with 
 
 **Test.** `ReproductionTest.whatDecodingOnlyAddsToIsReadButNotOverwritten`. Its three cases failed before the first fix.
 
-**Still open in part.** A model-run test of the last fix found two more cases, which 0.7.0 has too. An item with a random id is excused as a field that varies (`AddedItemWithFreshIdIsStored`); no excuse should cover growth.
-A map's entry whose value is an empty list counts as padding (`AddedItemWithoutRunesIsStored`). Seen once, with no program: additions to a `JsonNode` or a `@JsonAnyGetter` map are stored, and one at a list's front is unreadable.
+**A third fix.** A model-run test of the second found that an item with a random id was excused as a field that varies (`AddedItemWithFreshIdIsStored`), and that an empty list counted as padding (`AddedItemWithoutRunesIsStored`).
+Additions to a `JsonNode`, a `@JsonAnyGetter` map or a `long[]` were stored too, and one at a list's front made the value unreadable. The count had been made only where elements were paired, and only for two kinds of container.
+
+`Growth` now counts for every container, and needs no pairing. Inside an excused field it adds up all nodes of one path. Padding is only a null, 0 or false, and never in a set. A list is readable if it has the stored elements in their order.
+
+Counting padding too would be simpler, but would stop every write of a wallet that has gained a currency. So a class for which `"sword": 0` means a sword still stores it. A class that pads a map with empty lists or texts now needs `@Retired`.
+Additions inside a field that is encrypted as a whole, or to a container that a serializer writes without naming it, are not seen.
+
+Ten more cases of the same test failed before this fix.

@@ -20,5 +20,7 @@ An empty `subList` of the bag and an empty one of a temporary list answer every 
 **Cost.** A bean whose list is trimmed by `subList` is now refused while that list is empty, if it has another `ArrayList` of the same type of element. So is an empty `headSet` beside such a `TreeSet`. A copy mends both.
 Two trimmed lists are still refused if the record that ends one begins the other.
 
+The refusal of an empty `subList` was [undone later](bug-last-mail-cannot-be-taken.md).
+
 **Test.** `UnseenStateTest.soIsOneThatIsEmptyOrRunsBackwards` and `viewsThatCannotShowTheSameCollectionAreOrdinaryOnes` failed before the fix. `aViewOfSomethingElseIsAnOrdinaryCollection` had required that an empty `subList` of strings beside the bag be accepted,
 which is the bug. It now has one of another type.

@@ -1,9 +1,13 @@
-# A `transient` helper fails a swap
+# A `transient` helper failed a swap
 
-**Open.** Found by a model-run test of the fixes to values. An encrypted field beside a `transient` mapper failed `compareAndSet`. A `transient` cache made a swap of an equal value return false. It is new in 0.7.1, and kept because the old bug deleted data.
+**Found by** a model-run test of the fixes to values, with `TransientHelperFailsSwap`. An encrypted field beside a `transient` mapper failed `compareAndSet`. A `transient` cache of a map's keys made a swap of an equal value return false. No release had this.
 
-**Cause.** `ExcusedState` compares excused fields whether or not they are stored.
+**Cause.** `ExcusedState` compares excused fields, since accessors may store them. It had Jackson describe the helper's class, which Jackson rejects. And it decoded the two values from bytes in different orders, which the cache followed.
 
-**A way, not tried.** Compare only those whose change alters the encoding.
+**Fix.** A class that Jackson rejects is compared by its fields. Where order is passed over, both values are decoded from JSON with sorted sets and maps.
 
-**Test.** The program `TransientHelperFailsSwap`, which is expected to fail.
+Passing over whatever cannot be compared would bring back the stale swap that deleted data. To find out whether a field is stored, one could change it and encode again, but the object that holds it may be shared by the whole program.
+
+**Left.** With a codec of the application's, or with object ids, nothing can be sorted, so such a cache can still make a swap of a value built with `Map.of` return false. What `get` returned matches.
+
+**Test.** `ExcusedStateTest.aHelperThatJacksonCannotDescribeNeitherFailsASwapNorHidesAChange` and `aCacheOfAnOrderThatIsPassedOverIsPassedOverToo`, which both failed before.

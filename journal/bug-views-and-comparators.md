@@ -27,5 +27,5 @@ A model-run test of the fix showed two faults in it. With `ManyViewsStallMember`
 two sets from `ConcurrentHashMap.newKeySet()` were refused whenever both were empty or shared a string.
 
 `ClosedViews` now hashes each view's run of elements, and passes once over the other collections. A concurrent map's key set names its map. An empty `subList` is accepted, and so are two views that
-share only scalars, since ordinary trimming makes both. Overlapping views of scalars in a list outside the value are still not seen. The empty `subList` was [mended later](bug-empty-and-descending-views.md).
+share only scalars, since ordinary trimming makes both. Overlapping views of scalars in a list outside the value are still not seen. Nor is [an empty `subList`](bug-last-mail-cannot-be-taken.md).
 `UnseenStateTest.aViewOfSomethingElseIsAnOrdinaryCollection` has the new cases, and failed before this.

@@ -2,7 +2,6 @@ package dev.leasehold.internal.codec;
 
 import java.util.AbstractList;
 import java.util.AbstractMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -71,9 +70,6 @@ final class ClosedView {
 
   /** Takes a collection that it may show, and says whether it may show only a part of that. */
   boolean mayBeRangeOf(Object other) {
-    if (closed instanceof List) {
-      return other instanceof List || other instanceof Object[];
-    }
     if (closed instanceof NavigableSet<?> set && host == TreeMap.class) {
       return set.iterator().getClass().getName().contains("SubMap");
     }

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -47,18 +46,14 @@ final class ClosedViews {
   private final IdentityHashMap<@Nullable Object, Long> numbers = new IdentityHashMap<>();
   private final DeclaredElements declared;
 
-  /** Empty lists of one class and one type of element may show the same, so one stands for all. */
-  private final Set<List<Object>> emptyKinds = new HashSet<>();
-
   ClosedViews(DeclaredElements declared) {
     this.declared = declared;
   }
 
   void add(ClosedView view) {
     List<Object> elements = runsOf(view.closed).get(0);
-    if (elements.isEmpty()
-        && view.closed instanceof List
-        && !emptyKinds.add(List.of(view.closed.getClass(), declared.of(view.held)))) {
+    // Nothing tells which list an empty one is of, and trimming a list to nothing is ordinary.
+    if (elements.isEmpty() && view.closed instanceof List) {
       return;
     }
     boolean backwards = view.closed.getClass().getName().contains("Reverse");

@@ -6,6 +6,8 @@ import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.json.FreshDefaults;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.JsonForms;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +43,7 @@ final class ExcusedState<V> {
 
   /** Gives the fields that must read back, and notes the others. */
   Field[] keptIn(Class<?> type) {
-    Field[] fields = kept.apply(type);
+    Field[] fields = keptOrAll(type);
     if (met.add(type)) {
       Structure.of(type).declared().stream()
           .filter(field -> !Arrays.asList(fields).contains(field) && !excused.contains(field))
@@ -50,14 +52,23 @@ final class ExcusedState<V> {
     return fields;
   }
 
+  /** An excused field may hold a helper that is never stored, and that the mapper rejects. */
+  private Field[] keptOrAll(Class<?> type) {
+    try {
+      return kept.apply(type);
+    } catch (IllegalArgumentException noBean) {
+      return Comparison.ALL_FIELDS.apply(type);
+    }
+  }
+
   /** Takes two values in which a comparison by {@link #keptIn} has found no difference. */
   @Nullable String difference(V value, V read, Value stored, boolean inOrder) {
     if (excused.isEmpty()) {
       return null;
     }
     try {
-      byte[] theirs = encode(read);
-      byte[] ours = encode(value);
+      byte[] theirs = encode(read, inOrder);
+      byte[] ours = encode(value, inOrder);
       if (Arrays.equals(ours, theirs)) {
         return null;
       }
@@ -67,7 +78,7 @@ final class ExcusedState<V> {
         return null;
       }
       FreshDefaults.awaitClockTick();
-      Object second = decode(encode(decode(Objects.requireNonNull(stored.bytes()))));
+      Object second = decode(encode(decode(Objects.requireNonNull(stored.bytes())), inOrder));
       Set<Field> steady = new HashSet<>();
       for (int i = 0; i < excused.size(); i++) {
         steady.add(excused.get(i));
@@ -98,7 +109,11 @@ final class ExcusedState<V> {
         .toArray(Field[]::new);
   }
 
-  private byte[] encode(V value) {
+  /** A cache may follow the order of the bytes, so they are sorted unless order counts. */
+  private byte[] encode(V value, boolean inOrder) {
+    if (!inOrder && codec instanceof JsonCodec<V> json) {
+      return JsonForms.withSortedContents(json, Objects.requireNonNull(value));
+    }
     return codec instanceof Schema<V> schema ? schema.write(value) : codec.encode(value);
   }
 

@@ -26,6 +26,8 @@ public final class ScratchCells implements Cells {
   private @Nullable Codec<?> argumentCodec;
 
   private Value argument = Value.ABSENT;
+  private @Nullable Object decodedArgument;
+  private @Nullable StoredEmpties argumentsEmpties;
 
   ScratchCells(List<? extends Codec<?>> codecs, List<Value> values, Clock clock) {
     this.clock = clock;
@@ -84,6 +86,8 @@ public final class ScratchCells implements Cells {
     A decoded = argument.decodeWhole(procedure.argument());
     this.argument = argument;
     argumentCodec = procedure.argument();
+    decodedArgument = decoded;
+    noteSources();
     for (Scratch<?> cell : cells) {
       cell.mayStayUnset = true;
     }
@@ -98,24 +102,50 @@ public final class ScratchCells implements Cells {
     for (int i = 0; i < cells.length; i++) {
       cells[i].requireSetIfChanged(i);
     }
-    return encode(procedure.result(), result, Value.ABSENT);
+    return encode(procedure.result(), result, null);
   }
 
-  /** Encodes a result, or the value that replaces another. */
-  private <V> Value encode(Codec<V> codec, @Nullable V value, Value replaced) {
-    if (value == null || !StoredEmpties.anyFound() || !hasMetStoredEmpties()) {
+  /** Encodes a result, or the new value of a cell. */
+  private <V> Value encode(Codec<V> codec, @Nullable V value, @Nullable Scratch<V> replaced) {
+    if (value == null || !noteSources()) {
       return Value.encode(codec, value);
     }
     List<StoredEmpties> sources = new ArrayList<>();
     for (Scratch<?> cell : cells) {
-      if (cell.read != null) {
-        sources.add(StoredEmpties.in(cell.codec, cell.original.bytes()));
+      if (cell.empties != null) {
+        sources.add(cell.empties);
       }
     }
-    if (argumentCodec != null) {
-      sources.add(StoredEmpties.in(argumentCodec, argument.bytes()));
+    if (argumentsEmpties != null) {
+      sources.add(argumentsEmpties);
     }
-    return Value.encode(codec, value, StoredEmpties.in(codec, replaced.bytes()), sources);
+    StoredEmpties own =
+        replaced == null
+            ? StoredEmpties.NONE
+            : replaced.empties != null
+                ? replaced.empties
+                : StoredEmpties.in(codec, replaced.original.bytes(), null);
+    return Value.encode(codec, value, own, sources);
+  }
+
+  /**
+   * Notes which objects have come from which value, before the code can move them, if any value may
+   * store an empty field. Returns whether one may.
+   */
+  private boolean noteSources() {
+    if (!StoredEmpties.anyFound() || !hasMetStoredEmpties()) {
+      return false;
+    }
+    for (Scratch<?> cell : cells) {
+      if (cell.read != null && cell.empties == null) {
+        cell.empties = StoredEmpties.in(cell.codec, cell.original.bytes(), cell.read);
+      }
+    }
+    // What this build has left out of an argument is empty, as in any object that it makes.
+    if (argumentCodec != null && argumentsEmpties == null && !argument.encodedHere) {
+      argumentsEmpties = StoredEmpties.inArgument(argumentCodec, argument.bytes(), decodedArgument);
+    }
+    return true;
   }
 
   private boolean hasMetStoredEmpties() {
@@ -154,6 +184,9 @@ public final class ScratchCells implements Cells {
 
     /** What the code got from the stored value, if anything. */
     private @Nullable V read;
+
+    /** The empty fields that were stored in {@link #read}, once they may matter. */
+    private @Nullable StoredEmpties empties;
 
     /** True for a procedure, which need not set its cells. An update always does. */
     private boolean mayStayUnset;
@@ -207,6 +240,7 @@ public final class ScratchCells implements Cells {
         if (read != null && mayStayUnset && !stored.isShared() && !stored.encodedHere) {
           handedOut = snapshot(read);
         }
+        noteSources();
       }
       return read;
     }
@@ -272,7 +306,7 @@ public final class ScratchCells implements Cells {
       } else if (read == null) {
         requireWhole();
       }
-      become(ScratchCells.this.encode(codec, replacement, original));
+      become(ScratchCells.this.encode(codec, replacement, this));
     }
 
     /** Throws unless this build knows all of the value that it is about to replace. */

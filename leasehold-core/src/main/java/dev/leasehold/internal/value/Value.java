@@ -96,7 +96,7 @@ public final class Value {
     }
     byte[] fuller =
         StoredEmpties.keep(
-            json, Objects.requireNonNull(encoded.decodeWhole(codec)), replaced, sources);
+            json, value, Objects.requireNonNull(encoded.decodeWhole(codec)), replaced, sources);
     return fuller == null ? encoded : sized(fuller);
   }
 

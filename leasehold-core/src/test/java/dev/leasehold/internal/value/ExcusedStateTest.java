@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.Command;
@@ -113,6 +114,51 @@ class ExcusedStateTest {
         };
     assertMatches(sealed, json("1:paid"), json("2:paid"), true);
     assertMatches(sealed, json("1:paid"), json("2:owed"), false);
+  }
+
+  static final class Account {
+    public ReproductionTest.Secret mail;
+    final transient ObjectMapper helper = new ObjectMapper();
+    private transient long gold;
+
+    public long getGold() {
+      return gold;
+    }
+
+    public void setGold(long gold) {
+      this.gold = gold;
+    }
+  }
+
+  @Test
+  void aHelperThatJacksonCannotDescribeNeitherFailsASwapNorHidesAChange() {
+    Codec<Account> codec = Codecs.json(Account.class);
+    Value stored = json("{'mail':'1:ada','gold':5}");
+    assertMatches(codec, stored, json("{'mail':'2:ada','gold':5}"), true);
+    assertMatches(codec, stored, json("{'mail':'2:ada','gold':6}"), false);
+  }
+
+  static final class Shelf {
+    private Map<String, Integer> stock;
+    transient List<String> names;
+
+    public Map<String, Integer> getStock() {
+      return stock;
+    }
+
+    public void setStock(Map<String, Integer> stock) {
+      this.stock = stock;
+      names = new ArrayList<>(stock.keySet());
+    }
+  }
+
+  @Test
+  void aCacheOfAnOrderThatIsPassedOverIsPassedOverToo() {
+    Codec<Shelf> codec = Codecs.json(Shelf.class);
+    Value stored = json("{'stock':{'b':1,'a':2}}");
+    Value expected = json("{'stock':{'a':2,'b':1}}");
+    assertThat(Sameness.matches(codec, stored, expected, false)).isTrue();
+    assertThat(Sameness.matches(codec, stored, expected, true)).isFalse();
   }
 
   private static Effect withoutSetting(Consumer<Chest> change) {

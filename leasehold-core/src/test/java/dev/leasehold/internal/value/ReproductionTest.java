@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -25,6 +27,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -33,11 +37,14 @@ import dev.leasehold.Retired;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -200,6 +207,13 @@ class ReproductionTest {
 
   record Spot(Point v) {}
 
+  record Wallet(Map<String, Long> v) {
+    Wallet {
+      v = new TreeMap<>(v);
+      v.putIfAbsent("gold", 0L);
+    }
+  }
+
   static Stream<Arguments> changed() {
     return Stream.of(
         Arguments.of(Tags.class, "['sword','sword']"),
@@ -229,6 +243,7 @@ class ReproductionTest {
     return Stream.of(
         Arguments.of(Spot.class, "[1]", "[1,0]"),
         Arguments.of(Padded.class, "[5]", "[5,0]"),
+        Arguments.of(Wallet.class, "{'gems':5}", "{'gems':5,'gold':0}"),
         Arguments.of(Count.class, "'5'", "5"),
         Arguments.of(Ratio.class, "5", "5.0"),
         Arguments.of(Ban.class, "'2027-01-05T12:00:10.000Z'", "'2027-01-05T12:00:10Z'"),
@@ -261,8 +276,118 @@ class ReproductionTest {
         .isInstanceOf(CodecException.class);
   }
 
+  record FreshKey(Map<String, String> v) {
+    FreshKey {
+      v = new HashMap<>(v);
+      if (!v.containsValue("sword")) {
+        v.put(UUID.randomUUID().toString(), "sword");
+      }
+    }
+  }
+
+  record FreshRune(Set<String> runes) {
+    FreshRune {
+      runes = runes == null || runes.isEmpty() ? Set.of(UUID.randomUUID().toString()) : runes;
+    }
+  }
+
+  record FreshInSet(Set<FreshRune> v) {}
+
+  record FreshInField(FreshRune v) {}
+
+  record Runeless(Map<String, List<String>> v) {
+    Runeless {
+      v = new HashMap<>(v);
+      v.putIfAbsent("sword", List.of());
+    }
+  }
+
+  record FirstId(Set<Integer> v) {
+    FirstId {
+      v = new HashSet<>(v);
+      v.add(0);
+    }
+  }
+
+  record Held(long v) {}
+
+  record InFront(List<Held> v) {
+    InFront {
+      v = new ArrayList<>(v);
+      if (!v.contains(new Held(7))) {
+        v.add(0, new Held(7));
+      }
+    }
+  }
+
+  static final class Ids {
+    private long[] v;
+
+    public long[] getV() {
+      return v;
+    }
+
+    public void setV(long[] ids) {
+      v = Arrays.copyOf(ids, 2);
+      v[1] = 7;
+    }
+  }
+
+  record Tree(ObjectNode v) {
+    Tree {
+      v.put("sword", 1);
+    }
+  }
+
+  record Branch(ArrayNode v) {
+    Branch {
+      if (v.size() < 2) {
+        v.add("sword");
+      }
+    }
+  }
+
+  static final class Loose {
+    public int level = 1;
+    private final Map<String, Object> further = new TreeMap<>(Map.of("sword", 1));
+
+    @JsonAnyGetter
+    Map<String, Object> further() {
+      return further;
+    }
+
+    @JsonAnySetter
+    void add(String name, Object value) {
+      further.put(name, value);
+    }
+  }
+
+  @Test
+  void aNewFieldsDefaultIsNoAddedElement() {
+    assertThat(rewritten(Codecs.json(Loose.class), "{'sword':2}"))
+        .isEqualTo("{'level':1,'sword':2}");
+    assertThat(rewritten(Codecs.json(Vault.class), "{'v':[{'mail':'0:ada'}]}")).contains("'new'");
+  }
+
+  static final class Tagged {
+    public Secret mail;
+    public List<String> tags = List.of("new");
+  }
+
+  record Vault(Set<Tagged> v) {}
+
   static Stream<Arguments> grown() {
     return Stream.of(
+        Arguments.of(FreshKey.class, "{'1':'potion'}"),
+        Arguments.of(FreshInSet.class, "[{'runes':['fire']},{'runes':[]}]"),
+        Arguments.of(FreshInField.class, "{'runes':null}"),
+        Arguments.of(Runeless.class, "{'axe':['fire']}"),
+        Arguments.of(FirstId.class, "[5]"),
+        Arguments.of(InFront.class, "[{'v':1},{'v':2}]"),
+        Arguments.of(Ids.class, "[5]"),
+        Arguments.of(Tree.class, "{'potion':1}"),
+        Arguments.of(Branch.class, "['potion']"),
+        Arguments.of(Loose.class, "'potion'"),
         Arguments.of(Starter.class, "['potion']"),
         Arguments.of(Starter.class, "[]"),
         Arguments.of(Merged.class, "{'potion':1}"));

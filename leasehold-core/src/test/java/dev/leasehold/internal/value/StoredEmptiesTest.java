@@ -17,7 +17,9 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.Retired;
 import dev.leasehold.Transfer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +90,9 @@ class StoredEmptiesTest {
               return null;
             });
     assertThat(stored(call(set, json(DEAD), PLAYER, Value.ABSENT))).containsExactly(DEAD);
+    assertThat(call(set, json("{'gold':1}"), PLAYER, json(DEAD)).cause())
+        .as("only its sender knows what it means by leaving the field out")
+        .isInstanceOf(CodecException.class);
   }
 
   @Test
@@ -105,6 +110,71 @@ class StoredEmptiesTest {
             });
     assertThat(stored(call(pay, Value.ABSENT, PLAYER, json(DEAD), json("{'gold':7}"))))
         .containsExactly("{'gold':2,'lives':0}", "{'gold':8}");
+  }
+
+  static final class Team {
+    public long gold;
+    public List<Player> all = new ArrayList<>();
+  }
+
+  private static Effect between(String one, String other, BiConsumer<Team, Team> change) {
+    Transfer<Team, Team, Void, Void> trade =
+        new Transfer<>(
+            "trade",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (from, to, unused) -> {
+              change.accept(from.get(), to.get());
+              from.set(from.get());
+              to.set(to.get());
+              return null;
+            });
+    return call(trade, Value.ABSENT, Codecs.json(Team.class), json(team(one)), json(team(other)));
+  }
+
+  private static String team(String players) {
+    return "{'gold':0,'all':[" + players + "]}";
+  }
+
+  @Test
+  void anObjectThatChangesKeysNeitherGainsNorLosesIt() {
+    String alive = "{'gold':1}";
+    BiConsumer<Team, Team> swap = (a, b) -> a.all.set(0, b.all.set(0, a.all.get(0)));
+    for (List<String> pair : List.of(List.of(alive, DEAD), List.of(DEAD, alive))) {
+      String one = pair.get(0);
+      String other = pair.get(1);
+      assertThat(stored(between(one, other, swap))).containsExactly(team(other), team(one));
+      assertThat(stored(between(one, other, (a, b) -> {}))).containsExactly(team(one), team(other));
+      for (BiConsumer<Team, Team> unclear :
+          List.<BiConsumer<Team, Team>>of(
+              (a, b) -> b.all.add(a.all.remove(0)),
+              (a, b) -> b.all.set(0, a.all.remove(0).paid()))) {
+        assertThat(between(one, other, unclear).cause())
+            .isInstanceOf(CodecException.class)
+            .hasMessageContainingAll("lives", "@Retired");
+      }
+    }
+  }
+
+  @Test
+  void anArgumentIsANewObjectOnlyIfThisProcessMadeIt() {
+    Codec<Team> codec = Codecs.json(Team.class);
+    Command<Team, Player, Void> join =
+        new Command<>(
+            "join",
+            1,
+            PLAYER,
+            Codecs.none(),
+            (cell, player) -> {
+              cell.get().all.add(player);
+              cell.set(cell.get());
+              return null;
+            });
+    assertThat(call(join, json("{'gold':1}"), codec, json(team(DEAD))).cause())
+        .isInstanceOf(CodecException.class);
+    assertThat(stored(call(join, Value.encode(PLAYER, new Player(1, 0)), codec, json(team(DEAD)))))
+        .containsExactly(team(DEAD + "," + DEAD));
   }
 
   @Test

@@ -50,6 +50,9 @@ final class BoundClass {
   /** The stored fields that need not be given back. */
   final List<String> retired;
 
+  /** Whether it keeps further fields in a map, which {@code JsonAnyGetter} writes. */
+  boolean holdsAnyName;
+
   private final boolean ordered;
 
   private final Map<String, String> namesByAlias = new HashMap<>();
@@ -116,6 +119,15 @@ final class BoundClass {
       }
     }
     return first;
+  }
+
+  /** Whether a stored name is one that the class itself has, or has had. */
+  boolean declares(String storedName) {
+    String name = currentName(storedName);
+    return isTaken(name)
+        || shown.contains(name)
+        || retired.contains(storedName)
+        || unwrapped.stream().anyMatch(property -> property.name.equals(name));
   }
 
   private boolean isTaken(String name) {

@@ -1,9 +1,11 @@
 package dev.leasehold.internal.codec.json;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -48,6 +50,25 @@ public final class JsonForms {
       object.children.replaceAll(field -> field.named(bound.firstName(field.name)));
     }
     normalize(codec, tree);
+    return tree.toBytes();
+  }
+
+  /**
+   * Returns a value's JSON with its sets and maps sorted. Unlike the canonical form, it can be
+   * decoded, since every field keeps its place.
+   */
+  public static byte[] withSortedContents(JsonCodec<?> codec, Object value) {
+    Node tree = codec.writing(() -> codec.trace(value).tree());
+    // An object with an id is written whole where it comes first.
+    if (Collections.disjoint(tree.names(), codec.binding.idNames)) {
+      for (Node node : tree.all().toList()) {
+        if (node.source instanceof Map) {
+          node.children.sort(Comparator.comparing(entry -> entry.name));
+        } else if (node.source instanceof Set) {
+          node.children.sort(Comparator.comparingLong(Node::digest));
+        }
+      }
+    }
     return tree.toBytes();
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
@@ -22,6 +23,7 @@ import java.io.OutputStream;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +84,12 @@ final class MapperBinding extends Binding {
         bound.computed.put(getter.getName(), holder -> resultOf(getter, holder));
       }
     }
+    bound.holdsAnyName =
+        written.findAnyGetter() != null
+            && structure.declared().stream()
+                .map(field -> field.getType())
+                .anyMatch(
+                    of -> Map.class.isAssignableFrom(of) || JsonNode.class.isAssignableFrom(of));
     bound.unwritten.addAll(bound.readable.keySet());
     for (BeanPropertyDefinition property : written.findProperties()) {
       if (!property.couldSerialize()) {

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +28,16 @@ import org.jspecify.annotations.Nullable;
 final class RoundTrip {
   private record Holder(Node stored, Node seen, List<Node> unknown) {}
 
+  /** A stored field that is empty, and the seen object that does not write it again. */
+  record LeftOut(Node holder, Node field) {}
+
+  /** How much had been noted at some point. */
+  private record Mark(int changed, int holders, int leftOut) {}
+
   /** The fields that decoding has changed, each as its class's name and its own. */
   final List<String> changed = new ArrayList<>();
 
-  /** The stored fields that are empty and not written again, by the seen objects that lack them. */
-  final Map<Place, Map<Node, Node>> leftOut = new LinkedHashMap<>();
+  final List<LeftOut> leftOut = new ArrayList<>();
 
   final Node seen;
   private final JsonCodec<?> codec;
@@ -41,6 +45,7 @@ final class RoundTrip {
   private final List<Holder> holders = new ArrayList<>();
 
   private final SetProbe sets;
+  private final Growth growth;
 
   /** If not null, collections may have gained elements, and this names the first that has. */
   private final @Nullable String grown;
@@ -67,6 +72,7 @@ final class RoundTrip {
     this.excused = excused;
     this.ids = ids;
     sets = new SetProbe(codec, stored, seen);
+    growth = new Growth(codec);
     if (!givesBack(stored, seen, true)) {
       noteChange("the value", stored, seen);
     }
@@ -79,9 +85,12 @@ final class RoundTrip {
         codec, stored, seen, excused, grown, new ObjectIds(stored, seen, codec.binding.idNames));
   }
 
-  /** An excuse does not cover unknown fields that would be lost inside. */
+  /** An excuse covers neither unknown fields that would be lost inside, nor added elements. */
   private void noteChange(String place, Node stored, @Nullable Node seen) {
-    if (!excused.contains(place) || seen == null || !seen.names().containsAll(stored.names())) {
+    if (!excused.contains(place)
+        || seen == null
+        || !seen.names().containsAll(stored.names())
+        || (grown == null && growth.isBelow(stored, seen))) {
       changed.add(place);
     }
   }
@@ -128,13 +137,13 @@ final class RoundTrip {
           || codec.binding.namedDates.stream().anyMatch(dates -> dates.areSame(stored, seen))
           || sets.isJoinedSet(stored, seen);
     }
+    if (grown == null && growth.isIn(stored, seen)) {
+      return false;
+    }
     if (stored.kind == Node.Kind.ARRAY) {
       return givesBackElements(stored, seen, ordered);
     }
     if (seen.source instanceof Map) {
-      if (hasGrown(stored, seen)) {
-        return false;
-      }
       for (Node entry : stored.children) {
         Node counterpart = entryOf(seen, entry.name, stored);
         if (counterpart == null || !givesBack(entry, counterpart, ordered, holdsObjects(seen))) {
@@ -243,9 +252,7 @@ final class RoundTrip {
           noteChange(place, field, counterpart);
         }
       } else if (counterpart == null && !bound.unwritten.contains(name)) {
-        leftOut
-            .computeIfAbsent(new Place(seen.type(), name), unused -> new LinkedHashMap<>())
-            .put(seen, field.named(name));
+        leftOut.add(new LeftOut(seen, field.named(name)));
       }
     }
     if (!unknown.isEmpty()) {
@@ -271,22 +278,8 @@ final class RoundTrip {
     return changed.isEmpty() && holders.isEmpty();
   }
 
-  /** Padding with zeros or nulls adds nothing. */
-  private boolean hasGrown(Node stored, Node seen) {
-    return grown == null
-        && seen.children.size() > stored.children.size()
-        && countFilled(seen) > countFilled(stored);
-  }
-
-  private static long countFilled(Node container) {
-    return container.children.stream().filter(child -> !child.isEmpty()).count();
-  }
-
   private boolean givesBackElements(Node stored, Node seen, boolean ordered) {
-    // An object that is written as an array may have gained a field.
-    if (stored.children.size() > seen.children.size()
-        || ((seen.source instanceof Collection || seen.type().isArray())
-            && hasGrown(stored, seen))) {
+    if (stored.children.size() > seen.children.size()) {
       return false;
     }
     boolean list =
@@ -296,20 +289,37 @@ final class RoundTrip {
     if (!ordered || !list) {
       return inAnyOrder(stored, seen);
     }
-    int changedBefore = changed.size();
-    int holdersBefore = holders.size();
     boolean mayRefer = holdsObjects(seen);
+    if (grown != null
+        && stored.children.size() < seen.children.size()
+        && tries(() -> amongOthers(stored, seen, mayRefer))) {
+      return true;
+    }
+    Mark before = mark();
     boolean all = true;
     for (int i = 0; i < stored.children.size(); i++) {
       all &= givesBack(stored.children.get(i), seen.children.get(i), true, mayRefer);
     }
-    if ((all && changed.size() == changedBefore)
+    if ((all && changed.size() == before.changed)
         || stored.children.size() < 2
         || !sets.isSet(stored, seen)) {
       return all;
     }
-    forgetSince(changedBefore, holdersBefore);
+    forgetSince(before);
     return inAnyOrder(stored, seen);
+  }
+
+  /** Whether a list has the stored elements in their order, wherever it has further ones. */
+  private boolean amongOthers(Node stored, Node seen, boolean mayRefer) {
+    int found = 0;
+    for (int i = 0; i < seen.children.size() && found < stored.children.size(); i++) {
+      Node element = stored.children.get(found);
+      Node candidate = seen.children.get(i);
+      if (tries(() -> givesBack(element, candidate, true, mayRefer))) {
+        found++;
+      }
+    }
+    return found == stored.children.size();
   }
 
   /**
@@ -355,17 +365,21 @@ final class RoundTrip {
 
   /** Keeps what a comparison has noted only if it found no difference. */
   private boolean tries(BooleanSupplier comparison) {
-    int changedBefore = changed.size();
-    int holdersBefore = holders.size();
-    if (comparison.getAsBoolean() && changed.size() == changedBefore) {
+    Mark before = mark();
+    if (comparison.getAsBoolean() && changed.size() == before.changed) {
       return true;
     }
-    forgetSince(changedBefore, holdersBefore);
+    forgetSince(before);
     return false;
   }
 
-  private void forgetSince(int changedBefore, int holdersBefore) {
-    changed.subList(changedBefore, changed.size()).clear();
-    holders.subList(holdersBefore, holders.size()).clear();
+  private Mark mark() {
+    return new Mark(changed.size(), holders.size(), leftOut.size());
+  }
+
+  private void forgetSince(Mark mark) {
+    changed.subList(mark.changed, changed.size()).clear();
+    holders.subList(mark.holders, holders.size()).clear();
+    leftOut.subList(mark.leftOut, leftOut.size()).clear();
   }
 }

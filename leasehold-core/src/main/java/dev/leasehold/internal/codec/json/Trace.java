@@ -83,6 +83,24 @@ final class Trace {
       record(source);
     }
 
+    @Override
+    public void writeArray(int[] array, int offset, int length) throws IOException {
+      super.writeArray(array, offset, length);
+      record(array);
+    }
+
+    @Override
+    public void writeArray(long[] array, int offset, int length) throws IOException {
+      super.writeArray(array, offset, length);
+      record(array);
+    }
+
+    @Override
+    public void writeArray(double[] array, int offset, int length) throws IOException {
+      super.writeArray(array, offset, length);
+      record(array);
+    }
+
     private void record(@Nullable Object source) {
       if (source != null) {
         sourcesByEnd.put((long) json.size() + getOutputBuffered(), source);

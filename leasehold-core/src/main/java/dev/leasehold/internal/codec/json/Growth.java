@@ -1,0 +1,101 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Says whether decoding has added elements to what is stored. It only counts, so it needs no
+ * pairing of elements, and sees those whose form differs at each decoding.
+ *
+ * <p>Padding adds nothing: a null, 0 or false reads as a new field does. A set has no padding.
+ */
+final class Growth {
+  private final JsonCodec<?> codec;
+
+  Growth(JsonCodec<?> codec) {
+    this.codec = codec;
+  }
+
+  /** Whether a decoded node itself has more elements than the stored one. */
+  boolean isIn(Node stored, Node seen) {
+    return (isContainer(seen) || codec.bound(seen.type()).holdsAnyName)
+        && hasMore(List.of(stored), List.of(seen));
+  }
+
+  /** Whether it has more at any depth. */
+  boolean isBelow(Node stored, Node seen) {
+    return isBelow(List.of(stored), List.of(seen));
+  }
+
+  /** Takes all the nodes that one path leads to. */
+  private boolean isBelow(List<Node> stored, List<Node> all) {
+    List<Node> seen = all.stream().filter(node -> !node.isScalar()).toList();
+    if (seen.isEmpty()) {
+      return false;
+    }
+    if (seen.stream().allMatch(Growth::isContainer)) {
+      return hasMore(stored, seen) || isBelow(childrenOf(stored), childrenOf(seen));
+    }
+    if (seen.stream().allMatch(node -> codec.bound(node.type()).holdsAnyName)
+        && hasMore(stored, seen)) {
+      return true;
+    }
+    Map<String, List<Node>> before = byName(stored, codec.bound(seen.get(0).type())::currentName);
+    for (Map.Entry<String, List<Node>> field : byName(seen, name -> name).entrySet()) {
+      List<Node> had = before.getOrDefault(field.getKey(), List.of());
+      // Where a stored object lacks the field, its default is no addition.
+      if (had.size() >= field.getValue().size() && isBelow(had, field.getValue())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasMore(List<Node> stored, List<Node> seen) {
+    List<Node> before = childrenOf(stored);
+    List<Node> after = childrenOf(seen);
+    for (Class<?> type : seen.stream().map(Node::type).distinct().toList()) {
+      BoundClass bound = codec.bound(type);
+      if (bound.holdsAnyName) {
+        before.removeIf(field -> bound.declares(field.name));
+        after.removeIf(field -> bound.declares(field.name));
+      }
+    }
+    return after.size() > before.size()
+        && (seen.get(0).source instanceof Set || countFilled(after) > countFilled(before));
+  }
+
+  private static long countFilled(List<Node> elements) {
+    return elements.stream()
+        .filter(each -> !each.isScalar() || each.kind == Node.Kind.TEXT || !each.isEmpty())
+        .count();
+  }
+
+  /** An object is none even if it is written as an array, since it may have gained a field. */
+  private static boolean isContainer(Node seen) {
+    return seen.source instanceof Collection
+        || seen.source instanceof Map
+        || seen.source instanceof JsonNode
+        || seen.type().isArray();
+  }
+
+  private static List<Node> childrenOf(List<Node> nodes) {
+    List<Node> children = new ArrayList<>();
+    nodes.forEach(node -> children.addAll(node.children));
+    return children;
+  }
+
+  private static Map<String, List<Node>> byName(List<Node> objects, UnaryOperator<String> naming) {
+    Map<String, List<Node>> fields = new HashMap<>();
+    for (Node field : childrenOf(objects)) {
+      fields.computeIfAbsent(naming.apply(field.name), unused -> new ArrayList<>()).add(field);
+    }
+    return fields;
+  }
+}
