@@ -45,6 +45,9 @@ final class Cluster implements AutoCloseable {
   /** The chance that a member starts on release 0.4.0. */
   double oldReleases;
 
+  /** The limit on calls of the members that start from now on, unless they are small. */
+  int maxInFlight = 1000;
+
   final Network network;
   final Servers servers;
   final Expiries expiries;

@@ -56,6 +56,7 @@ final class Service implements Observer {
   private boolean closing;
   private long member;
   private long nextThread;
+  private long sideDelayNanos;
 
   /** The threads that are inside a call, where one can stall while the world goes on. */
   private final Set<Long> callingThreads = new HashSet<>();
@@ -81,11 +82,11 @@ final class Service implements Observer {
         new MemberSettings(
             cluster.mix.timeoutNanos(),
             small ? world.random().nextInt(100, 1000) : cluster.mix.memoryBytes(),
-            small ? world.random().nextInt(2, 10) : 1000,
+            small ? world.random().nextInt(2, 10) : cluster.maxInFlight,
             cluster.mix.policy(),
             oldBuild ? List.of() : List.copyOf(Rules.ALL),
             Mishaps::spare,
-            run -> world.after(world.between(1, 30 * MILLISECOND), run),
+            run -> world.after(world.between(1, 30 * MILLISECOND) + sideDelayNanos, run),
             this,
             cluster.readsBeforeCopies);
     assembly =
@@ -207,6 +208,11 @@ final class Service implements Observer {
 
   void backUpLinks(long nanos) {
     engine.backUp(nanos);
+  }
+
+  /** Makes each run that begins on the side thread from now on take this much longer. */
+  void slowSideThread(long nanos) {
+    sideDelayNanos = nanos;
   }
 
   void hangEngine(long nanos) {

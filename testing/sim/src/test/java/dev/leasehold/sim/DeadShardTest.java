@@ -98,6 +98,24 @@ class DeadShardTest {
   }
 
   @Test
+  void smallWritesThatWaitForItHoldUpNoOthers() {
+    cluster.maxInFlight = 16_384;
+    cluster.services.get(1).crash();
+    Service saver = cluster.replace(cluster.services.get(1), false);
+    assertThat(world.runUntil(saver::up, 5 * SECOND)).isTrue();
+    AsyncTable<byte[]> saves = table(1);
+    succeeds(saves.put(healthy.get(0), SMALL));
+    killShard();
+
+    for (String key : dead.subList(0, 1000)) {
+      var unused = saves.put(key, new byte[10_000]);
+      CompletableFuture<?> put = saves.put(healthy.get(0), SMALL);
+      assertThat(world.runUntil(put::isDone, 100 * MILLISECOND)).isTrue();
+      assertThat(put).isCompleted();
+    }
+  }
+
+  @Test
   void scansThatWaitForItHoldUpNoLargeWrite() {
     own(healthy.get(0), LARGE);
     killShard();

@@ -4,6 +4,7 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.sim.game.Answer.Outcome;
 import dev.leasehold.sim.game.Request.Kind;
@@ -32,6 +33,36 @@ class MovesWithoutStoreTest {
       world.runFor(5 * SECOND);
       read(cluster, reader, 60);
       assertThat(cluster.ownerOf(0)).isSameAs(reader);
+    }
+  }
+
+  /** No check before a move could show that the link will last until its claim. */
+  @ParameterizedTest
+  @EnumSource(names = {"ADAPTIVE", "ALWAYS_MOVE"})
+  void aKeyThatGoesToAMemberWithoutTheStoreIsWritableWithinOneTimeout(MovePolicy policy) {
+    try (Cluster cluster = new Cluster(world, Mix.plain(2, 1, policy))) {
+      Service owner = cluster.services.get(0);
+      Service heir = cluster.services.get(1);
+      cluster.await(owner, cluster.request(Kind.PUT, Temper.WILLING, 0), null);
+      cluster.await(owner, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+      world.runFor(SECOND);
+      cluster.network.separate(List.of(heir.machine()), cluster.servers.storeMachines, 90 * SECOND);
+      for (int i = 0; i < 100 && cluster.ownerOf(0) == owner; i++) {
+        heir.readUnrecorded(0);
+        world.runFor(50 * MILLISECOND);
+      }
+      assertThat(cluster.ownerOf(0)).isNotSameAs(owner);
+
+      for (int i = 0; i < 300; i++) {
+        assertThat(
+                cluster.await(owner, cluster.request(Kind.PUT, Temper.WILLING, 0), null).outcome())
+            .as("write %d", i)
+            .isEqualTo(Outcome.APPLIED);
+        for (int reads = 0; reads < 4; reads++) {
+          heir.readUnrecorded(0);
+          world.runFor(50 * MILLISECOND);
+        }
+      }
     }
   }
 

@@ -3,6 +3,8 @@ package dev.leasehold.sim;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.MovePolicy;
+import dev.leasehold.store.Key;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.DirectoryMessages.Recall;
@@ -26,7 +28,7 @@ abstract class Stage {
   static final int KEYS = 3;
 
   final World world = new World(1, null);
-  final Cluster cluster = new Cluster(world, Mix.plain(3, KEYS));
+  final Cluster cluster = new Cluster(world, Mix.plain(3, KEYS, MovePolicy.NEVER_MOVE, isRoomy()));
   final Service a = cluster.services.get(0);
   final Service b = cluster.services.get(1);
   final Service c = cluster.services.get(2);
@@ -38,6 +40,11 @@ abstract class Stage {
   void theHistoryIsSerializable() {
     assertThat(cluster.history.check(KEYS)).isTrue();
     cluster.close();
+  }
+
+  /** Whether members have room for large values. It is asked before a subclass is constructed. */
+  boolean isRoomy() {
+    return false;
   }
 
   Request purchase() {
@@ -100,10 +107,14 @@ abstract class Stage {
     return future;
   }
 
-  /** Asks an owner for a key back, as the directory does, and returns the epoch that is to end. */
   long recall(Service owner, int key) {
-    long epoch = cluster.servers.ownership.epochOf(Request.key(key));
-    Recall recall = new Recall(Request.key(key), owner.member(), epoch);
+    return recall(owner, Request.key(key));
+  }
+
+  /** Asks an owner for a key back, as the directory does, and returns the epoch that is to end. */
+  long recall(Service owner, Key key) {
+    long epoch = cluster.servers.ownership.epochOf(key);
+    Recall recall = new Recall(key, owner.member(), epoch);
     Node sender =
         new Node(
             world, cluster.network, new Machine(world, "recaller", 1), new Address("recaller", 0));

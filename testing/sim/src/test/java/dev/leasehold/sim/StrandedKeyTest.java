@@ -66,6 +66,44 @@ class StrandedKeyTest extends Stage {
     write(c);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "LAMBDA", "PREFER"})
+  void aKeyWhoseGrantWasLostWithTheLinkGoesToItsNextCaller(Kind kind) {
+    cluster.await(a, cluster.request(Kind.RELEASE, Temper.WILLING, 0), null);
+    world.runFor(SECOND);
+    cluster.network.delay(
+        p -> p.to().equals(a.machine()) && p.body() instanceof DirectoryMessages.Placed,
+        60 * SECOND,
+        60 * SECOND);
+    start(a, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    world.runFor(50 * MILLISECOND);
+    delay(a, DirectoryMessages.Release.class, 60 * SECOND, 60 * SECOND);
+    delay(a, DirectoryMessages.Acquire.class, 60 * SECOND, 60 * SECOND);
+    world.runFor(20 * SECOND);
+
+    Answer answer = cluster.await(b, cluster.request(kind, Temper.WILLING, 0), null);
+
+    assertThat(answer.outcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(cluster.ownerOf(0)).isSameAs(b);
+    world.runFor(70 * SECOND);
+    write(c);
+  }
+
+  @Test
+  void aMemberThatCannotReachTheDirectoryKeepsNoCallsForAnothersKey() {
+    cluster.await(a, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    write(b);
+    cluster.await(c, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    cluster.await(c, cluster.request(Kind.RELEASE, Temper.WILLING, 0), null);
+    world.runFor(SECOND);
+    delay(a, DirectoryMessages.Acquire.class, 60 * SECOND, 60 * SECOND);
+    start(a, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    world.runFor(100 * MILLISECOND);
+    cluster.await(c, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+
+    assertThat(cluster.await(b, purchase(), null).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
   @Test
   void aSweeperThatIsCutOffFromTheStoreLosesItsTurn() {
     c.sweep(0);

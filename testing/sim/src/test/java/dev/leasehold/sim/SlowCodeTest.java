@@ -1,0 +1,140 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.Codec;
+import dev.leasehold.Table;
+import dev.leasehold.sim.game.Rules;
+import dev.leasehold.store.Key;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A owns a guild, which is so large that code on it runs aside. C owns a wallet. */
+class SlowCodeTest extends Stage {
+  private static final int EXTEND = Rules.Effect.EXTEND.ordinal();
+  private static final int[] APPEND_2 = {2, Rules.Temper.WILLING.ordinal(), EXTEND, EXTEND};
+
+  @Override
+  boolean isRoomy() {
+    return true;
+  }
+
+  @BeforeEach
+  void placeTheKeys() {
+    cluster.services.forEach(SlowCodeTest::guilds);
+    cluster.services.forEach(SlowCodeTest::wallets);
+    finished(guilds(a).async().put("g", new int[] {1}));
+    finished(guilds(a).async().prefer("g"));
+    finished(wallets(c).async().put("w", new int[] {1}));
+    finished(wallets(c).async().prefer("w"));
+    for (Service caller : List.of(a, b)) {
+      finished(guilds(caller).async().put("g", new int[] {1}));
+      finished(wallets(caller).async().put("w", new int[] {1}));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3300, 4500, 12_000})
+  void aSlowCommandCommitsThroughFailFast(int millis) {
+    a.slowSideThread(millis * MILLISECOND);
+
+    var command = guilds(b).failFast().async().apply("g", Rules.COMMAND, APPEND_2);
+
+    world.runFor(millis * MILLISECOND + SECOND);
+    assertThat(command).isCompleted();
+    assertThat(valueOf(guilds(b), "g")).containsExactly(1, 2);
+  }
+
+  @Test
+  void oneThatHasFailedFastDoesNotUndoTheNextWrite() {
+    a.slowSideThread(15 * SECOND);
+    var slow = guilds(b).failFast().async().apply("g", Rules.COMMAND, APPEND_2);
+    world.runFor(100 * MILLISECOND);
+    cutOff(a, List.of(b.machine()), SECOND);
+    assertThat(finished(slow)).isCompletedExceptionally();
+    a.slowSideThread(0);
+    recall(a, new Key("guild", "g"));
+
+    assertThat(finished(guilds(b).async().put("g", new int[] {3}))).isCompleted();
+    assertThat(finished(guilds(a).async().prefer("g"))).isCompleted();
+
+    world.runFor(20 * SECOND);
+    assertThat(valueOf(guilds(a), "g")).containsExactly(3);
+  }
+
+  @Test
+  void aTransactionThatHangsKeepsNoLoanFromAWrite() {
+    a.slowSideThread(1000 * SECOND);
+    var hung = transfer();
+    world.runFor(100 * MILLISECOND);
+
+    var put = wallets(c).async().put("w", new int[] {3});
+
+    world.runFor(6 * SECOND);
+    assertThat(put).isCompleted();
+    assertThat(hung).isNotDone();
+  }
+
+  @Test
+  void oneThatIsOnlySlowLosesNoLoanToReads() {
+    a.slowSideThread(8 * SECOND);
+    var slow = transfer();
+
+    for (int i = 0; i < 90; i++) {
+      var unused = wallets(c).async().get("w");
+      world.runFor(100 * MILLISECOND);
+    }
+
+    assertThat(slow).isCompleted();
+    assertThat(valueOf(wallets(c), "w")).containsExactly(1, 2);
+  }
+
+  private CompletableFuture<String> transfer() {
+    return a.leasehold()
+        .withTimeout(Duration.ofSeconds(30))
+        .transactAsync(Rules.TRANSFER, guilds(a).key("g"), wallets(a).key("w"), APPEND_2, null);
+  }
+
+  private int[] valueOf(Table<int[]> table, String key) {
+    return finished(table.async().get(key)).join();
+  }
+
+  private static Table<int[]> guilds(Service member) {
+    return table(member, "guild", 200_000);
+  }
+
+  private static Table<int[]> wallets(Service member) {
+    return table(member, "wallet", 10);
+  }
+
+  private static Table<int[]> table(Service member, String name, int bytes) {
+    return member.leasehold().table(name, new Padded(bytes)).withTimeout(Duration.ofSeconds(30));
+  }
+
+  /** Holds small positive numbers. */
+  private record Padded(int size) implements Codec<int[]> {
+    @Override
+    public byte[] encode(int[] numbers) {
+      byte[] bytes = new byte[size];
+      for (int i = 0; i < numbers.length; i++) {
+        bytes[i] = (byte) numbers[i];
+      }
+      return bytes;
+    }
+
+    @Override
+    public int[] decode(byte[] bytes) {
+      int[] numbers = new int[10];
+      Arrays.setAll(numbers, i -> bytes[i]);
+      return Arrays.stream(numbers).filter(number -> number != 0).toArray();
+    }
+  }
+}
