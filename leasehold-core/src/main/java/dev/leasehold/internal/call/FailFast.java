@@ -39,7 +39,8 @@ public final class FailFast extends Timer {
   /**
    * Returns when a copy that is sent now must have started. If it is lost, the thread's next write
    * waits until then, so it gets only the lease for which that one would wait anyway. A living
-   * owner that needs longer is sent the write again, with more time.
+   * owner that needs longer is sent the write again, with more time. Code that has begun by then
+   * has until the call's deadline.
    */
   static long startByNanos(WriteCall write, long nowNanos) {
     return nowNanos + Math.max(Timing.LEASE_NANOS, nowNanos - write.startNanos);

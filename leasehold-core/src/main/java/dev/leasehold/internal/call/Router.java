@@ -219,10 +219,10 @@ public final class Router {
       return;
     }
     Peer peer = context.isSelf(to.address()) ? null : peers.at(to.address());
+    int budgetMillis = (int) ((startByNanos - nowNanos) / Timing.MILLISECOND_NANOS);
     if (peer != null && call instanceof WriteCall write && write.failsFast) {
       startByNanos = Math.min(startByNanos, FailFast.startByNanos(write, nowNanos));
     }
-    int budgetMillis = (int) ((startByNanos - nowNanos) / Timing.MILLISECOND_NANOS);
     long after = 0;
     long startByMillis = PeerMessage.Forward.ANY_TIME;
     if (call instanceof WriteCall write) {

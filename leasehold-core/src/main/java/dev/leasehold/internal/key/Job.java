@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Invariant;
@@ -34,7 +35,12 @@ public final class Job extends Timer {
 
   public final PeerMessage.Forward forward;
   public final OwnedTable table;
-  public final long expiresNanos;
+
+  /** When it is turned away unless it has run. It moves to {@link #budgetNanos} with a run aside. */
+  public long expiresNanos;
+
+  /** When its caller stops waiting, or a little later. */
+  private final long budgetNanos;
 
   /** The keys that a transaction has borrowed so far. */
   public List<Borrowed> loans = List.of();
@@ -122,12 +128,18 @@ public final class Job extends Timer {
   private List<Value> sideInputs = List.of();
   private @Nullable Effect sideEffect;
 
-  Job(Jobs jobs, Address from, PeerMessage.Forward forward, OwnedTable table, long expiresNanos) {
+  /** The states on which its last run aside began, and the name that its own key's had. */
+  private List<Draft> begunOn = List.of();
+
+  private long begunAfter;
+
+  Job(Jobs jobs, Address from, PeerMessage.Forward forward, OwnedTable table, long nowNanos, long expiresNanos) {
     this.jobs = jobs;
     this.from = from;
     this.forward = forward;
     this.table = table;
     this.expiresNanos = expiresNanos;
+    budgetNanos = nowNanos + forward.budgetMillis() * Timing.MILLISECOND_NANOS;
     shard = jobs.shardOf(forward.key());
     ask = forward.ask();
     Ask.Run run = ask instanceof Ask.Run asked ? asked : null;
@@ -186,6 +198,21 @@ public final class Job extends Timer {
     return sideEffect != null;
   }
 
+  /** Notes that its code begins on the side thread, while its own key is held for it. */
+  public void beginAside(List<Draft> drafts, Draft own) {
+    begunOn = drafts;
+    begunAfter = own.name;
+    expiresNanos = budgetNanos;
+  }
+
+  /**
+   * Whether no write has passed it on any of its keys since its code began. A write here renames
+   * its own key's state, and one elsewhere replaces a draft, or makes this one's commit fail.
+   */
+  public boolean hasKeptItsPlace(List<Draft> drafts, Draft own) {
+    return drafts.equals(begunOn) && own.name == begunAfter;
+  }
+
   /** Keeps what its code did on the side thread. */
   public void ranAside(List<Value> inputs, Effect effect) {
     sideInputs = inputs;
@@ -196,6 +223,7 @@ public final class Job extends Timer {
   void forgetRun() {
     sideInputs = List.of();
     sideEffect = null;
+    begunOn = List.of();
   }
 
   /**

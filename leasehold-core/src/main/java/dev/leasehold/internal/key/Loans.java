@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import java.util.function.BooleanSupplier;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
@@ -171,7 +172,7 @@ public final class Loans {
    * Keeps asking for more time for a job's loans while its code runs, until its deadline. Decoding
    * and encoding a transaction's values can take longer than any loan lasts otherwise.
    */
-  public void extendWhileComputing(Job job) {
+  public void extendWhileComputing(Job job, BooleanSupplier hangs) {
     if (!job.computing || job.loans.isEmpty()) {
       return;
     }
@@ -179,11 +180,11 @@ public final class Loans {
     for (Borrowed borrowed : job.loans) {
       if (!borrowed.closed && nowNanos - borrowed.sinceNanos >= Tuning.EXTEND_LOAN_NANOS) {
         Loan loan = borrowed.loan;
-        context.send(borrowed.lender, new PeerMessage.ExtendLoan(loan.key(), loan.id()));
+        context.send(borrowed.lender, new PeerMessage.ExtendLoan(loan.key(), loan.id(), hangs.getAsBoolean()));
       }
     }
     context.timers.set(
-        Timer.of(unused -> extendWhileComputing(job)), nowNanos + Tuning.EXTEND_LOAN_NANOS);
+        Timer.of(unused -> extendWhileComputing(job, hangs)), nowNanos + Tuning.EXTEND_LOAN_NANOS);
   }
 
   /** Hears that a batch with a loan has landed, with this row for it. */

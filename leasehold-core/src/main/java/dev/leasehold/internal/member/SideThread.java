@@ -88,10 +88,10 @@ public final class SideThread {
     return inputBytes >= LARGE_BYTES;
   }
 
-  /** Whether this request's code is still running from an earlier try, and must not run again. */
-  private boolean hangs(Run retry) {
+  /** Whether this request's code has been left behind, and must not run again until it returns. */
+  public boolean hangs(Key key, RequestId id) {
     for (Run run : hung) {
-      if (run.id.equals(retry.id) && run.key.equals(retry.key)) {
+      if (run.id.equals(id) && run.key.equals(key)) {
         return true;
       }
     }
@@ -115,7 +115,7 @@ public final class SideThread {
     Run run = running != null || exhausted ? null : (urgent.isEmpty() ? others : urgent).poll();
     if (run != null) {
       running = run;
-      if (hangs(run)) {
+      if (hangs(run.key, run.id)) {
         context.env.execute(() -> ended(run, Effect.failed(describe(run), run.inputs)));
         return;
       }

@@ -152,7 +152,7 @@ public final class Host implements Directory.Listener {
       context.respond(from, forward.call(), result);
       return;
     }
-    Job job = jobs.admit(from, forward, table, expiresNanos);
+    Job job = jobs.admit(from, forward, table, nowNanos, expiresNanos);
     if (result != null) {
       jobs.answer(job, result);
       return;

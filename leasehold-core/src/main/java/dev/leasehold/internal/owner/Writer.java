@@ -121,10 +121,7 @@ final class Writer {
   /** Runs a job that has all of its loans. {@code state} is null if it has borrowed every key. */
   void run(Job job, @Nullable KeyState state) {
     Ask.Write write = (Ask.Write) job.ask();
-    long nowNanos = context.now();
-    // Past this time its caller may have started a later write, which it must not undo.
-    if (nowNanos >= job.expiresNanos
-        || context.steadyClock.millis(nowNanos) >= job.forward.startByMillis()) {
+    if (isTooLate(job, state)) {
       jobs.answer(job, Result.Plain.EXPIRED);
       return;
     }
@@ -148,6 +145,14 @@ final class Writer {
     }
   }
 
+  /** Once its time to start is over, its caller may make a later write, which it must not undo. */
+  private boolean isTooLate(Job job, @Nullable KeyState state) {
+    long nowNanos = context.now();
+    return nowNanos >= job.expiresNanos
+        || (context.steadyClock.millis(nowNanos) >= job.forward.startByMillis()
+            && (state == null || !job.hasKeptItsPlace(drafts(job, state), state.draft())));
+  }
+
   private void invoke(Job job, Ask.Run run, List<Draft> drafts, @Nullable KeyState state) {
     List<Codec<?>> codecs = new ArrayList<>(drafts.size());
     List<Value> values = new ArrayList<>(drafts.size());
@@ -162,9 +167,12 @@ final class Writer {
       // Nothing holds shared loans still meanwhile, so a second run aside could be void as well.
       if ((job.forward.retry() || large) && (state != null || !job.hasRunAside())) {
         Clock now = context.env.clock().stopped();
+        if (state != null) {
+          job.beginAside(drafts, state.draft());
+        }
         runAside(job, state, values, () -> Effect.of(logic, codecs, values, now));
         if (large) {
-          jobs.loans.extendWhileComputing(job);
+          jobs.loans.extendWhileComputing(job, () -> sideThread.hangs(run.keys().get(0), run.stamp().id()));
         }
         return;
       }

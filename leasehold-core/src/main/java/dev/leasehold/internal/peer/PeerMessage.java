@@ -51,7 +51,7 @@ public sealed interface PeerMessage extends Message {
    *     does not know that it has it
    * @param wantsKey whether the sender could serve the key
    * @param load the calls a second that the sender serves for others
-   * @param budgetMillis how long the call may wait before it starts
+   * @param budgetMillis how long the call may wait before it starts, and its code before it ends
    * @param after the call of an earlier write, which must run before this one; 0 if there is none
    * @param startByMillis the receiver's steady clock at which a write must have started, however
    *     long it was on its way. A sender that does not know that clock gives 0, and learns it.
@@ -203,9 +203,11 @@ public sealed interface PeerMessage extends Message {
 
   /**
    * Tells a lender that a transaction's code is still at work on large values, and needs longer.
+   *
+   * @param hangs whether the code may never return, and so must keep no write waiting
    */
   @Tag(30)
-  record ExtendLoan(Key key, @Fixed long loan) implements PeerMessage {
+  record ExtendLoan(Key key, @Fixed long loan, boolean hangs) implements PeerMessage {
     @Override
     public @Nullable Message at(Level level) {
       return level.has(Level.V0_7_1) ? this : null;

@@ -35,6 +35,11 @@ record ClockedEnv(Env plain, Clock clock) implements Env {
   }
 
   @Override
+  public boolean mayBeQueued(Address peer, long ageNanos) {
+    return plain.mayBeQueued(peer, ageNanos);
+  }
+
+  @Override
   public void execute(Runnable task) {
     plain.execute(task);
   }

@@ -45,6 +45,11 @@ record MarkingEnv(Env plain, LossWatch watch) implements Env {
   }
 
   @Override
+  public boolean mayBeQueued(Address peer, long ageNanos) {
+    return plain.mayBeQueued(peer, ageNanos);
+  }
+
+  @Override
   public void execute(Runnable task) {
     plain.execute(task);
   }
