@@ -359,7 +359,12 @@ public final class KeyState extends Timer {
         && hold == Hold.FREE
         && queue.isIdle()
         && heir == null
-        && (entry.reservation == null || entry.reservation.resultDueNanos() == 0);
+        && !awaitsResult();
+  }
+
+  /** Whether a lambda may be running on its newest state. */
+  public boolean awaitsResult() {
+    return entry.reservation != null && entry.reservation.resultDueNanos() != 0;
   }
 
   /** Returns every job that is waiting for this key. */

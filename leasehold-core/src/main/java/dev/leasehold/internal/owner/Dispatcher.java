@@ -297,7 +297,7 @@ final class Dispatcher {
     while (state.isFree()) {
       Job job = state.queue.first();
       KeyState.Heir heir = state.heir();
-      if (heir != null && (job == null || state.queue.passed() >= heir.afterJobs())) {
+      if (heir != null && isDue(heir, job, state)) {
         if (state.isClean()) {
           ownership.handOver(state, heir.member(), heir.reason());
         }
@@ -313,6 +313,16 @@ final class Dispatcher {
       state.queue.removeFirst();
       start(job, state);
     }
+  }
+
+  /**
+   * A move voids the look-ups and the lambdas that are under way. If every call moves the key, it
+   * would void each try of theirs, so such a move waits for them while the queue goes on.
+   */
+  private static boolean isDue(KeyState.Heir heir, @Nullable Job next, KeyState state) {
+    return (next == null || state.queue.passed() >= heir.afterJobs())
+        && !(heir.reason() == Reason.ALWAYS_MOVE
+            && (state.queue.hasJobsAway() || state.awaitsResult()));
   }
 
   private boolean isReady(Job job, KeyState state) {
