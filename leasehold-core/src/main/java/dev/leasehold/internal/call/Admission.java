@@ -1,5 +1,11 @@
 package dev.leasehold.internal.call;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Lines;
@@ -42,7 +48,11 @@ final class Admission implements Lines.Line {
   private final Context context;
   private final Consumer<PendingCall> start;
   private final Callers callers;
-  private final ByteBudget bytes;
+  private final Function<PendingCall, ByteBudget> budgetOf;
+
+  /** The lines for shards that have used up their share of the bytes; null if this is for one. */
+  private final @Nullable Map<ByteBudget, Admission> sidings;
+
   private final Ration ration;
   private final Queue<PendingCall> line = new ArrayDeque<>();
   private final Timer recheck = Timer.of(unused -> {});
@@ -83,16 +93,33 @@ final class Admission implements Lines.Line {
   /** How long the quickest calls take when this member's own calls form no queue. */
   private long usualNanos;
 
+  /** Makes one for the small calls of all shards, each of which has a share of the bytes. */
   Admission(Context context, Consumer<PendingCall> start, Callers callers) {
-    this(context, start, callers, new ByteBudget(context.settings.bytesUnderWay()));
+    this(context, start, callers, sharesOfBytes(context), new HashMap<>());
   }
 
+  /** Makes one whose calls all have the same budget. */
   Admission(Context context, Consumer<PendingCall> start, Callers callers, ByteBudget bytes) {
+    this(context, start, callers, call -> bytes, null);
+  }
+
+  private Admission(
+      Context context,
+      Consumer<PendingCall> start,
+      Callers callers,
+      Function<PendingCall, ByteBudget> budgetOf,
+      @Nullable Map<ByteBudget, Admission> sidings) {
     this.context = context;
     this.start = start;
     this.callers = callers;
     ration = new Ration(context.lag);
-    this.bytes = bytes;
+    this.budgetOf = budgetOf;
+    this.sidings = sidings;
+  }
+
+  private static Function<PendingCall, ByteBudget> sharesOfBytes(Context context) {
+    Budgets budgets = new Budgets(context);
+    return call -> budgets.of(context.shards.of(call.key), 0);
   }
 
   /** Returns when a call that is still held is refused: later, its work would likely be wasted. */
@@ -115,13 +142,33 @@ final class Admission implements Lines.Line {
       // After a long turn so many have ended that all which the gate let in can start at once.
       held |= left <= 1;
     }
-    if (line.isEmpty() && hasRoom() && nowNanos < lastStartNanos(call)) {
-      start(call, nowNanos);
+    ByteBudget bytes = budgetOf.apply(call);
+    if (line.isEmpty() && sidingFor(bytes) == null && hasRoom(bytes) && nowNanos < lastStartNanos(call)) {
+      start(call, bytes, nowNanos);
       return true;
     }
+    hold(call);
+    return false;
+  }
+
+  private void hold(PendingCall call) {
+    call.admission = this;
     line.add(call);
     context.lines.add(this);
-    return false;
+  }
+
+  /**
+   * Returns where a shard's calls must wait for its bytes, or null if they need not. In this line
+   * they would hold up those of other shards, for as long as theirs is down.
+   */
+  private @Nullable Admission sidingFor(ByteBudget bytes) {
+    if (sidings == null || context.shards.count() == 1) {
+      return null;
+    } else if (!bytes.hasRoom()) {
+      return sidings.computeIfAbsent(bytes, share -> new Admission(context, start, callers, share));
+    }
+    Admission siding = sidings.get(bytes);
+    return siding == null || siding.line.isEmpty() ? null : siding;
   }
 
   @Override
@@ -138,17 +185,21 @@ final class Admission implements Lines.Line {
       // Its own timer ends one that is too late.
       boolean wanted = !call.hasEnded() && nowNanos < lastStartNanos(call);
       boolean shed = wanted && ration.hasWaitedTooLong(call, nowNanos);
-      if (wanted && !shed && !hasRoom()) {
+      ByteBudget bytes = budgetOf.apply(call);
+      Admission siding = wanted && !shed ? sidingFor(bytes) : null;
+      if (wanted && !shed && siding == null && !hasRoom(bytes)) {
         break;
       }
       line.remove();
       if (shed) {
         any = true;
         call.router.giveUp(call, Router.OVERLOADED);
+      } else if (siding != null) {
+        siding.hold(call);
       } else if (wanted) {
         any = true;
         context.timers.cancel(call);
-        start(call, nowNanos);
+        start(call, bytes, nowNanos);
       }
     }
     int left =
@@ -168,7 +219,7 @@ final class Admission implements Lines.Line {
     return any;
   }
 
-  private boolean hasRoom() {
+  private boolean hasRoom(ByteBudget bytes) {
     if (!ration.allows(underWay)) {
       return false;
     }
@@ -181,7 +232,8 @@ final class Admission implements Lines.Line {
     return false;
   }
 
-  private void start(PendingCall call, long nowNanos) {
+  private void start(PendingCall call, ByteBudget bytes, long nowNanos) {
+    call.budget = bytes;
     call.admittedNanos = Math.max(1, nowNanos);
     call.admittedBytes = call.bytes();
     bytes.take(call.admittedBytes);
@@ -198,12 +250,14 @@ final class Admission implements Lines.Line {
     ended(call);
     call.admittedNanos = 0;
     call.admittedBytes = answerBytes;
-    bytes.take(answerBytes);
+    Objects.requireNonNull(call.budget).take(answerBytes);
   }
 
   /** Hears that a call has ended, whether it had started or not. */
   void ended(PendingCall call) {
-    bytes.giveBack(call.admittedBytes);
+    if (call.budget != null) {
+      call.budget.giveBack(call.admittedBytes);
+    }
     if (call.admittedNanos == 0) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
@@ -39,6 +40,9 @@ public abstract class PendingCall extends Timer {
 
   long admittedNanos;
   long admittedBytes;
+
+  /** Where those bytes are counted; null until it is admitted. */
+  @Nullable ByteBudget budget;
 
   /** The first forward that was sent again because it was slow; 0 if none was. */
   long slowNumber;

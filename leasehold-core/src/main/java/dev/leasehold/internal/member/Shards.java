@@ -22,7 +22,7 @@ public final class Shards {
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal map is only counted again.
-  int count() {
+  public int count() {
     RangeMap newest = source == null ? null : source.get();
     if (newest != null && newest != map) {
       map = newest;
