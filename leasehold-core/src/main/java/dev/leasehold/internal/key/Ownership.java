@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.inspect.Departure.Reason;
@@ -257,12 +258,12 @@ public final class Ownership {
     }
     if (acquiring && cutOff) {
       // The others may well reach the directory, and get the key once this member has expired.
-      for (Job job : state.queue.all()) {
-        if (!context.isSelf(job.from)) {
-          jobs.answer(job, new Result.Redirect(null, false, false));
-        }
+      sendOthersToDirectory(state);
+    } else if (late && taking.silentOwner == null) {
+      Job caller = firstThatWants(state);
+      if (caller != null) {
+        context.send(caller.from, new PeerMessage.WhoIsListed(state.key));
       }
-      state.queue.prune();
     }
     if (nowNanos - taking.acquiredNanos > Tuning.ABANDON_NANOS && state.queue.isEmpty()) {
       release(state.key, state.entry, Reason.ABANDONED);
@@ -278,15 +279,47 @@ public final class Ownership {
    */
   private boolean handOverReleased(KeyState state) {
     long epoch = context.incarnation().directory().releasingEpoch(state.key);
-    if (epoch != 0) {
-      for (Job job : state.queue.all()) {
-        if (job.forward.wantsKey() && !job.isAnswered()) {
-          handOver(state, epoch, job.caller(), Reason.RELEASED);
-          return true;
-        }
+    Job heir = epoch == 0 ? null : firstThatWants(state);
+    if (heir != null) {
+      handOver(state, epoch, heir.caller(), Reason.RELEASED);
+    }
+    return heir != null;
+  }
+
+  private static @Nullable Job firstThatWants(KeyState state) {
+    for (Job job : state.queue.all()) {
+      if (job.forward.wantsKey() && !job.isAnswered()) {
+        return job;
       }
     }
-    return false;
+    return null;
+  }
+
+  private void sendOthersToDirectory(KeyState state) {
+    for (Job job : state.queue.all()) {
+      if (!context.isSelf(job.from)) {
+        jobs.answer(job, new Result.Redirect(null, false, false));
+      }
+    }
+    state.queue.prune();
+  }
+
+  /**
+   * Hears what the directory has told a caller of a key that this member cannot get an answer for.
+   * If it names this member, the grant was lost. That epoch may be offered however old the news is:
+   * a key that is being acquired is served under none, and each later grant has a fresh one.
+   */
+  public void listed(Address from, PeerMessage.Listed listed) {
+    Entry entry = keys.get(listed.key());
+    KeyState state = entry == null ? null : entry.state;
+    if (state == null || state.phase() != Phase.ACQUIRING || !context.joined()) {
+      return;
+    }
+    if (listed.owner() == context.self().id()) {
+      handOver(state, listed.epoch(), new Member(listed.sender(), from), Reason.RELEASED);
+    } else {
+      sendOthersToDirectory(state);
+    }
   }
 
   /** Stops serving a key, and lets another member acquire it in place of this epoch. */

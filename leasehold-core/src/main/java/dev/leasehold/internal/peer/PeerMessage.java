@@ -214,6 +214,32 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
+  /**
+   * Asks a caller to look a key up, for a member that gets no answer from the directory. That may
+   * have granted it the key even so.
+   */
+  @Tag(34)
+  record WhoIsListed(Key key) implements PeerMessage {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_7_1) ? this : null;
+    }
+  }
+
+  /**
+   * Answers {@link WhoIsListed}.
+   *
+   * @param owner the member that the directory names; 0 if it names none
+   * @param sender the member that has asked it, and would take the key
+   */
+  @Tag(35)
+  record Listed(Key key, long owner, long epoch, long sender) implements PeerMessage {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_7_1) ? this : null;
+    }
+  }
+
   /** The caller has its answer and no other copy of the request exists, so its receipt can go. */
   record Settled(Key key, RequestId id) implements PeerMessage {
     static final int TAG = 20;

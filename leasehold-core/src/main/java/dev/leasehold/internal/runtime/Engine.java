@@ -1,5 +1,6 @@
 package dev.leasehold.internal.runtime;
 
+import dev.leasehold.internal.call.LookUpForPeer;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.Callers;
@@ -86,6 +87,10 @@ public final class Engine implements Actor {
         host.receive(peer, forward, nowNanos);
       } else if (message instanceof PeerMessage.UsedTogether used) {
         host.mover.usedTogether(from, used, nowNanos);
+      } else if (message instanceof PeerMessage.WhoIsListed who) {
+        LookUpForPeer.start(context, from, who.key());
+      } else if (message instanceof PeerMessage.Listed listed) {
+        host.ownership.listed(from, listed);
       } else if (message instanceof PeerMessage.Ping) {
         context.send(from, new PeerMessage.Pong(host.member()));
       } else if (message instanceof PeerMessage.Pong pong) {
