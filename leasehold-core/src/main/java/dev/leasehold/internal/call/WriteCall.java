@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * on condition that no other write came between.
  */
 public final class WriteCall extends PendingCall {
+  /** A move or a takeover turns a thread's writes away once or twice. */
+  private static final int MOST_MISSES = 2;
+
   final List<Key> keys;
   final long thread;
   final WriteOrder.Place[] places;
@@ -56,6 +59,9 @@ public final class WriteCall extends PendingCall {
 
   private boolean runsHere;
   private boolean turnedRound;
+
+  /** How often an owner has turned it away because the write before it had not run. */
+  private int misses;
 
   /** When an owner last could not run it, or the transaction that it followed in running here. */
   private long sentBackNanos;
@@ -318,7 +324,7 @@ public final class WriteCall extends PendingCall {
       attempt();
     } else if (result == Result.Plain.OUT_OF_ORDER) {
       missedNumber = afterNumber;
-      attempt();
+      tryAgainInOrder();
     } else if (result == Result.Plain.NO_PROCEDURE && change.logic() != null) {
       runsHere = true;
       sentBackNanos = router.context.now();
@@ -338,6 +344,19 @@ public final class WriteCall extends PendingCall {
       reject(Effect.TOO_LARGE);
     } else {
       throw unexpected(result);
+    }
+  }
+
+  /**
+   * A write that expires at its owner takes all that follow it back to their caller. In a thread's
+   * backlog the next is nearly as old, and would do the same, for as long as new ones come. So those
+   * with little time left make way.
+   */
+  private void tryAgainInOrder() {
+    if (++misses > MOST_MISSES && router.context.now() >= Admission.lastStartNanos(this)) {
+      router.giveUp(this, "The write to " + key + " timed out behind earlier ones of its thread");
+    } else {
+      attempt();
     }
   }
 
