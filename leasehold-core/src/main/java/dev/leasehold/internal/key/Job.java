@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Address;
@@ -18,7 +19,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A call as its key's owner sees it, from its arrival until its answer. */
-public final class Job extends Timer {
+public final class Job extends Timer implements Context.Running {
   /** How far a job has got. */
   enum Stage {
     WAITING,
@@ -234,6 +235,7 @@ public final class Job extends Timer {
     return sideEffect != null && inputs.equals(sideInputs) ? sideEffect : null;
   }
 
+  @Override
   public Key key() {
     return forward.key();
   }

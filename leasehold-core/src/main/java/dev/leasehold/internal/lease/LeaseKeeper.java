@@ -1,5 +1,7 @@
 package dev.leasehold.internal.lease;
 
+import dev.leasehold.store.Key;
+import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -54,6 +56,7 @@ public final class LeaseKeeper implements Actor {
   private final Address memberAddress;
   private final Membership membership;
   private final List<Address> givenCoordinators;
+  private final HungKeys hungKeys = new HungKeys();
   private ReplicaGroup coordinators;
   private String clusterId = "";
   private boolean hasShards;
@@ -61,6 +64,7 @@ public final class LeaseKeeper implements Actor {
   private @Nullable Call waiting;
   private long dueNanos;
   private long askedNanos;
+  private long tellHangNanos = Long.MAX_VALUE;
   private boolean leaving;
   private boolean midStep;
   private int requests;
@@ -121,6 +125,8 @@ public final class LeaseKeeper implements Actor {
       if (held != null) {
         held.lease.allowExpiry();
       }
+    } else if (message instanceof HangsOn hang) {
+      hungKeys.add(hang.key(), env.clock().nanos());
     } else if (message instanceof RetentionIs retention) {
       told(retention);
     } else if (message instanceof CoordinatorIs coordinator) {
@@ -171,6 +177,7 @@ public final class LeaseKeeper implements Actor {
         // Resends would go on renewing the lease.
         cancel();
         dueNanos = now + RECHECK_NANOS;
+        tellOfHang(now);
       } else if (held != null && held.lease.ended()) {
         // The member gave the lease up. The coordinator will let it run out.
         cancel();
@@ -199,7 +206,19 @@ public final class LeaseKeeper implements Actor {
     midStep = true;
   }
 
+  /** Warns the fleet before this member's keys are taken. A mere pause is over by then. */
+  private void tellOfHang(long now) {
+    Key key = membership.hungKey();
+    if (key == null || tellHangNanos == Long.MAX_VALUE) {
+      tellHangNanos = now + RENEWAL_NANOS;
+    } else if (now >= tellHangNanos) {
+      tellHangNanos = now + RENEWAL_NANOS;
+      coordinators.tellAll(new HangsOn(key));
+    }
+  }
+
   private void ask(long sentNanos, long sentWallMillis) {
+    tellHangNanos = Long.MAX_VALUE;
     askedNanos = sentNanos;
     Held renewing = held;
     int request = ++requests;
@@ -252,7 +271,7 @@ public final class LeaseKeeper implements Actor {
       return;
     }
     Lease lease =
-        new Lease(new Member(joined.member(), memberAddress), () -> env.execute(this::renewEarly));
+        new Lease(new Member(joined.member(), memberAddress), () -> env.execute(this::renewEarly), hungKeys);
     lease.renewed(sentNanos, sentWallMillis);
     if (expiryInUse) {
       lease.allowExpiry();

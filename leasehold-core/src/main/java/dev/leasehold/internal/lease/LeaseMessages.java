@@ -1,5 +1,6 @@
 package dev.leasehold.internal.lease;
 
+import dev.leasehold.store.Key;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -117,6 +118,19 @@ public final class LeaseMessages {
       if (millis <= 0) {
         throw new MalformedException("a retention of " + millis + " ms");
       }
+    }
+
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_7_1) ? this : null;
+    }
+  }
+
+  /** One of the {@link HungKeys}, from the member that hangs, or with a lease. */
+  @Tag(79)
+  public record HangsOn(Key key) implements Message {
+    public HangsOn {
+      DirectoryMessages.check(key);
     }
 
     @Override

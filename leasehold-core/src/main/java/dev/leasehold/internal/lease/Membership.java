@@ -1,5 +1,7 @@
 package dev.leasehold.internal.lease;
 
+import dev.leasehold.store.Key;
+import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.protocol.Layout;
 
 /**
@@ -24,4 +26,9 @@ public interface Membership {
 
   /** Whether the engine has run in the last few seconds. One that has not is not renewed. */
   boolean working();
+
+  /** Returns the key whose function keeps an engine from {@link #working}, if one does. */
+  default @Nullable Key hungKey() {
+    return null;
+  }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.runtime;
 
+import dev.leasehold.store.Key;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
@@ -268,6 +269,11 @@ public final class Assembly {
       }
       reportedHang = hang != null;
       return hang == null;
+    }
+
+    @Override
+    public @Nullable Key hungKey() {
+      return supervisor.hungKey();
     }
 
     private void abandonOverdue() {

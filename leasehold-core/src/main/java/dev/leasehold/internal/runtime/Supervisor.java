@@ -1,5 +1,6 @@
 package dev.leasehold.internal.runtime;
 
+import dev.leasehold.store.Key;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -226,6 +227,18 @@ final class Supervisor implements Actor {
     drain = new Drain(drained, () -> untilNanos, then);
   }
 
+  /** Returns the key whose code has stalled the engine, if any has. Any thread may ask. */
+  @Nullable Key hungKey() {
+    Engine current = engine;
+    Context.Running running = current == null ? null : current.context.running;
+    boolean hangs = current != null && isStalled(current);
+    return running != null && hangs ? running.key() : null;
+  }
+
+  private boolean isStalled(Engine current) {
+    return env.clock().nanos() - current.context.stepDueNanos() >= Tuning.HUNG_NANOS;
+  }
+
   /**
    * Says what keeps the member from working, or returns null if nothing does. Any thread may ask.
    */
@@ -239,7 +252,7 @@ final class Supervisor implements Actor {
     if (current.router.sideThread.isExhausted()) {
       return "too many of its functions have never returned";
     }
-    if (env.clock().nanos() - current.context.stepDueNanos() < Tuning.HUNG_NANOS) {
+    if (!isStalled(current)) {
       return null;
     }
     Object running = current.context.running;

@@ -1,5 +1,7 @@
 package dev.leasehold.server.coordinator;
 
+import dev.leasehold.internal.lease.HungKeys;
+import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
@@ -74,6 +76,7 @@ final class LeaseLeader {
   private final Runnable countRenewal;
   private final ListeningClock clock;
   private final GroupClock groupClock;
+  private final HungKeys hungKeys;
   private final long startedNanos;
   private final Map<Long, Count> counts = new HashMap<>();
 
@@ -116,6 +119,7 @@ final class LeaseLeader {
       Generation generation,
       LeaseTable table,
       GroupClock groupClock,
+      HungKeys hungKeys,
       Runnable countRenewal) {
     this.env = env;
     this.log = log;
@@ -125,6 +129,7 @@ final class LeaseLeader {
     this.countRenewal = countRenewal;
     this.clock = new ListeningClock(env.clock());
     this.groupClock = groupClock;
+    this.hungKeys = hungKeys;
     this.startedNanos = env.clock().nanos();
     table.holders().forEach(this::count);
   }
@@ -248,6 +253,7 @@ final class LeaseLeader {
     if (table.allowsExpiry()) {
       env.send(caller.address(), new ExpiryInUse());
     }
+    hungKeys.all(env.clock().nanos()).forEach(key -> env.send(caller.address(), new HangsOn(key)));
   }
 
   private void tellRetention(Caller caller) {

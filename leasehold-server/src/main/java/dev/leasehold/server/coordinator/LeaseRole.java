@@ -1,5 +1,7 @@
 package dev.leasehold.server.coordinator;
 
+import dev.leasehold.internal.lease.HungKeys;
+import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.CoordinatorMessages;
@@ -66,6 +68,7 @@ public final class LeaseRole implements Role<Runnable> {
   private final Generation generation;
   private final Audit audit;
   private final GroupClock groupClock;
+  private final HungKeys hungKeys = new HungKeys();
   private final GatewayList gateways = new GatewayList();
   private AddressBook book = new AddressBook();
   private BooleanSupplier vouchedFor = () -> true;
@@ -160,6 +163,8 @@ public final class LeaseRole implements Role<Runnable> {
       relay.heard(seen);
     } else if (message instanceof Halted halted && leader != null) {
       leader.heard(halted);
+    } else if (message instanceof HangsOn hang) {
+      hungKeys.add(hang.key(), env.clock().nanos());
     } else if (message instanceof Announce) {
       gateways.announced(from, env.clock().nanos());
     } else if (message instanceof ServersAre news && news.isAll()) {
@@ -272,7 +277,7 @@ public final class LeaseRole implements Role<Runnable> {
   @Override
   public void startedLeading() {
     leader =
-        new LeaseLeader(env, log, this::layout, generation, table, groupClock, () -> renewals++);
+        new LeaseLeader(env, log, this::layout, generation, table, groupClock, hungKeys, () -> renewals++);
     shapeLeader = new ShapeLeader(env, log, shape, book);
     serverNews = new ServerNews(env, log, book, this::layout);
   }
