@@ -1,10 +1,5 @@
 package dev.leasehold.internal.call;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Objects;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
@@ -12,8 +7,13 @@ import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member's one answer to overload: it limits the calls and the bytes that are under way, and the
@@ -143,7 +143,10 @@ final class Admission implements Lines.Line {
       held |= left <= 1;
     }
     ByteBudget bytes = budgetOf.apply(call);
-    if (line.isEmpty() && sidingFor(bytes) == null && hasRoom(bytes) && nowNanos < lastStartNanos(call)) {
+    if (line.isEmpty()
+        && sidingFor(bytes) == null
+        && hasRoom(bytes)
+        && nowNanos < lastStartNanos(call)) {
       start(call, bytes, nowNanos);
       return true;
     }

@@ -11,7 +11,9 @@ import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the directory about a key, for a member that cannot. It gives up if that is slow here too. */
+/**
+ * Asks the directory about a key, for a member that cannot. It gives up if that is slow here too.
+ */
 public final class LookUpForPeer extends Timer {
   private final Context context;
   private final Address peer;

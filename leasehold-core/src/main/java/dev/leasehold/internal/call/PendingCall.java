@@ -1,7 +1,7 @@
 package dev.leasehold.internal.call;
 
-import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.cluster.Peer;
+import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.peer.Ask;

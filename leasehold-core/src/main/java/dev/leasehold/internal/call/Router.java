@@ -86,7 +86,9 @@ public final class Router {
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
     reads = new Admission(context, this::start, callers);
     writes = new Admission(context, this::start, callers);
-    scans = new Admission(context, this::start, callers, new ByteBudget(context.settings.bytesUnderWay()));
+    scans =
+        new Admission(
+            context, this::start, callers, new ByteBudget(context.settings.bytesUnderWay()));
     budgets = new Budgets(context);
     this.callers = callers;
   }

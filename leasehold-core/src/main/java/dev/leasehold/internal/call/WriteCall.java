@@ -1,11 +1,11 @@
 package dev.leasehold.internal.call;
 
-import dev.leasehold.internal.member.Context;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.member.Tuning;
@@ -253,7 +253,9 @@ public final class WriteCall extends PendingCall implements Context.Running {
   /** Whether its code belongs on the side thread. */
   boolean runsAside(Member owner, Value value) {
     return change.logic() != null
-        && (isRetry(owner) || router.context.hasHungOn(keys) || SideThread.isLarge((long) value.size() + change.argument().size()));
+        && (isRetry(owner)
+            || router.context.hasHungOn(keys)
+            || SideThread.isLarge((long) value.size() + change.argument().size()));
   }
 
   /**
@@ -361,8 +363,8 @@ public final class WriteCall extends PendingCall implements Context.Running {
 
   /**
    * A write that expires at its owner takes all that follow it back to their caller. In a thread's
-   * backlog the next is nearly as old, and would do the same, for as long as new ones come. So those
-   * with little time left make way.
+   * backlog the next is nearly as old, and would do the same, for as long as new ones come. So
+   * those with little time left make way.
    */
   private void tryAgainInOrder() {
     if (++misses > MOST_MISSES && router.context.now() >= Admission.lastStartNanos(this)) {

@@ -1,15 +1,15 @@
 package dev.leasehold.internal.key;
 
-import dev.leasehold.internal.member.Context;
-import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -37,7 +37,9 @@ public final class Job extends Timer implements Context.Running {
   public final PeerMessage.Forward forward;
   public final OwnedTable table;
 
-  /** When it is turned away unless it has run. It moves to {@link #budgetNanos} with a run aside. */
+  /**
+   * When it is turned away unless it has run. It moves to {@link #budgetNanos} with a run aside.
+   */
   public long expiresNanos;
 
   /** When its caller stops waiting, or a little later. */
@@ -134,7 +136,13 @@ public final class Job extends Timer implements Context.Running {
 
   private long begunAfter;
 
-  Job(Jobs jobs, Address from, PeerMessage.Forward forward, OwnedTable table, long nowNanos, long expiresNanos) {
+  Job(
+      Jobs jobs,
+      Address from,
+      PeerMessage.Forward forward,
+      OwnedTable table,
+      long nowNanos,
+      long expiresNanos) {
     this.jobs = jobs;
     this.from = from;
     this.forward = forward;

@@ -102,7 +102,12 @@ public final class Jobs {
   }
 
   /** Takes a call. Unless it is answered at once, {@link #expireIfWaiting} must follow. */
-  public Job admit(Address from, PeerMessage.Forward forward, OwnedTable table, long nowNanos, long expiresNanos) {
+  public Job admit(
+      Address from,
+      PeerMessage.Forward forward,
+      OwnedTable table,
+      long nowNanos,
+      long expiresNanos) {
     Job job = new Job(this, from, forward, table, nowNanos, expiresNanos);
     count(job, 1);
     if (job.ask() instanceof Ask.Write) {

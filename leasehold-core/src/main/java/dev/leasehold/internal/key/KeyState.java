@@ -355,11 +355,7 @@ public final class KeyState extends Timer {
   }
 
   boolean isQuiet() {
-    return isClean()
-        && hold == Hold.FREE
-        && queue.isIdle()
-        && heir == null
-        && !awaitsResult();
+    return isClean() && hold == Hold.FREE && queue.isIdle() && heir == null && !awaitsResult();
   }
 
   /** Whether a lambda may be running on its newest state. */

@@ -1,6 +1,5 @@
 package dev.leasehold.internal.key;
 
-import java.util.function.BooleanSupplier;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,7 +180,9 @@ public final class Loans {
     for (Borrowed borrowed : job.loans) {
       if (!borrowed.closed && nowNanos - borrowed.sinceNanos >= Tuning.EXTEND_LOAN_NANOS) {
         Loan loan = borrowed.loan;
-        context.send(borrowed.lender, new PeerMessage.ExtendLoan(loan.key(), loan.id(), hangs.getAsBoolean()));
+        context.send(
+            borrowed.lender,
+            new PeerMessage.ExtendLoan(loan.key(), loan.id(), hangs.getAsBoolean()));
       }
     }
     context.timers.set(

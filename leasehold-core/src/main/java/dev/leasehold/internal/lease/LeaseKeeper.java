@@ -1,11 +1,10 @@
 package dev.leasehold.internal.lease;
 
-import dev.leasehold.store.Key;
-import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
+import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
@@ -25,6 +24,7 @@ import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
+import dev.leasehold.store.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -271,7 +271,10 @@ public final class LeaseKeeper implements Actor {
       return;
     }
     Lease lease =
-        new Lease(new Member(joined.member(), memberAddress), () -> env.execute(this::renewEarly), hungKeys);
+        new Lease(
+            new Member(joined.member(), memberAddress),
+            () -> env.execute(this::renewEarly),
+            hungKeys);
     lease.renewed(sentNanos, sentWallMillis);
     if (expiryInUse) {
       lease.allowExpiry();

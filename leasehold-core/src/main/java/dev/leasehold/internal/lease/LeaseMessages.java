@@ -1,6 +1,5 @@
 package dev.leasehold.internal.lease;
 
-import dev.leasehold.store.Key;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
@@ -13,6 +12,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.store.Key;
 import org.jspecify.annotations.Nullable;
 
 /** What members say to the lease group, and its answers. */

@@ -1,8 +1,8 @@
 package dev.leasehold.internal.lease;
 
+import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.store.Key;
 import org.jspecify.annotations.Nullable;
-import dev.leasehold.internal.protocol.Layout;
 
 /**
  * What the lease keeper needs of the rest of a member. It is called on the keeper's thread, which

@@ -1,20 +1,20 @@
 package dev.leasehold.internal.member;
 
-import dev.leasehold.store.Key;
-import java.util.List;
-import dev.leasehold.internal.lease.HungKeys;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Directory;
+import dev.leasehold.internal.lease.HungKeys;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;

@@ -23,8 +23,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs user code beside the engine, one run at a time: code on large values, whose decoding would
- * hold up every other call, retries, whose first try may have hung the member that ran it, and code on keys where that has happened. A
- * run that hangs is left behind with its thread, and the next gets a new one.
+ * hold up every other call, retries, whose first try may have hung the member that ran it, and code
+ * on keys where that has happened. A run that hangs is left behind with its thread, and the next
+ * gets a new one.
  */
 public final class SideThread {
   private static final Logger LOG = LoggerFactory.getLogger(SideThread.class);

@@ -177,7 +177,8 @@ final class Writer {
         }
         runAside(job, state, values, () -> Effect.of(logic, codecs, values, now));
         if (large) {
-          jobs.loans.extendWhileComputing(job, () -> sideThread.hangs(run.keys().get(0), run.stamp().id()));
+          jobs.loans.extendWhileComputing(
+              job, () -> sideThread.hangs(run.keys().get(0), run.stamp().id()));
         }
         return;
       }
@@ -247,7 +248,13 @@ final class Writer {
     Ask.Run run = (Ask.Run) job.ask();
     sideThread.run(
         new SideThread.Run(
-            run.keys().get(0), run.procedure().name(), run.stamp().id(), inputs, code, () -> !job.isAnswered(), then),
+            run.keys().get(0),
+            run.procedure().name(),
+            run.stamp().id(),
+            inputs,
+            code,
+            () -> !job.isAnswered(),
+            then),
         !job.loans.isEmpty());
   }
 

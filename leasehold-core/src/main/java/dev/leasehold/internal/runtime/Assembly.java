@@ -1,6 +1,5 @@
 package dev.leasehold.internal.runtime;
 
-import dev.leasehold.store.Key;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
@@ -22,6 +21,7 @@ import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.watch.Watches;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.time.Instant;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.leasehold.internal.runtime;
 
-import dev.leasehold.internal.call.LookUpForPeer;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.call.Callers;
+import dev.leasehold.internal.call.LookUpForPeer;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.copy.Copies;

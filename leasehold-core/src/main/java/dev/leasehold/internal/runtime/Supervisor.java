@@ -1,6 +1,5 @@
 package dev.leasehold.internal.runtime;
 
-import dev.leasehold.store.Key;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -17,6 +16,7 @@ import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;

@@ -76,7 +76,8 @@ class SideThreadTest {
   private void reward(String key, Consumer<Effect> then) {
     sideThread.run(
         new SideThread.Run(
-            new Key("t", key), "reward",
+            new Key("t", key),
+            "reward",
             new RequestId("daily-reward", 0, 0, 1),
             List.of(),
             () -> new Effect(Receipt.Outcome.APPLIED, List.of(), Value.ABSENT, null),
@@ -101,7 +102,8 @@ class SideThreadTest {
   private void run(int number, boolean urgent) {
     sideThread.run(
         new SideThread.Run(
-            new Key("t", "k" + number), "count",
+            new Key("t", "k" + number),
+            "count",
             new RequestId("", 1, number, 1),
             List.of(),
             () -> Effect.failed("", List.of()),

@@ -1,13 +1,13 @@
 package dev.leasehold.server.coordinator;
 
-import dev.leasehold.internal.lease.HungKeys;
-import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
 import dev.leasehold.internal.lease.ExpiryMessages.ExpiryRefused;
+import dev.leasehold.internal.lease.HungKeys;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
+import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;

@@ -1,13 +1,13 @@
 package dev.leasehold.server.coordinator;
 
-import dev.leasehold.internal.lease.HungKeys;
-import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
+import dev.leasehold.internal.lease.HungKeys;
+import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
@@ -277,7 +277,8 @@ public final class LeaseRole implements Role<Runnable> {
   @Override
   public void startedLeading() {
     leader =
-        new LeaseLeader(env, log, this::layout, generation, table, groupClock, hungKeys, () -> renewals++);
+        new LeaseLeader(
+            env, log, this::layout, generation, table, groupClock, hungKeys, () -> renewals++);
     shapeLeader = new ShapeLeader(env, log, shape, book);
     serverNews = new ServerNews(env, log, book, this::layout);
   }

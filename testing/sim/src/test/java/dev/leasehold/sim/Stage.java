@@ -4,7 +4,6 @@ import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
-import dev.leasehold.store.Key;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.DirectoryMessages.Recall;
@@ -17,6 +16,7 @@ import dev.leasehold.sim.game.Trails;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Node;
 import dev.leasehold.sim.world.World;
+import dev.leasehold.store.Key;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
