@@ -73,6 +73,6 @@ class JobsTest {
     Ask ask = new Ask.Erase(new Stamp(new RequestId("", 1, call, 1), false, 0));
     Forward forward =
         new Forward(call, 0, 1, 1, new Key("t", "k"), true, false, 0, 1000, ask, after, 0, false);
-    return jobs.admit(context.env.self(), forward, keys.table("t"), Timing.SECOND_NANOS);
+    return jobs.admit(context.env.self(), forward, keys.table("t"), 0, Timing.SECOND_NANOS);
   }
 }

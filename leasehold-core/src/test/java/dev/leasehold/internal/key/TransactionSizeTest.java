@@ -115,7 +115,7 @@ class TransactionSizeTest {
     Ask ask = new Ask.Run(stamp, Signature.NONE, Value.ABSENT, all, List.of(), List.of(), null);
     Forward forward =
         new Forward(call, 0, 1, 1, all.get(0), true, false, 0, 1000, ask, 0, 0, false);
-    return jobs.admit(context.env.self(), forward, keys.table("t"), Timing.SECOND_NANOS);
+    return jobs.admit(context.env.self(), forward, keys.table("t"), 0, Timing.SECOND_NANOS);
   }
 
   private static Loan loan(Key key, Value value) {
