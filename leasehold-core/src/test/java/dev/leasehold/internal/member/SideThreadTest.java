@@ -45,6 +45,27 @@ class SideThreadTest {
   }
 
   @Test
+  void oneFunctionOnOneKeyLeavesTwoThreadsBehindAtMost() {
+    Key key = new Key("t", "k1");
+    RequestId next = new RequestId("", 1, 9, 1);
+    List<Runnable> late = new ArrayList<>();
+    for (int request = 1; request <= 2; request++) {
+      assertThat(sideThread.refuses(key, "count", next)).isFalse();
+      run(key, request, false);
+      late.add(env.tasks.remove());
+      passTime(Tuning.HUNG_NANOS + Timing.SECOND_NANOS);
+    }
+
+    assertThat(sideThread.refuses(key, "count", next)).isTrue();
+    assertThat(sideThread.refuses(key, "repair", next)).isFalse();
+    assertThat(sideThread.refuses(new Key("t", "k2"), "count", next)).isFalse();
+
+    late.get(0).run();
+    runTasks();
+    assertThat(sideThread.refuses(key, "count", next)).isFalse();
+  }
+
+  @Test
   void pausesOfTheProcessAreNoHang() {
     Runnable late = startAndStall("ada");
     for (int i = 0; i < 3; i++) {
@@ -100,9 +121,13 @@ class SideThreadTest {
   }
 
   private void run(int number, boolean urgent) {
+    run(new Key("t", "k" + number), number, urgent);
+  }
+
+  private void run(Key key, int number, boolean urgent) {
     sideThread.run(
         new SideThread.Run(
-            new Key("t", "k" + number),
+            key,
             "count",
             new RequestId("", 1, number, 1),
             List.of(),

@@ -72,11 +72,11 @@ class SlowCodeTest extends Stage {
 
   @Test
   void aTransactionThatHangsKeepsNoLoanFromAWrite() {
-    a.slowSideThread(1000 * SECOND);
+    c.slowSideThread(1000 * SECOND);
     var hung = transfer();
     world.runFor(100 * MILLISECOND);
 
-    var put = wallets(c).async().put("w", new int[] {3});
+    var put = guilds(a).async().put("g", new int[] {3});
 
     world.runFor(6 * SECOND);
     assertThat(put).isCompleted();
@@ -85,11 +85,11 @@ class SlowCodeTest extends Stage {
 
   @Test
   void oneThatIsOnlySlowLosesNoLoanToReads() {
-    a.slowSideThread(8 * SECOND);
+    c.slowSideThread(8 * SECOND);
     var slow = transfer();
 
     for (int i = 0; i < 90; i++) {
-      var unused = wallets(c).async().get("w");
+      var unused = guilds(a).async().get("g");
       world.runFor(100 * MILLISECOND);
     }
 
@@ -97,6 +97,7 @@ class SlowCodeTest extends Stage {
     assertThat(valueOf(wallets(c), "w")).containsExactly(1, 2);
   }
 
+  /** It runs at C, which borrows the guild. */
   private CompletableFuture<String> transfer() {
     return a.leasehold()
         .withTimeout(Duration.ofSeconds(30))
