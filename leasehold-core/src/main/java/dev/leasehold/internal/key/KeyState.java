@@ -53,6 +53,9 @@ public final class KeyState extends Timer {
   /** When a borrower last asked for more time. */
   public long loanExtendedNanos = Long.MIN_VALUE;
 
+  /** The request for which it was last held while code ran aside. */
+  public @Nullable RequestId computedFor;
+
   private final Agenda agenda;
   private Phase phase;
   private Tenure tenure;

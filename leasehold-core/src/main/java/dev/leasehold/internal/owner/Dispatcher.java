@@ -87,10 +87,19 @@ final class Dispatcher {
     } else if (entry == null || job.borrowsAll()) {
       runOnLoans(job);
     } else if (!entry.loaded()
+        || repeatsWhatComputes(job, entry.state())
         || (!writer.looksUpAhead(job, entry.state()) && borrower.gather(job))) {
       // A key that is only being taken may be elsewhere, so no loan is asked for before it is here.
       enqueue(job, agenda.open(job.key(), job.table, entry));
     }
+  }
+
+  /** Such a copy must not ask for the loans that its own first run has, and so end them. */
+  private static boolean repeatsWhatComputes(Job job, @Nullable KeyState state) {
+    return state != null
+        && state.hold() == Hold.COMPUTING
+        && job.ask() instanceof Ask.Run run
+        && run.stamp().id().equals(state.computedFor);
   }
 
   private void runOnLoans(Job job) {

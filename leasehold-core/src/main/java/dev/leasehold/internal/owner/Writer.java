@@ -236,6 +236,7 @@ final class Writer {
     if (state != null) {
       jobs.hold(job, state);
       state.compute();
+      state.computedFor = ((Ask.Run) job.ask()).stamp().id();
     }
     job.onAnswer = goOn;
     job.computing = true;

@@ -76,7 +76,7 @@ class SlowCodeTest extends Stage {
     var hung = transfer();
     world.runFor(100 * MILLISECOND);
 
-    var put = guilds(a).async().put("g", new int[] {3});
+    var put = guilds(b).async().put("g", new int[] {3});
 
     world.runFor(6 * SECOND);
     assertThat(put).isCompleted();

@@ -42,7 +42,6 @@ class TwoBanksTest {
     IntSummaryStatistics runs =
         IntStream.rangeClosed(1, 12).map(seed -> run(seed, 600)).summaryStatistics();
 
-    System.out.println("OUTAGE " + runs);
     assertThat(runs.getAverage()).isGreaterThan(bar);
     Throwable miss = catchThrowable(() -> assertThat(runs.getMin()).isGreaterThan(bar));
     System.out.println(
