@@ -31,13 +31,13 @@ class SlowCodeTest extends Stage {
   void placeTheKeys() {
     cluster.services.forEach(SlowCodeTest::guilds);
     cluster.services.forEach(SlowCodeTest::wallets);
-    finished(guilds(a).async().put("g", new int[] {1}));
-    finished(guilds(a).async().prefer("g"));
-    finished(wallets(c).async().put("w", new int[] {1}));
-    finished(wallets(c).async().prefer("w"));
+    assertThat(finished(guilds(a).async().put("g", new int[] {1}))).isCompleted();
+    assertThat(finished(guilds(a).async().prefer("g"))).isCompleted();
+    assertThat(finished(wallets(c).async().put("w", new int[] {1}))).isCompleted();
+    assertThat(finished(wallets(c).async().prefer("w"))).isCompleted();
     for (Service caller : List.of(a, b)) {
-      finished(guilds(caller).async().put("g", new int[] {1}));
-      finished(wallets(caller).async().put("w", new int[] {1}));
+      assertThat(finished(guilds(caller).async().put("g", new int[] {1}))).isCompleted();
+      assertThat(finished(wallets(caller).async().put("w", new int[] {1}))).isCompleted();
     }
   }
 
