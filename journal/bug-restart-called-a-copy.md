@@ -1,9 +1,18 @@
-# A restarted PostgreSQL is taken for a copy
+# A restarted PostgreSQL was taken for a copy
 
-**Open.** Found by a model-run test of the fixes to PostgreSQL. The coordinator was away, the members were killed, and PostgreSQL restarted at another address. Starts were refused until `after_restore()`. It is new in 0.7.1, and kept because the bug that it came with served a copy.
+Found by a model-run test of the fixes to PostgreSQL. In `RestartAfterOutageIsCalledACopy` the coordinator was away, the members were killed, and PostgreSQL restarted. Starts were refused until `after_restore()`
+if the members had used two addresses, or if the server had moved. It came with [the notes of processes that are cut off](bug-copy-while-cut-off.md).
 
-**Cause.** `place()` tells a copy by `inet_server_addr()`.
+**Cause.** A note named only the address of its connection, and every note had to name that of the start.
 
-**A way, not tried.** Find a sign of the same data folder that does not rest on its address.
+**Fix.** A process that is cut off takes no restarted server. So the question is only whether the noted server has stopped, and either of two signs now answers it.
 
-**Test.** The program `RestartAfterOutageIsCalledACopy`, which is expected to fail.
+- Any one note has this connection's address. A loopback address is on every host, so there all notes must still have it.
+- A note has this server's timeline and the time at which its statistics were last reset. PostgreSQL keeps those through an orderly shutdown. It resets the statistics in any copy of a running server, and a promotion changes the timeline.
+
+**Cost.** One more row for each note. One copy now passes that did not: a standby that was cloned from a stopped primary, has never crashed, and is then started as a primary without a promotion.
+
+**What is left.** A crash followed by a new address, which `CrashAndMoveIsCalledACopy` shows. That folder has the same bytes as a snapshot of the disk of a server that still runs, so nothing in it can tell them apart.
+A file's inode needs a superuser, and a snapshot of a block device has the same. Silence at the old address proves nothing either. The start is refused, since the other choice loses writes.
+
+**Test.** `OneServerTest.aRestartInOrderIsNoCopyAtAnotherAddressEither` and `afterACrashOneOfTwoAddressesProvesTheServerUnlessEveryHostHasIt` failed without the fix. `aBackupFromWhileAProcessWasCutOffIsACopyAtAnotherAddress` guards the other side.

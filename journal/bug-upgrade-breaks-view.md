@@ -1,9 +1,11 @@
-# The upgrade breaks views over `leasehold.entries`
+# The upgrade broke views over `leasehold.entries`
 
-**Open.** Found by a model-run test of the fixes to PostgreSQL. A user who was granted only a view over it got "permission denied for schema leasehold". It is new in 0.7.1.
+Found by a model-run test of the fixes to PostgreSQL. In `UpgradeBreaksViewOverEntries` a user who was granted only a view over it got "permission denied for schema leasehold".
 
-**Cause.** The view's functions now call others by name, which needs the caller's right to the schema.
+**Cause.** The view's functions called others by name, which needs the caller's right to the schema.
 
-**A way, not tried.** Bind those calls when the functions are made.
+**Fix.** The two SQL functions have bodies that are bound when they are made. `as_json` cannot, and runs as its owner with a fixed search path. That also mends values with a letter that `jsonb` cannot hold, on which 0.7.0 fails for such a user.
 
-**Test.** The program `UpgradeBreaksViewOverEntries`, which is expected to fail.
+**Cost.** A report changes its user and search path once for each value that it reads as JSON.
+
+**Test.** `ReportsTest.aViewOverTheViewNeedsNoRightToTheSchema`, whose two cases failed without the fix.

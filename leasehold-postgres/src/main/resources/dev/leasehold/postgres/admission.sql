@@ -80,13 +80,30 @@ BEGIN
   END IF;
 END $$;
 
--- A negative number that stays the same through a restart. No two servers that run have the same.
+-- A negative number for the address at which this connection has reached the data. No two servers that
+-- run have the same, unless it is a loopback address.
 CREATE OR REPLACE FUNCTION leasehold.place() RETURNS bigint LANGUAGE sql STABLE
 AS $$ SELECT -1 - abs(hashtext(concat_ws(' ', inet_server_addr(), inet_server_port(),
   'leasehold.store'::regclass::oid, current_database()))::bigint) $$;
 
+CREATE OR REPLACE FUNCTION leasehold.is_loopback() RETURNS boolean LANGUAGE sql STABLE
+AS $$ SELECT coalesce(inet_server_addr() <<= ANY ('{127.0.0.0/8,::1,::ffff:127.0.0.0/104}'::inet[]), true) $$;
+
+-- A negative number that lasts through an orderly restart, at any address. PostgreSQL resets its
+-- statistics after a crash and in any copy of a running server, and a promotion begins a new timeline.
+-- It is null on a service that does not show these.
+CREATE OR REPLACE FUNCTION leasehold.continuity() RETURNS bigint LANGUAGE plpgsql
+AS $$
+BEGIN
+  RETURN (SELECT -1 - abs(hashtext(extract(epoch FROM a.stats_reset) || concat_ws(' ', '',
+      left(pg_walfile_name(pg_current_wal_lsn()), 8), d.oid, 'leasehold.store'::regclass::oid))::bigint)
+    FROM pg_stat_archiver a, pg_database d WHERE d.datname = current_database());
+EXCEPTION WHEN OTHERS THEN
+  RETURN NULL;
+END $$;
+
 -- Notes that a process goes on with this server though it cannot renew the mark, or that it has
--- stopped. The note is a row of calls, so that every copy which is made from now on has it.
+-- stopped. The note is in the table calls, so that every copy which is made from now on has it.
 CREATE OR REPLACE PROCEDURE leasehold.note_unmarked_use(
   ticket bigint[], known_lineage uuid, declared text, process bigint, goes_on boolean,
   INOUT answer boolean) LANGUAGE plpgsql
@@ -96,16 +113,26 @@ BEGIN
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   PERFORM leasehold.enter_2(ticket, known_lineage, declared);
   DELETE FROM leasehold.calls WHERE lane = process;
-  INSERT INTO leasehold.calls (lane, call) SELECT process, leasehold.place() WHERE goes_on;
+  INSERT INTO leasehold.calls (lane, call)
+    SELECT DISTINCT process, sign FROM unnest(ARRAY[leasehold.place(), leasehold.continuity()]) sign
+    WHERE goes_on AND sign IS NOT NULL;
   answer := true;
   COMMIT;
 END $$;
 
+-- Whether the server on which notes were made since the mark may be another, and still running. They
+-- are all from one server, so one that proves it to be this server or to have stopped is enough.
 CREATE OR REPLACE FUNCTION leasehold.is_used_elsewhere(marked_millis bigint) RETURNS boolean LANGUAGE plpgsql
 AS $$
+DECLARE
+  continuity constant bigint := leasehold.continuity();
 BEGIN
-  RETURN EXISTS (SELECT FROM leasehold.calls WHERE call < 0 AND call <> leasehold.place()
-                   AND called_at > to_timestamp(marked_millis / 1000.0));
+  RETURN (
+    SELECT count(*) > 0 AND bool_or(has_stopped) IS NOT TRUE
+      AND NOT CASE WHEN leasehold.is_loopback() THEN bool_and(is_here) ELSE bool_or(is_here) END
+    FROM (SELECT bool_or(call = continuity) AS has_stopped, bool_or(call = leasehold.place()) AS is_here
+          FROM leasehold.calls WHERE call < 0 AND called_at > to_timestamp(marked_millis / 1000.0)
+          GROUP BY lane) notes);
 END $$;
 
 -- For a process that has itself waited as await_predecessor does, where no statement_timeout applies.

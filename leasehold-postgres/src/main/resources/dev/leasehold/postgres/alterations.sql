@@ -69,12 +69,12 @@ BEGIN
   BEGIN
     IF sampled = 'value' AND to_regclass('leasehold.entries') IS NOT NULL THEN
       entries := pg_get_viewdef('leasehold.entries');
-      CREATE OR REPLACE VIEW leasehold.entries AS
-        SELECT '' AS table_name, '' AS key, 0::bigint AS version, NULL::jsonb AS value, ''::bytea AS bytes;
+      PERFORM leasehold.replace_entries($empty$
+        SELECT '' AS table_name, '' AS key, 0::bigint AS version, NULL::jsonb AS value, ''::bytea AS bytes $empty$);
     END IF;
     EXECUTE format('ALTER TABLE %s ALTER %I TYPE bytea', target, sampled);
     IF entries IS NOT NULL THEN
-      EXECUTE 'CREATE OR REPLACE VIEW leasehold.entries AS ' || entries;
+      PERFORM leasehold.replace_entries(entries);
     END IF;
   EXCEPTION WHEN feature_not_supported OR insufficient_privilege OR invalid_table_definition THEN
     RAISE WARNING 'pg_stats keeps its old samples of %.%: %. Drop what uses that column, and run: '

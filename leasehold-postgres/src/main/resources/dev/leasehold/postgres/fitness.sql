@@ -37,8 +37,18 @@ BEGIN
   IF broken IS NULL THEN
     broken := CASE WHEN NOT EXISTS (SELECT FROM leasehold.store) THEN 'store' END;
   END IF;
+  -- A restore writes all the calls in one transaction, and a process each in its own. The server's name
+  -- holds the number of the table store. A restart keeps that, and a restore does only by chance.
   IF broken IS NULL AND is_unused_dump AND has_calls THEN
-    is_unused_dump := (SELECT name <> leasehold.server() FROM leasehold.last_server);
+    is_unused_dump := (SELECT name <> leasehold.server()
+      AND (split_part(name, '/', 2) <> split_part(leasehold.server(), '/', 2)
+        OR (SELECT count(DISTINCT xmin::text) < 2 FROM leasehold.calls)) FROM leasehold.last_server);
+  ELSIF broken IS NULL AND is_unused_dump AND to_regclass('leasehold.lanes') IS NOT NULL THEN
+    -- Format 1 knows no server. But a restore makes the keys after it has written all rows.
+    is_unused_dump := NOT EXISTS (
+      SELECT FROM leasehold.lanes l, pg_index i
+      WHERE i.indrelid = 'leasehold.lanes'::regclass AND age(l.xmin) < age(i.xmin)
+        AND (SELECT count(DISTINCT xmin::text) > 1 FROM leasehold.lanes));
   END IF;
   -- A restore makes this index last. Until receipts_name is there, a used name can run again.
   IF broken IS NULL AND is_unused_dump AND to_regclass('leasehold.rows_empty') IS NULL THEN
@@ -59,8 +69,8 @@ BEGIN
     IF broken IS NOT NULL THEN
       RAISE object_not_in_prerequisite_state USING MESSAGE = format(
         'This database is from a dump, and the table leasehold.%s is empty, as after a restore that '
-        'failed. Restore it again. If the original''s table was empty too, say so: '
-        'COMMENT ON TABLE leasehold.%1$s IS ''empty''.', broken);
+        'failed. If it has been in use since, or the original''s table was empty too, say so: '
+        'COMMENT ON TABLE leasehold.%1$s IS ''empty''. Only if neither is so, restore it again.', broken);
     END IF;
   END IF;
 END;

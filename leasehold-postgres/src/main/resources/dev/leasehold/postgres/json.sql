@@ -22,7 +22,9 @@ AS $$
     '|(\\\\\\\\|\\\\|\\\d\d\d|[^\\]+)', 'g') WITH ORDINALITY AS parts(part, n)
 $$;
 
+-- It reads no table. It runs as its owner only because the view's reader may have no right to the schema.
 CREATE OR REPLACE FUNCTION leasehold.as_json(bytes bytea) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 AS $$
 BEGIN
   bytes := leasehold.without_header(bytes);

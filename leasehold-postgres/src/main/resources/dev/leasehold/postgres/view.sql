@@ -8,26 +8,40 @@ EXCEPTION WHEN data_exception THEN
   RETURN encode(bytes, 'escape');
 END $$;
 
--- The join also makes PostgreSQL refuse every write through this view.
-CREATE OR REPLACE FUNCTION leasehold.define_entries() RETURNS void LANGUAGE plpgsql
+-- Keeps the view's options, such as security_invoker, which a plain replacement would drop.
+CREATE OR REPLACE FUNCTION leasehold.replace_entries(query text) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '250ms'
 AS $$
 BEGIN
-  CREATE OR REPLACE VIEW leasehold.entries AS
+  EXECUTE concat('CREATE OR REPLACE VIEW leasehold.entries ',
+    (SELECT 'WITH (' || array_to_string(reloptions, ', ') || ')' FROM pg_class
+     WHERE oid = to_regclass('leasehold.entries')), ' AS ', query);
+END $$;
+
+-- The join also makes PostgreSQL refuse every write through this view.
+CREATE OR REPLACE FUNCTION leasehold.define_entries() RETURNS void LANGUAGE sql
+AS $$ SELECT leasehold.replace_entries($view$
   SELECT leasehold.as_text(substring(r.key FOR split.at - 1)) AS table_name,
          leasehold.as_text(substring(r.key FROM split.at + 1)) AS key,
          r.version,
          leasehold.as_json(r.value) AS value,
          leasehold.without_header(r.value) AS bytes
   FROM leasehold.rows r, LATERAL (SELECT position('\xff'::bytea IN r.key) AS at) split
-  WHERE r.value IS NOT NULL AND NOT leasehold.has_expired(r.value);
-END $$;
+  WHERE r.value IS NOT NULL AND NOT leasehold.has_expired(r.value) $view$) $$;
 
--- Whether this user can replace a view of an earlier release, which shows expired keys. One to
--- which an operator has added columns cannot be replaced.
+-- Whether this user can replace the view of an earlier release, which shows expired keys. One that an
+-- operator has changed is left alone, since it may hide data from its readers.
 CREATE OR REPLACE FUNCTION leasehold.has_old_entries() RETURNS boolean LANGUAGE sql
+SET search_path = pg_catalog SET bytea_output = hex SET quote_all_identifiers = off SET lock_timeout = '2s'
 AS $$ SELECT EXISTS (
   SELECT FROM pg_class c JOIN pg_rewrite w ON w.ev_class = c.oid
-  WHERE c.oid = to_regclass('leasehold.entries') AND pg_has_role(c.relowner, 'USAGE') AND c.relnatts = 5
+  -- Only pg_get_viewdef locks the rows, so it comes last.
+  WHERE CASE WHEN c.oid = to_regclass('leasehold.entries') AND pg_has_role(c.relowner, 'USAGE')
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = w.oid
-      AND refclassid = 'pg_proc'::regclass AND refobjid = 'leasehold.has_expired'::regproc)) $$;
+      AND refclassid = 'pg_proc'::regclass AND refobjid = 'leasehold.has_expired'::regproc)
+  THEN translate(pg_get_viewdef(c.oid), E' \n()', '') = translate($old$
+    SELECT leasehold.as_text(SUBSTRING(r.key FROM 1 FOR split.at - 1)) AS table_name,
+      leasehold.as_text(SUBSTRING(r.key FROM split.at + 1)) AS key,
+      r.version, leasehold.as_json(r.value) AS value, r.value AS bytes
+    FROM leasehold.rows r, LATERAL (SELECT POSITION('\xff'::bytea IN r.key) AS at) split
+    WHERE r.value IS NOT NULL; $old$, E' \n()', '') END) $$;

@@ -125,6 +125,12 @@ public final class LocalPostgres implements AutoCloseable {
     primary().start();
   }
 
+  /** Shuts the primary down in order, and starts it again. */
+  public void restartInOrder() throws IOException, InterruptedException {
+    primary().stop("INT");
+    primary().start();
+  }
+
   /** Crashes the standby. Commits then wait for it. */
   public void stopStandby() throws IOException {
     standby().crash();

@@ -57,8 +57,12 @@ final class Server {
 
   /** Ends it at once with no checkpoint, so that its next start is a crash recovery. */
   void crash() throws IOException {
+    stop("QUIT");
+  }
+
+  void stop(String signal) throws IOException {
     if (process != null && process.isAlive()) {
-      Commands.run(programs.command("pg_ctl", "kill", "QUIT", Long.toString(process.pid())));
+      Commands.run(programs.command("pg_ctl", "kill", signal, Long.toString(process.pid())));
       process.onExit().join();
     }
   }

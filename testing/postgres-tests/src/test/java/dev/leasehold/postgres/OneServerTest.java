@@ -4,6 +4,7 @@ import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,9 @@ import org.postgresql.ds.PGSimpleDataSource;
 /** Two databases that both have all of a cluster's data never both answer for it. */
 @Timeout(180)
 class OneServerTest {
-  @RegisterExtension static final TestServer SERVER = new TestServer(1, "wal_level = logical");
+  @RegisterExtension
+  static final TestServer SERVER =
+      new TestServer(1, "wal_level = logical", "listen_addresses = '127.0.0.1,127.0.0.2'");
 
   private final TestMemory memory = new TestMemory();
 
@@ -151,6 +154,62 @@ class OneServerTest {
     SERVER.postgres.restart();
 
     assertThat(on("game").read("ada").get()).isEqualTo("1");
+  }
+
+  @Test
+  void aRestartInOrderIsNoCopyAtAnotherAddressEither() throws Exception {
+    cutOffAt("127.0.0.1");
+
+    SERVER.postgres.restartInOrder();
+
+    assertThat(new TestMember(SERVER.connect(memory.of(at("127.0.0.2")))).read("ada").get())
+        .isEqualTo("1");
+  }
+
+  @Test
+  void afterACrashOneOfTwoAddressesProvesTheServerUnlessEveryHostHasIt() throws Exception {
+    cutOffAt("127.0.0.1", "127.0.0.2");
+
+    SERVER.postgres.restart();
+
+    assertThatThrownBy(() -> on("game")).hasMessageContaining("may still be using");
+    SERVER.sql(
+        "game", "create or replace function leasehold.is_loopback() returns boolean return false");
+    assertThat(on("game").read("ada").get()).isEqualTo("1");
+  }
+
+  @Test
+  void aBackupFromWhileAProcessWasCutOffIsACopyAtAnotherAddress() throws Exception {
+    cutOffAt("127.0.0.1");
+    Path backup = SERVER.folder.resolve("backup");
+    SERVER.postgres.backUp(backup);
+
+    SERVER.postgres.restore(backup);
+
+    assertThatThrownBy(() -> SERVER.connect(memory.of(at("127.0.0.2"))))
+        .hasMessageContaining("may still be using");
+  }
+
+  /**
+   * Leaves a process at each address that has noted its use, and reaches the coordinator no more.
+   */
+  private void cutOffAt(String... addresses) throws Exception {
+    TestMemory.View cutOff = memory.new View();
+    for (String address : addresses) {
+      SERVER.connect(cutOff.of(at(address)));
+    }
+    cutOff.isAway = true;
+    String noted =
+        "select distinct lane from leasehold.calls where call < 0 and called_at > to_timestamp(%s / 1000.0)";
+    TestServer.await(
+        () ->
+            SERVER.sql("game", noted.formatted(Mark.parse(memory.mark()).wallMillis())).size()
+                == addresses.length);
+  }
+
+  private static PostgresStore at(String address) {
+    return PostgresStore.at(
+        SERVER.postgres.url("game").replace("127.0.0.1", address) + "&sslmode=disable");
   }
 
   @Test

@@ -53,6 +53,50 @@ class ReportsTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NOTHING", "OPENED_BY_0_7_0"})
+  void aViewOverTheViewNeedsNoRightToTheSchema(Past past) throws Exception {
+    past.load(SERVER);
+    TestMember member = SERVER.member("member");
+    member.create("bo", "{\"gold\": 5}");
+    member.create("cy", "{\"gold\": 6, \"name\": \"\\u0000\"}");
+    SERVER.awaitAlterations();
+    SERVER.sql(
+        "create view public.gold as select value ->> 'gold' as gold, bytes from leasehold.entries"
+            + " where key <> 'ada'; grant select on public.gold to pg_monitor");
+
+    String asAnalyst = SERVER.postgres.url() + "&options=-c%20role=pg_monitor";
+    assertThat(TestServer.run(asAnalyst, "select * from gold")).containsExactlyInAnyOrder("5", "6");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OPENED_BY_0_6_0", "OPENED_BY_0_7_0"})
+  void anUpgradeKeepsAFilterThatAnOperatorHasPutInTheView(Past past) throws Exception {
+    past.load(SERVER);
+    String query = SERVER.sql("select pg_get_viewdef('leasehold.entries')").get(0);
+    SERVER.sql(
+        "create or replace view leasehold.entries as " + query.replace(";", " and r.version < 0"));
+
+    SERVER.member("member").create("bo", "secret");
+    SERVER.awaitAlterations();
+
+    assertThat(SERVER.sql("select key from leasehold.entries")).isEmpty();
+  }
+
+  @Test
+  void anUpgradeKeepsTheOptionsOfTheView() throws Exception {
+    Past.OPENED_BY_0_6_0.load(SERVER);
+    SERVER.sql("alter view leasehold.entries set (security_invoker, security_barrier)");
+
+    SERVER.member("member");
+    SERVER.awaitAlterations();
+
+    assertThat(SERVER.sql("select pg_get_viewdef('leasehold.entries')").get(0))
+        .contains("has_expired");
+    assertThat(SERVER.sql("select unnest(reloptions) from pg_class where relname = 'entries'"))
+        .containsExactly("security_invoker=true", "security_barrier=true");
+  }
+
   @Test
   void callsOnAHotKeyReadNoMorePagesBecauseASnapshotHasBeenOpenForLong() throws Exception {
     try (Connection report = DriverManager.getConnection(SERVER.postgres.url());

@@ -97,6 +97,34 @@ class WholeDatabaseTest {
     assertThat(SERVER.member("member").read("ada").get()).isEqualTo("sword");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          FORMAT_1        | insert into leasehold.lanes values (7, 1)
+          OPENED_BY_0_6_0 | select leasehold.enter_2('{7, 1, 0}', null, 'fsync,full_page_writes')
+          """)
+  void aDumpThatHasBeenServedIsStillKnownForThatAfterARestart(Past past, String call)
+      throws Exception {
+    past.load(SERVER);
+    SERVER.sql("delete from leasehold.receipts");
+    SERVER.sql(call);
+    SERVER.postgres.restart();
+
+    assertThat(SERVER.member("member").read("ada").get()).isEqualTo("sword");
+  }
+
+  @Test
+  void aDumpWhoseTablesGotTheirFormerNumbersIsStillADump() throws Exception {
+    Past.OPENED_BY_0_6_0.load(SERVER);
+    SERVER.sql(
+        "delete from leasehold.receipts;"
+            + " update leasehold.last_server set name = '1' || leasehold.server()");
+
+    assertThatThrownBy(() -> SERVER.member("member")).hasMessageContaining("is from a dump");
+  }
+
   @Test
   void anEmptyTableIsAcceptedInADatabaseThatNoDumpMade() throws Exception {
     SERVER.member("first").client().store().close();
