@@ -16,6 +16,8 @@ Having each caller check the store before it says that it wants keys would cost 
 ## Cost
 
 At most ten reads of the store a second, for each member and shard, while reads move keys. A move can still meet a shard that died in the last 100 ms, or an heir whose own link has failed unnoticed.
+No check can rule that out, since a link may fail just after it. The heir's claim is then stuck, and after 2 s the key goes to the next member that wants it.
+`MovesWithoutStoreTest.aKeyThatGoesToAMemberWithoutTheStoreIsWritableWithinOneTimeout` shows that no write of another member fails meanwhile, with the default timeout.
 
 ## Test
 
