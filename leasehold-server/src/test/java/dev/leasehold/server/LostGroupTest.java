@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -217,21 +218,87 @@ class LostGroupTest extends ServersOnFolders {
 
   @Test
   void theNoteBesideTheClusterFileRemembersWhenEveryFolderIsEmpty() throws Exception {
-    startCluster(1, 0);
+    startNotedCluster();
     put("value");
-    stopAll();
-    startFromFile();
-    servers.values().forEach(server -> server.ready().join());
     stopAll();
     swapFolders(cluster.servers());
     startFromFile();
-    servers.get(coordinator).ready().join();
     assertRefuses("shard-0");
+    assertThat(output.toString()).contains("Every replica of leases is empty");
+
+    for (Address server : List.of(shard.get(0), coordinator)) {
+      stop(List.of(server));
+      swapFolders(List.of(server));
+      startFromFile(server);
+      servers.get(server).ready().join();
+    }
+    assertThat(get()).isEqualTo("value");
+  }
+
+  @Test
+  void theNoteHoldsBackNoCoordinatorThatAShardRemembersOrThatIsRebuilt() throws Exception {
+    startNotedCluster();
+    Path marks = data(shard.get(0)).resolve("commit-marks");
+    while (!Files.exists(marks) || !Files.readString(marks).contains("committed leases")) {
+      Thread.sleep(20);
+    }
+    stop(List.of(coordinator));
+    Folders.delete(data(coordinator));
+    startFromFile(coordinator);
+    servers.get(coordinator).ready().join();
 
     stopAll();
     swapFolders(cluster.servers());
+    cluster = cluster.nextGeneration();
     startFromFile();
+    servers.get(coordinator).ready().join();
+  }
+
+  @Test
+  void anUnreadableNoteStopsOnlyAServerWhoseFolderIsEmpty() throws Exception {
+    startCluster(1, 0);
+    stopAll();
+    Files.createDirectory(root.resolve("cluster.started"));
+    startFromFile();
+    servers.values().forEach(server -> server.ready().join());
+
+    stopAll();
+    swapFolders(shard);
+    assertThatThrownBy(() -> startFromFile(shard.get(0))).hasMessageContaining("cluster.started");
+  }
+
+  @Test
+  void aCoordinatorThatIsRebuiltWithAFileOfRemovedShardsAdmitsMembers() throws Exception {
+    startCluster(1, 0);
+    put("value");
+    ClusterFile old = cluster;
+    Address added = TestPorts.servers(1).get(0);
+    CompletableFuture<Integer> adding =
+        CompletableFuture.supplyAsync(() -> run("add-shard", added.toString()));
+    while (!cluster.servers().contains(added)) {
+      Thread.sleep(20);
+      cluster = ClusterFile.read(root.resolve("cluster"));
+    }
+    start(List.of(added));
+    assertThat(adding.join()).isZero();
+    assertThat(run("remove-shard", "0")).isZero();
+    stop(List.of(shard.get(0), coordinator));
+
+    Folders.delete(data(coordinator));
+    cluster = old.nextGeneration();
+    start(List.of(coordinator));
+    servers.get(coordinator).ready().join();
     assertThat(get()).isEqualTo("value");
+  }
+
+  private void startNotedCluster() throws Exception {
+    startCluster(1, 0);
+    stopAll();
+    startFromFile();
+    Path note = root.resolve("cluster.started");
+    while (!Files.readString(note).contains("generation-1")) {
+      Thread.sleep(20);
+    }
   }
 
   @Test
@@ -250,9 +317,13 @@ class LostGroupTest extends ServersOnFolders {
 
   private void startFromFile() throws IOException {
     for (Address server : cluster.servers()) {
-      servers.put(
-          server, Server.start(cluster, server, data(server), null, null, root.resolve("cluster")));
+      startFromFile(server);
     }
+  }
+
+  private void startFromFile(Address server) throws IOException {
+    servers.put(
+        server, Server.start(cluster, server, data(server), null, null, root.resolve("cluster")));
   }
 
   @Test

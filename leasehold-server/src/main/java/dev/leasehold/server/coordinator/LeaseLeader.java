@@ -160,7 +160,9 @@ final class LeaseLeader {
       return;
     }
     long lowestId =
-        table.isNew() ? generation.firstMember(env.clock().wallMillis(), highestEarlierMember) : 1;
+        hasUnknownIds()
+            ? generation.firstMember(env.clock().wallMillis(), highestEarlierMember)
+            : 1;
     boolean isFirstTry = table.joinedWith(join.nonce()) == null;
     propose(
         new Admit(lowestId, join.nonce(), join.address()),
@@ -191,12 +193,20 @@ final class LeaseLeader {
   }
 
   /**
-   * An empty coordinator knows nothing of the leases that an earlier one gave. Until they have run
-   * out it admits nobody, and so no key can be granted.
+   * Whether another coordinator may have issued ids above this one's, as one does that runs on the
+   * wrong folders for a while. Such an owner counts as expired only once the ids have passed it.
+   */
+  private boolean hasUnknownIds() {
+    return table.isNew() || highestEarlierMember >= table.nextMember();
+  }
+
+  /**
+   * This coordinator knows nothing of the leases that another one gave. Until they have run out it
+   * admits nobody, and so none of their keys can be granted.
    */
   private boolean earlierLeasesMayHold() {
     return generation.mayHavePredecessor()
-        && table.isNew()
+        && hasUnknownIds()
         && env.clock().nanos() - startedNanos < Timing.surelyAfter(Timing.LEASE_NANOS);
   }
 

@@ -13,6 +13,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.rpc.AddressBook;
@@ -73,12 +74,15 @@ public final class LeaseRole implements Role<Runnable> {
   private AddressBook book = new AddressBook();
   private BooleanSupplier vouchedFor = () -> true;
   private boolean awaitsMark;
+  private Consumer<List<Address>> onReplicas = changed -> {};
+  private List<Address> toldReplicas = List.of();
   private LeaseTable table = new LeaseTable();
   private @Nullable LeaseLeader leader;
   private @Nullable ShapeLeader shapeLeader;
   private @Nullable ServerNews serverNews;
   private final MarkRelay relay;
   private long pushedRosterVersion;
+  private long explainNanos = Long.MIN_VALUE;
   private long renewals;
 
   public LeaseRole(
@@ -131,8 +135,26 @@ public final class LeaseRole implements Role<Runnable> {
   }
 
   private boolean mustWait(Join join) {
-    return mayBeRival()
-        || (awaitsMark && !join.clusterId().isEmpty() && table.storeMark().length == 0);
+    boolean rival = mayBeRival();
+    boolean waits =
+        rival || (awaitsMark && !join.clusterId().isEmpty() && table.storeMark().length == 0);
+    long now = env.clock().nanos();
+    if (waits && now >= explainNanos) {
+      explainNanos = now + Tuning.LOG_GAP_NANOS;
+      LOG.info(
+          "The member at {} is not admitted until {}",
+          join.address(),
+          rival
+              ? "a shard's server has answered, and has named no other coordinators"
+              : "a gateway has its database");
+    }
+    return waits;
+  }
+
+  /** Has the replica tell who the group's are, whenever that changes. */
+  public LeaseRole tellingReplicas(Consumer<List<Address>> listener) {
+    onReplicas = listener;
+    return this;
   }
 
   /** Has the replica share its server's book. */
@@ -237,6 +259,10 @@ public final class LeaseRole implements Role<Runnable> {
 
   @Override
   public long endTurn() {
+    if (!toldReplicas.equals(log.replicas())) {
+      toldReplicas = log.replicas();
+      onReplicas.accept(toldReplicas);
+    }
     if (leader == null || shapeLeader == null || serverNews == null) {
       return Long.MAX_VALUE;
     }

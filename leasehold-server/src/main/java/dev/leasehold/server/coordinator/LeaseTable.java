@@ -120,6 +120,10 @@ final class LeaseTable {
     return nextMember == 1;
   }
 
+  long nextMember() {
+    return nextMember;
+  }
+
   long rosterVersion() {
     return rosterVersion;
   }

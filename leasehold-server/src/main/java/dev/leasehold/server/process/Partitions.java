@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ final class Partitions {
   private static final Pattern FOLDER = Pattern.compile("directory-(\\d{1,9})");
 
   private final Path data;
+  private final Peers peers;
   private final Starter starter;
   private final List<Replica<?>> replicas;
   private final Consumer<Throwable> onFailure;
@@ -41,26 +43,31 @@ final class Partitions {
   private long version;
   private boolean stopped;
 
-  /**
-   * Starts this process's replica of a partition, given its replicas if the map has just named
-   * them.
-   */
+  /** Starts this process's replica of a partition. */
   interface Starter {
-    Replica<?> start(int partition, List<Address> logged) throws IOException;
+    Replica<?> start(int partition, List<Address> peers) throws IOException;
+  }
+
+  /** Says who a partition's replicas are by now, given them if a map has just named them. */
+  interface Peers {
+    List<Address> of(int partition, List<Address> logged);
   }
 
   /** {@code settled} completes when the replica has caught up, or has been removed. */
-  private record Running(Replica<?> replica, CompletableFuture<Void> settled) {}
+  private record Running(
+      Replica<?> replica, List<Address> peers, CompletableFuture<Void> settled) {}
 
   /** Keeps its replicas in {@code replicas}, which must be safe to read meanwhile. */
   Partitions(
       Path data,
       int founding,
+      Peers peers,
       Starter starter,
       List<Replica<?>> replicas,
       Consumer<Throwable> onFailure)
       throws IOException {
     this.data = data;
+    this.peers = peers;
     this.starter = starter;
     this.replicas = replicas;
     this.onFailure = onFailure;
@@ -147,10 +154,50 @@ final class Partitions {
     deleteRemovedFolders();
     for (int partition : wanted) {
       if (!running.containsKey(partition)) {
-        Replica<?> replica = starter.start(partition, logged.apply(partition));
-        replicas.add(replica);
-        running.put(partition, new Running(replica, replica.ready()));
+        run(partition, peers.of(partition, logged.apply(partition)), new CompletableFuture<>());
       }
+    }
+  }
+
+  private void run(int partition, List<Address> with, CompletableFuture<Void> settled)
+      throws IOException {
+    Replica<?> replica = starter.start(partition, with);
+    replicas.add(replica);
+    running.put(partition, new Running(replica, with, settled));
+    var unused =
+        replica
+            .ready()
+            .whenComplete(
+                (ready, failure) -> {
+                  if (failure == null) {
+                    settled.complete(null);
+                  } else {
+                    settled.completeExceptionally(failure);
+                  }
+                });
+  }
+
+  /**
+   * Hears that the coordinators have changed, and returns at once. A replica that has yet to catch
+   * up may be waiting for servers that are gone, so it starts again with the present ones.
+   */
+  void followCoordinators() {
+    inNewThread(this::restartWaiting);
+  }
+
+  private synchronized void restartWaiting() {
+    try {
+      for (int partition : stopped ? List.<Integer>of() : List.copyOf(running.keySet())) {
+        Running old = Objects.requireNonNull(running.get(partition));
+        List<Address> present = peers.of(partition, old.peers);
+        if (!old.settled.isDone() && !Set.copyOf(present).equals(Set.copyOf(old.peers))) {
+          old.replica.abort();
+          replicas.remove(old.replica);
+          run(partition, present, old.settled);
+        }
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      onFailure.accept(e);
     }
   }
 

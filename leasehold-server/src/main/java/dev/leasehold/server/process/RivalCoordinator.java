@@ -92,6 +92,10 @@ public final class RivalCoordinator {
     return !awaitsShard && !found;
   }
 
+  boolean isInDoubt() {
+    return inDoubt;
+  }
+
   void leasesCaughtUp() {
     inDoubt = false;
   }

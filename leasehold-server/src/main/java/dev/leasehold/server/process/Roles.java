@@ -21,6 +21,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,11 @@ final class Roles {
 
   /** The last map of the partitions that the lease group's replica here has applied. */
   private volatile @Nullable RangeMap partitionMap;
+
+  /** The lease group's servers, as its replica here last had them. */
+  private volatile List<Address> coordinators = List.of();
+
+  private volatile boolean leasesCaughtUp;
 
   /** Passes each file that it opens to {@code opened}, to be closed after the replicas. */
   Roles(
@@ -74,9 +80,10 @@ final class Roles {
         new Partitions(
             data,
             cluster.directories(),
-            (partition, logged) ->
+            (partition, logged) -> peers(partition, logged, server),
+            (partition, peers) ->
                 startInCoordinator(
-                    settings(partition(partition, logged, server), server, data),
+                    settings(new Group(Group.Kind.DIRECTORY, partition, peers), server, data),
                     (env, log) ->
                         new DirectoryRole(
                                 env, log, layout, partition, cluster.generation(), audit, memory)
@@ -99,11 +106,24 @@ final class Roles {
                           partitionMap = map;
                           hosted.follow(map);
                         })
+                    .tellingReplicas(
+                        present -> {
+                          coordinators = present;
+                          hosted.followCoordinators();
+                        })
                     .vouchedForBy(this.memory::isVouchedFor)
                     .expectingGateways(!cluster.gateways().isEmpty())
                     .awaitingMark(!cluster.gateways().isEmpty())
                     .using(book));
     replicas.add(0, leases);
+    var unused =
+        leases
+            .ready()
+            .thenRun(
+                () -> {
+                  leasesCaughtUp = true;
+                  hosted.followCoordinators();
+                });
     // A server that starts empty learns from the lease group which partitions were added.
     return CompletableFuture.allOf(
         hosted.start(), leases.ready().thenCompose(caughtUp -> hosted.followed()));
@@ -111,14 +131,19 @@ final class Roles {
 
   /**
    * A new partition's replicas must agree on who they are, and this server's cluster file may be
-   * from before a replacement. So the logged list counts, unless this server came after it.
+   * from before a replacement, as may the logged list. So the lease group's servers count once they
+   * are known, and the logged list until then, unless this server came after it.
    */
-  private Group partition(int number, List<Address> logged, Address server) {
+  private List<Address> peers(int number, List<Address> logged, Address server) {
     Group listed =
         new Group(Group.Kind.DIRECTORY, number, cluster.layout().listedPartition(number));
-    return logged.contains(listed.replicaIn(server))
-        ? new Group(Group.Kind.DIRECTORY, number, logged)
-        : listed;
+    List<Address> present = coordinators;
+    if (leasesCaughtUp && present.contains(server)) {
+      return Set.copyOf(present).equals(Set.copyOf(cluster.coordinators()))
+          ? listed.replicas()
+          : present.stream().map(listed::replicaIn).toList();
+    }
+    return logged.contains(listed.replicaIn(server)) ? logged : listed.replicas();
   }
 
   /** Starts and deletes no more replicas. */

@@ -24,6 +24,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +47,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ServerMemory implements GroupMemory, Actor, Closeable {
   private static final String FILE = "started-groups";
+  private static final String LEASES = GroupId.LEASES.toString();
   private static final long TRADE_NANOS = 5000 * Timing.MILLISECOND_NANOS;
   private static final long PROGRESS_NANOS = 1000 * Timing.MILLISECOND_NANOS;
   private static final long ASK_NANOS = 200 * Timing.MILLISECOND_NANOS;
@@ -73,6 +75,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   private final ShardCount shardCount;
   private final DirectoryCount directoryCount;
   private final RivalCoordinator rival;
+  private final EmptyCluster emptyCluster;
   private final HeardMember heardMember = new HeardMember();
   private final Address self;
   private final Path file;
@@ -124,8 +127,9 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     this.own = cluster.groupsOf(self).stream().map(Group::name).filter(this::remembers).toList();
     this.witnesses =
         cluster.groups().stream().filter(group -> group.kind() != Group.Kind.DIRECTORY).toList();
-    load();
     this.marks = new CommitMarks(data);
+    this.emptyCluster = new EmptyCluster(() -> !marks.of(LEASES).equals(LogPosition.NONE));
+    load();
     this.awaitsWitnesses = !coordinator || !marks.lines().isEmpty();
     if (!coordinator) {
       book.sightings().keep();
@@ -147,9 +151,21 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   private void load() throws IOException {
     started.addAll(TextFile.read(file, lines -> lines.stream().allMatch(this::remembers)));
     saved = started.size();
-    if (note != null) {
-      note.add(started);
-      started.addAll(note.read());
+    if (note == null) {
+      return;
+    }
+    note.add(started);
+    try {
+      List<String> noted = note.read();
+      noted.stream().filter(this::remembers).forEach(started::add);
+      emptyCluster.noted(StartedNote.showsUse(noted, cluster.generation()));
+    } catch (IOException unreadable) {
+      // A folder that remembers needs no note, and the failure to add to it has been logged.
+      if (started.isEmpty()) {
+        throw new IOException(
+            note + " cannot be read, and only it can say whether this empty folder is a new one",
+            unreadable);
+      }
     }
   }
 
@@ -163,6 +179,9 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   void sawStart(String group) {
     if (GroupId.named(group).equals(GroupId.LEASES)) {
       rival.leasesCaughtUp();
+      if (note != null) {
+        node.env().execute(() -> note.add(namesToNote()));
+      }
     }
     if (remembers(group) && started.add(group)) {
       tradeNow();
@@ -181,6 +200,9 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   @Override
   public Past pastOf(String group) {
     Past beside = rival.past();
+    if (beside == Past.NEW && rival.isInDoubt()) {
+      beside = emptyCluster.past(!rival.awaitsShard());
+    }
     if (beside != Past.NEW || !remembers(group)) {
       return beside;
     }
@@ -369,6 +391,13 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
         }
       }
       RangeMap map = shardMap.newest();
+      if (map != null && rival.awaitsShard()) {
+        // The cluster file's shards may all have been removed.
+        for (int i = 0; i < map.groups().size(); i++) {
+          Request question = new Request(0, GroupId.shard(i), known);
+          book.of(GroupId.shard(i), map.replicas(i)).forEach(to -> node.env().send(to, question));
+        }
+      }
       if (map != null) {
         // A coordinator that was rebuilt with an old cluster file has no other way to hear of it.
         book.coordinators().forEach(to -> node.env().send(to, new MapIs(Tier.SHARDS, map)));
@@ -388,9 +417,17 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
       }
       saved = names.size();
       if (note != null) {
-        note.add(names);
+        note.add(namesToNote());
       }
     }
+  }
+
+  private List<String> namesToNote() {
+    List<String> names = new ArrayList<>(started);
+    if (cluster.coordinators().contains(self) && !rival.isInDoubt()) {
+      names.add(StartedNote.nameOf(cluster.generation()));
+    }
+    return names;
   }
 
   @Override

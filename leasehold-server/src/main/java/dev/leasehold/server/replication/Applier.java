@@ -48,6 +48,7 @@ final class Applier<T> extends StateMachineAdapter {
   private final Room backlog = new Room();
   private final Pace pace;
   private volatile boolean pausing;
+  private volatile long loadedIndex = -1;
 
   /** The bytes that may yet be passed to the role's thread. */
   private static final class Room extends Semaphore {
@@ -92,6 +93,10 @@ final class Applier<T> extends StateMachineAdapter {
   }
 
   void caughtUp() {
+    // JRaft counts a copied snapshot as applied before it takes that snapshot's list.
+    if (raft.getLastAppliedLogIndex() != loadedIndex) {
+      takeReplicas();
+    }
     onRoleThread(host::caughtUp);
   }
 
@@ -179,6 +184,7 @@ final class Applier<T> extends StateMachineAdapter {
       SnapshotMeta meta = reader.load();
       // JRaft tells of no replicas if the snapshot is from the middle of a change, nor at its end.
       List<Address> replicas = Peers.addresses(meta.getPeersList());
+      loadedIndex = meta.getLastIncludedIndex();
       RoleHost.Step restore =
           () -> {
             host.setReplicas(replicas);

@@ -145,7 +145,6 @@ final class CatchUp {
     }
     if (rule.caughtUp()) {
       done = true;
-      applier.takeReplicas();
       applier.caughtUp();
       return Long.MAX_VALUE;
     }

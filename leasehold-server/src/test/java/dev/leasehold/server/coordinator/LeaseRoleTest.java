@@ -51,6 +51,25 @@ class LeaseRoleTest {
   }
 
   @Test
+  void idsPassThatOfAMemberWhichACoordinatorOnOtherFoldersAdmitted() {
+    Script used = new Script(s -> new LeaseRole(s, s, Script.LAYOUT, 1, Audit.NONE));
+    used.run(3200, true);
+    used.call(new Join("", 7, Script.CLIENT));
+    used.quorum();
+    used.role.stoppedLeading();
+    used.role.startedLeading();
+
+    used.call(new Renew(new Identity("one", 5_000_000, 8)));
+    List<Message> early = used.call(new Join("one", 9, Script.CLIENT));
+    used.run(3200, true);
+    List<Message> answers = used.call(new Join("one", 9, Script.CLIENT));
+    used.quorum();
+
+    assertThat(early).noneMatch(Joined.class::isInstance);
+    assertThat(((Joined) answers.get(0)).member()).isGreaterThan(5_000_000);
+  }
+
+  @Test
   void aPunctualRenewalWritesNothingToTheLog() {
     for (int i = 0; i < 10; i++) {
       script.run(500, false);

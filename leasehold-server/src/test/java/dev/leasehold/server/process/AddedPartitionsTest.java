@@ -8,11 +8,15 @@ import dev.leasehold.server.TestPorts;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.disk.Folders;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AddedPartitionsTest {
   @TempDir Path root;
   private final Map<Address, Server> servers = new HashMap<>();
-  private final ClusterFile cluster =
+  private ClusterFile cluster =
       ClusterFile.create(TestPorts.servers(3), 1, List.of(TestPorts.servers(1)));
 
   @AfterEach
@@ -38,17 +42,60 @@ class AddedPartitionsTest {
     return servers.get(server);
   }
 
-  @Test
-  void anEmptyCoordinatorIsReadyOnlyOnceItHasCopiedThem() throws IOException {
+  @BeforeEach
+  void startAll() throws IOException {
     cluster.write(root.resolve("cluster"));
     for (Address server : cluster.servers()) {
       start(server);
     }
     servers.values().forEach(server -> server.ready().join());
-    assertThat(
-            Main.commandLine()
-                .execute("set-partitions", "--config=" + root.resolve("cluster"), "3"))
-        .isZero();
+  }
+
+  private int run(String command, String... options) {
+    Stream<String> first = Stream.of(command, "--config=" + root.resolve("cluster"));
+    return Main.commandLine()
+        .execute(Stream.concat(first, Stream.of(options)).toArray(String[]::new));
+  }
+
+  private void replace(Address dead) throws IOException {
+    servers.remove(dead).abort();
+    Address successor = TestPorts.servers(1).get(0);
+    cluster = cluster.replacing(dead, successor);
+    start(successor);
+    assertThat(run("replace", "--old=" + dead, "--new=" + successor)).isZero();
+    servers.get(successor).ready().join();
+  }
+
+  @Test
+  void anEmptyCoordinatorCopiesThemFromPeersThatCameLater() throws IOException {
+    assertThat(run("set-partitions", "2")).isZero();
+    List<Address> first = cluster.coordinators();
+    replace(first.get(1));
+    replace(first.get(2));
+
+    servers.get(first.get(0)).abort();
+    Folders.delete(data(first.get(0)));
+    start(first.get(0)).ready().join();
+
+    assertThat(servers.get(first.get(0)).vitals()).containsKey("directory-1");
+  }
+
+  @Test
+  void oneThatACoordinatorDiedOfBeginsWithItsSuccessor() throws IOException {
+    Address dying = cluster.coordinators().get(2);
+    Files.createFile(data(dying).resolve("directory-1"));
+    CompletableFuture<Integer> adding =
+        CompletableFuture.supplyAsync(() -> run("set-partitions", "2"));
+    servers.get(dying).failure().join();
+
+    replace(dying);
+
+    assertThat(adding.join()).isZero();
+  }
+
+  @Test
+  void anEmptyCoordinatorIsReadyOnlyOnceItHasCopiedThem() throws IOException {
+    assertThat(run("set-partitions", "3")).isZero();
 
     for (Address coordinator : cluster.coordinators()) {
       servers.get(coordinator).close();

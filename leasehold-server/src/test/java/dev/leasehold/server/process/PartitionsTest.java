@@ -83,7 +83,8 @@ class PartitionsTest {
     return new Partitions(
         data,
         1,
-        (partition, logged) -> {
+        (partition, logged) -> logged,
+        (partition, peers) -> {
           throw new IOException("asked to start " + partition);
         },
         new ArrayList<>(),
