@@ -1,9 +1,9 @@
-# A coordinator rebuilt with an old file admits nobody
+# A coordinator rebuilt with an old file admitted nobody
 
-**Open.** Found by a model-run test of the fixes to the servers. The file's only shard had been removed. The coordinator learned the map, but admitted no member and logged no reason. 0.7.0 served.
+**Found by** a model-run test of the fixes to the servers, with `RebuildWithOldFileAdmitsNobody`. The file's only shard had been removed. The coordinator learned the map, but admitted no member and logged no reason. 0.7.0 served.
 
-**Cause.** A new coordinator now waits to hear from a shard, and no shard of its file is left.
+**Cause.** A new coordinator waits to hear from a shard, and asked only those of its file.
 
-**A way, not tried.** Count the shards of the map that it has learned.
+**Fix.** It also asks the shards of the newest map that it has heard of. A leader that keeps a member waiting logs why. It costs nothing.
 
-**Test.** The program `RebuildWithOldFileAdmitsNobody`, which is expected to fail.
+**Test.** `LostGroupTest.aCoordinatorThatIsRebuiltWithAFileOfRemovedShardsAdmitsMembers`.

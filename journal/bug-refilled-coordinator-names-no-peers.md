@@ -1,9 +1,9 @@
-# A refilled coordinator reports no replicas
+# A refilled coordinator reported no replicas
 
-**Open.** Found by a model-run test of the servers. `set-partitions` said that the coordinators were an empty list.
+**Found by** a model-run test of the servers, with `RefilledCoordinatorNamesNoPeers`. `set-partitions` said that the coordinators were an empty list.
 
-**Cause.** `CatchUp` takes the list of replicas once, which can be before JRaft has the snapshot's.
+**Cause.** A replica takes JRaft's list of replicas when it has caught up. JRaft counts a copied snapshot as applied just before it takes that snapshot's list, so an empty or older list overwrote the right one.
 
-**A way, not tried.** Take it again when a snapshot has been loaded.
+**Fix.** A replica that has applied nothing beyond a snapshot keeps the snapshot's list. Skipping only an empty list would have left the case of an older one. It costs nothing.
 
-**Test.** The program `RefilledCoordinatorNamesNoPeers`, which is expected to fail.
+**Test.** `RefilledReplicaTest`. The fault is a race, so the test refills eight times.

@@ -12,6 +12,6 @@ A server now leaves out the marks of a coordinator's groups if they come with an
 
 **Cost.** The first member of a new or rebuilt coordinator cannot start while every shard's servers are down. It could not have made a call.
 
-**What is left.** On PostgreSQL no server of the cluster outlives the coordinators' addresses. The database would have to record which coordinator it serves, which I did not attempt.
+**What is left.** On PostgreSQL no server of the cluster outlives the coordinators' addresses. So [the database records](bug-second-coordinator-on-postgres.md) which coordinator it serves.
 
 **Test.** `ReplaceCommandTest.retiredCoordinatorsThatBeginWhileNoShardAnswersAdmitNobody`. Without the wait a member was admitted. With the rival's marks let through, the test timed out.

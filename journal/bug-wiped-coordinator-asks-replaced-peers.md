@@ -1,9 +1,9 @@
-# An emptied coordinator asks replaced peers
+# An emptied coordinator asked replaced peers
 
-**Open.** Found by a model-run test of the servers. After `set-partitions` and two replacements, the third coordinator was started empty and never became ready.
+**Found by** a model-run test of the servers, with `WipedCoordinatorAsksReplacedPeers`. After `set-partitions` and two replacements, the third coordinator was started empty and never became ready.
 
-**Cause.** `Roles.partition` prefers the replicas that were logged when the partition was added, and `replace` does not log them again.
+**Cause.** It started the added partition with the replicas that were logged when that was added, and `replace` does not log them again.
 
-**A way, not tried.** Take the list from the lease group once that has caught up.
+**Fix.** The same as for [a partition that never had a leader](bug-replace-waits-for-unborn-partition.md): the lease group's present servers count. Logging the map again would not have mended clusters that were replaced earlier.
 
-**Test.** The program `WipedCoordinatorAsksReplacedPeers`, which is expected to fail.
+**Test.** `AddedPartitionsTest.anEmptyCoordinatorCopiesThemFromPeersThatCameLater`.
