@@ -119,9 +119,11 @@ class WitnessedLossTest extends ServersOnFolders {
     stop(shard);
     start(shard);
     assertRefusesSaying(OLDER);
+    shard.forEach(address -> assertThat(servers.get(address).ready()).isNotDone());
 
     assertThat(run("trust-disk", "--server=" + shard.get(0), "--accept-loss")).isZero();
     assertThat(get()).isEqualTo("old");
+    shard.forEach(address -> servers.get(address).ready().join());
   }
 
   @Test

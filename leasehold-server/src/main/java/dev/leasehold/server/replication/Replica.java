@@ -257,7 +257,7 @@ public final class Replica<T> implements AutoCloseable {
     }
   }
 
-  /** Completes once the replica has caught up with its group. */
+  /** Completes once the replica has caught up with its group, and serves. */
   public CompletableFuture<Void> ready() {
     return host.ready.copy();
   }

@@ -38,6 +38,14 @@ public interface Role<T> extends Actor, SnapshotCheck, AutoCloseable {
     return 0;
   }
 
+  /**
+   * Whether it still works on a restored state, and would turn some calls away. Until then its
+   * replica is not ready, and no leader hands over to it.
+   */
+  default boolean isPreparing() {
+    return false;
+  }
+
   /** Returns the numbers to show to monitoring. It must be quick. */
   default List<Figure> figures() {
     return List.of();

@@ -130,7 +130,18 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   void caughtUp() {
     caughtUp = true;
-    ready.complete(null);
+    noteReady();
+  }
+
+  private void noteReady() {
+    if (!ready.isDone() && isReady()) {
+      ready.complete(null);
+    }
+  }
+
+  /** The winner of an election knows whether its group is halted only once its role leads. */
+  private boolean isReady() {
+    return serves() && leader != null && !role().isPreparing();
   }
 
   void startedLeading(long term) {
@@ -249,12 +260,12 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   Vitals vitals() {
     boolean working = serves() && !failed && !stopping;
-    return new Vitals(status(), working && leader != null, working ? role().figures() : List.of());
+    return new Vitals(status(), working && isReady(), working ? role().figures() : List.of());
   }
 
   ReplicaStatus status() {
     ReplicaStatus.State state =
-        !serves()
+        !serves() || (leading == null && role().isPreparing())
             ? ReplicaStatus.State.CATCHING_UP
             : leading == null ? ReplicaStatus.State.FOLLOWER : ReplicaStatus.State.LEADER;
     long term = disk.isRefilling() ? 0 : disk.term();
@@ -268,6 +279,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   }
 
   private void endRoleTurn() throws IOException {
+    noteReady();
     nextTurnNanos = Math.min(role().endTurn(), lossWatch.explain());
     if (leading != null && !succession.holdsProposals()) {
       lossWatch.lead();

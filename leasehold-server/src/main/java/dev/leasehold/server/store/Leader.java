@@ -132,6 +132,8 @@ final class Leader implements Leadership {
           () ->
               answerWithRow(
                   caller, key, () -> new KeyRead(state.rows.read(key, upkeep.horizonMillis()))));
+    } else if (request instanceof FindReceipt find && mayMissNamesake(find)) {
+      caller.busy();
     } else if (request instanceof FindReceipt find) {
       query(
           caller,
@@ -173,6 +175,13 @@ final class Leader implements Leadership {
     } else {
       backups.handle(caller, request);
     }
+  }
+
+  /** Until the receipts are indexed, one is sure to be found only by its exact time. */
+  private boolean mayMissNamesake(FindReceipt find) {
+    return !state.summary.namesIndexed
+        && !find.id().generated()
+        && state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis()).receipt() == null;
   }
 
   private boolean hasKnownHome(Attempt attempt) {

@@ -203,6 +203,11 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   }
 
   @Override
+  public boolean isPreparing() {
+    return !state.summary.namesIndexed;
+  }
+
+  @Override
   public void checkSnapshot(Path directory) throws IOException {
     CheckpointCheck.run(directory);
   }

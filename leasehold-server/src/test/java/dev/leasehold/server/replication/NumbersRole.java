@@ -27,12 +27,18 @@ final class NumbersRole implements Role<CompletableFuture<Boolean>> {
   private List<Long> numbers = new ArrayList<>();
   volatile boolean leading;
   volatile boolean restored;
+  volatile boolean preparing;
   volatile long bytesPerSecond = ANY_RATE;
   volatile Runnable onLeading = () -> {};
 
   NumbersRole(Env env, ReplicatedLog<CompletableFuture<Boolean>> log) {
     this.env = env;
     this.log = log;
+  }
+
+  @Override
+  public boolean isPreparing() {
+    return preparing;
   }
 
   /** Completes with true once the entry is applied, or false if this replica does not lead. */

@@ -127,6 +127,20 @@ class ReplicaGroupTest {
   }
 
   @Test
+  void aFollowerWhoseRoleIsPreparingSaysThatItIsCatchingUp() throws Exception {
+    group = new TestGroup(root, 3);
+    group.addresses.forEach(address -> group.role(address).preparing = true);
+    List<ReplicaStatus> answers;
+    do {
+      answers = group.client.statuses(group.addresses);
+    } while (answers.size() < 3);
+    assertThat(answers).noneMatch(status -> status.state() == ReplicaStatus.State.FOLLOWER);
+    add(1, SMALL);
+    group.addresses.forEach(address -> group.role(address).preparing = false);
+    assertNothingLost();
+  }
+
+  @Test
   void thePreferredReplicaComesToLeadUnderWrites() throws Exception {
     group = new TestGroup(root, 3);
     Address preferred = group.followers().get(0);

@@ -10,6 +10,7 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -38,11 +39,7 @@ class NameIndexTest {
     cluster.commit(cluster.commitOf(new Row(1, 0, new byte[0], new byte[1]), receipts, key)).join();
   }
 
-  @Test
-  void aSnapshotWithoutTheIndexGetsOne(@TempDir Path folder) throws IOException {
-    List<RequestId> ids =
-        IntStream.range(0, 3 * Storage.PAGE_RECORDS).mapToObj(i -> id(i, NOW + i)).toList();
-    archive(ids);
+  private void restoreWithoutTheIndex(Path folder) throws IOException {
     Summary earlier = shard.summary();
     earlier.namesIndexed = false;
     earlier.namePeriods.clear();
@@ -51,6 +48,35 @@ class NameIndexTest {
     storage.put(Records.SUMMARY, earlier.toBytes());
     storage.snapshot().writeTo(folder);
     shard.roles.get(1).restore(folder);
+  }
+
+  @Test
+  void noNameIsCalledNewUntilTheIndexHasBeenBuilt(@TempDir Path folder) throws Exception {
+    archive(List.of(id(1, NOW + 123)));
+    restoreWithoutTheIndex(folder);
+    ShardRole role = shard.roles.get(1);
+    Field state = ShardRole.class.getDeclaredField("state");
+    state.setAccessible(true);
+    NameIndex names = ((ShardState) state.get(role)).names;
+    names.stopBuilding();
+    shard.changeLeader(false);
+
+    assertThat(cluster.findReceipt(key, id(1, NOW + 123)).join().receipt()).isNotNull();
+    var rounded = cluster.findReceipt(key, id(1, NOW));
+    cluster.pass(1000);
+    assertThat(rounded.reply).isNull();
+    assertThat(role.isPreparing()).isTrue();
+    names.build();
+    assertThat(rounded.join().receipt().id()).isEqualTo(id(1, NOW + 123));
+    assertThat(role.isPreparing()).isFalse();
+  }
+
+  @Test
+  void aSnapshotWithoutTheIndexGetsOne(@TempDir Path folder) throws IOException {
+    List<RequestId> ids =
+        IntStream.range(0, 3 * Storage.PAGE_RECORDS).mapToObj(i -> id(i, NOW + i)).toList();
+    archive(ids);
+    restoreWithoutTheIndex(folder);
     shard.changeLeader(false);
 
     for (int i = 0; i < ids.size(); i += 499) {
