@@ -9,4 +9,4 @@
 **Cost.** A drain may evict unready pods too. A server is unready if it has not caught up, or has had no leader for three probes. If a network fault has left a whole group without a leader, a drain
 can so restart sound replicas, and the group may then need all five to come back. No data is at risk. The setting needs Kubernetes 1.27.
 
-**Test.** `DeployRollTest`, which fails without the setting. `deploy/check` used to expect that no pod is replaced while two are unready. It now expects that those two are, and no other.
+**Test.** `DeployTest.twoUnreadyPodsAreReplacedBeforeAnyOther`, which fails without the setting. `deploy/check` used to expect that no pod is replaced while two are unready. It now expects that those two are, and no other.

@@ -100,7 +100,8 @@ spec:
           # No CPU limit: throttling is a pause, and a leader's pause delays every commit.
           resources:
             requests: {cpu: "2", memory: 4Gi}
-            limits: {memory: 4Gi}
+            # A command that is run in the pod takes up to a quarter of this, beside the server's heap.
+            limits: {memory: 6Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

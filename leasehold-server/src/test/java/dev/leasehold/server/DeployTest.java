@@ -6,13 +6,15 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs {@code deploy/roll} on a stand-in for kubectl. {@code deploy/check} has a real one. */
+/** What can be checked of {@code deploy/} without the API server of {@code deploy/check}. */
 @Timeout(120)
-class DeployRollTest {
+class DeployTest {
   /** Each old pod is a file that says whether it is ready. Evictions follow the group's budget. */
   private static final String KUBECTL =
       """
@@ -61,6 +63,20 @@ class DeployRollTest {
     assertThat(roll.start().waitFor()).as(Files.readString(root.resolve("out"))).isZero();
     assertThat(Files.readAllLines(root.resolve("evicted")))
         .containsExactly("pod-3", "pod-4", "pod-0", "pod-1", "pod-2");
+  }
+
+  /** A command's JVM takes a quarter of the container for its heap. */
+  @Test
+  void aServersContainerHasRoomForACommand() throws IOException {
+    int limit = gibibytes("../deploy/kubernetes/group/group.yaml", "limits: .memory: (\\d+)Gi");
+    int heap = gibibytes("src/archive/conf/jvm.options", "-Xmx(\\d+)g");
+    assertThat(limit - heap - limit / 4.0).as("GiB beside both heaps").isGreaterThanOrEqualTo(1);
+  }
+
+  private static int gibibytes(String file, String pattern) throws IOException {
+    Matcher found = Pattern.compile(pattern).matcher(Files.readString(Path.of(file)));
+    assertThat(found.find()).isTrue();
+    return Integer.parseInt(found.group(1));
   }
 
   private void install(String name, String script) throws IOException {
