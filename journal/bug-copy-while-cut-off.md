@@ -9,6 +9,7 @@ A restart keeps its place, so it is not refused. A process that closes takes its
 |---|---|
 | Let the permit run out | The only complete fix. But writes are promised to go on while the coordinator is down, and the process cannot tell that from being cut off |
 | Take any call that is later than the mark for a note | A failed try to start makes such calls too |
+| Keep a note at all times, and not only while cut off | It closes the gap. But a start cannot tell dead processes from those that are cut off, so every failover that kills them all would need `after_restore` |
 | Have every move declared | A base backup that is started cannot be told from a restart |
 
 **Cost.** One more call every few seconds while the coordinator is away. If all processes are killed during that time, and PostgreSQL is then promoted or comes back at another address, starts wait until `after_restore` is called.

@@ -51,7 +51,7 @@ record Standby(String server, int receiver, String slot, @Nullable String name, 
   /** Whether that connection to the primary can be this standby's. */
   boolean mayBe(Survey.Follower follower) {
     return receiver != 0
-        && !follower.isSubscriber()
+        && !follower.isNoStandby()
         && slot.equals(follower.slot())
         && (name == null || name.equals(follower.name()));
   }

@@ -43,9 +43,8 @@ record StandbyNames(int awaited, Set<String> names) {
   /** Returns from how many, connected or not, a commit takes the first that answer. */
   long candidates(List<Survey.Follower> followers) {
     List<Survey.Follower> connected = among(followers);
-    // A subscriber that only the wildcard matches stands in for a standby that is away.
-    long standIns =
-        connected.stream().filter(each -> each.isSubscriber() && !isNamed(each)).count();
+    // A subscriber or archiver that only the wildcard matches stands in for an absent standby.
+    long standIns = connected.stream().filter(each -> each.isNoStandby() && !isNamed(each)).count();
     return Math.max(Math.max(names.size(), connected.size()), awaited + standIns);
   }
 

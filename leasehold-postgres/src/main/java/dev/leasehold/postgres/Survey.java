@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param takesStandbys whether {@code max_wal_senders} is above 0
  * @param senders changes whenever the followers do. A call that carries it gives no answer where it
  *     differs.
- * @param followers the standbys and subscribers that are connected
+ * @param followers the standbys, subscribers and archivers that are connected
  * @param situation the server's name and its {@code synchronous_standby_names}. Each call carries
  *     it, and is refused where it differs.
  */
@@ -28,9 +28,10 @@ record Survey(
    * One connection that takes the primary's log.
    *
    * @param pid the primary's process for it
+   * @param isNoStandby it is a subscriber or an archiver of the log, so it cannot be promoted
    * @param slot its lasting replication slot, or else empty
    */
-  record Follower(int pid, boolean isSubscriber, String slot, String name) {
+  record Follower(int pid, boolean isNoStandby, String slot, String name) {
     private static Follower parse(String text) {
       String[] words = text.split(" ", 4);
       return new Follower(

@@ -15,13 +15,16 @@ BEGIN
   RETURN ticket;
 END $$;
 
--- The standbys and subscribers that are connected. Only a privileged user is shown a sender's state.
--- Anyone sees its slot, that a logical one has a database, and that a backup is in progress.
+-- The standbys, subscribers and archivers of the log that are connected. Only a privileged user is shown a
+-- sender's state, and so that an archiver replays nothing. Anyone sees its name and slot, that a logical
+-- one has a database, and that a backup is in progress.
 CREATE OR REPLACE FUNCTION leasehold.followers()
-RETURNS TABLE (pid integer, is_logical boolean, slot text, name text) LANGUAGE sql
+RETURNS TABLE (pid integer, is_no_standby boolean, slot text, name text) LANGUAGE sql
 AS $$
-  SELECT r.pid, a.datid IS NOT NULL, CASE WHEN NOT s.temporary THEN s.slot_name::text ELSE '' END,
-         r.application_name
+  SELECT r.pid,
+         a.datid IS NOT NULL OR r.application_name IN ('pg_receivewal', 'barman_receive_wal')
+           OR (r.flush_lsn IS NOT NULL AND r.replay_lsn IS NULL),
+         CASE WHEN NOT s.temporary THEN s.slot_name::text ELSE '' END, r.application_name
   FROM pg_stat_replication r JOIN pg_stat_activity a ON a.pid = r.pid
   LEFT JOIN pg_replication_slots s ON s.active_pid = r.pid
   WHERE r.application_name <> 'pg_basebackup' AND (r.state IS NULL OR r.flush_lsn IS NOT NULL)
@@ -30,7 +33,7 @@ AS $$
 $$;
 
 -- Answers one line each: whether this server is new to the data, its release, whether it can have a
--- standby, the names of its followers, the subscribers among them, and its situation. Processes of
+-- standby, the names of its followers, those that are no standbys, and its situation. Processes of
 -- 0.7.0 call this themselves.
 CREATE OR REPLACE FUNCTION leasehold.survey() RETURNS text LANGUAGE plpgsql
 AS $$
@@ -43,7 +46,7 @@ BEGIN
       current_setting('server_version_num'),
       (current_setting('max_wal_senders') <> '0')::text,
       coalesce(string_agg(f.name || E'\t', ''), ''),
-      coalesce(string_agg(f.name || E'\t', '') FILTER (WHERE f.is_logical), ''),
+      coalesce(string_agg(f.name || E'\t', '') FILTER (WHERE f.is_no_standby), ''),
       leasehold.situation())
     FROM leasehold.followers() f);
 END $$;
@@ -64,7 +67,7 @@ DECLARE
   senders constant text := leasehold.senders();
 BEGIN
   RETURN (SELECT concat_ws(E'\n', senders,
-      coalesce(string_agg(concat_ws(' ', pid, is_logical::text, slot, name), E'\t'), ''), leasehold.survey())
+      coalesce(string_agg(concat_ws(' ', pid, is_no_standby::text, slot, name), E'\t'), ''), leasehold.survey())
     FROM leasehold.followers());
 END $$;
 

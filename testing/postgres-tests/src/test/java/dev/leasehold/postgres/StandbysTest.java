@@ -17,7 +17,11 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
 
 /** A primary is served only if a promotion of its standby would keep what it acknowledged. */
 @Timeout(180)
@@ -28,7 +32,7 @@ class StandbysTest {
 
   @BeforeEach
   void awaitTheEndOfTheLastTestsSenders() throws Exception {
-    TestServer.await(() -> SERVER.sql("select pid from pg_stat_replication").size() == 1);
+    awaitSenders(1);
   }
 
   @ParameterizedTest
@@ -87,7 +91,7 @@ class StandbysTest {
       SERVER.sql("select pg_terminate_backend(pid) from pg_stat_progress_basebackup");
       assertThatThrownBy(backup::get).hasCauseInstanceOf(SQLException.class);
       assertThat(survey.followers())
-          .extracting(each -> each.name() + " " + each.isSubscriber())
+          .extracting(each -> each.name() + " " + each.isNoStandby())
           .containsExactlyInAnyOrder("walreceiver false", "analysts true");
       // This is the form that 0.7.0 reads.
       String[] lines = session.query(String.class, "select leasehold.survey()").split("\n", -1);
@@ -163,6 +167,49 @@ class StandbysTest {
     }
 
     assertThat(commit.get()).isTrue();
+  }
+
+  /** A plain user knows an archiver by its name, and any other by its replaying nothing. */
+  @ParameterizedTest
+  @CsvSource({"pg_receivewal, false", "archive, true"})
+  void anArchiverOfTheLogDoesNotStandInForTheStandby(String name, boolean isPrivileged)
+      throws Exception {
+    PostgresStore store = isPrivileged ? store() : storeOfNewUser("thrifty");
+    TestMember running = new TestMember(SERVER.connect(store));
+    running.create("ada", "1");
+    CompletableFuture<Boolean> commit;
+
+    SERVER.postgres.stopStandby();
+    awaitSenders(0);
+    try (Connection archiver = sender("true", name)) {
+      String end = "select pg_current_wal_flush_lsn()";
+      PGReplicationStream log =
+          archiver
+              .unwrap(PGConnection.class)
+              .getReplicationAPI()
+              .replicationStream()
+              .physical()
+              .withStartPosition(LogSequenceNumber.valueOf(SERVER.sql(end).get(0)))
+              .start();
+      commit = running.commit(write("ada", 1, 2, "2"));
+      String acknowledged = "select 1 from pg_stat_replication where sync_state = 'sync'";
+      for (int rounds = 0; rounds < 100 && !commit.isDone(); Thread.sleep(10)) {
+        log.readPending();
+        log.setFlushedLSN(LogSequenceNumber.valueOf(SERVER.sql(end).get(0)));
+        log.forceUpdateStatus();
+        rounds += SERVER.sql(acknowledged).size();
+      }
+      assertThat(commit).isNotDone();
+    } finally {
+      awaitSenders(0);
+      SERVER.postgres.startStandby();
+    }
+
+    assertThat(commit.get()).isTrue();
+  }
+
+  private static void awaitSenders(int count) throws Exception {
+    TestServer.await(() -> SERVER.sql("select pid from pg_stat_replication").size() == count);
   }
 
   @Test
