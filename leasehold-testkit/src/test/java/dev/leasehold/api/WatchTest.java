@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.NotAppliedException;
@@ -198,6 +199,37 @@ class WatchTest extends ClusterTest {
       assertThat(next.get()).isEqualTo(1);
       assertThatThrownBy(() -> watch.next(Duration.ofMillis(100)))
           .isInstanceOf(TimeoutException.class);
+    }
+  }
+
+  @Test
+  void aQuietWatchKeepsNoValue() throws InterruptedException {
+    List<WeakReference<byte[]>> read = new CopyOnWriteArrayList<>();
+    Codec<String> noting =
+        new Codec<>() {
+          @Override
+          public byte[] encode(String value) {
+            return Codecs.string().encode(value);
+          }
+
+          @Override
+          public String decode(byte[] bytes) {
+            read.add(new WeakReference<>(bytes));
+            return Codecs.string().decode(bytes);
+          }
+        };
+    a.leasehold().table("notes", Codecs.string()).put("k", "long".repeat(5000));
+    try (Watch<String> watch = b.leasehold().table("notes", noting).watch("k")) {
+      assertThat(watch.next()).hasSize(20_000);
+      CompletableFuture<String> next = watch.nextAsync();
+
+      for (int i = 0; i < 100 && read.get(0).get() != null; i++) {
+        System.gc();
+        Thread.sleep(100);
+      }
+
+      assertThat(read).isNotEmpty().allMatch(bytes -> bytes.get() == null);
+      assertThat(next).isNotDone();
     }
   }
 

@@ -66,7 +66,7 @@ final class TableCalls<V> {
     long millis = ExpiryHeader.lifeMillis(timeToLive);
     if (!table.expires) {
       table.expires = true;
-      gate.env.execute(() -> gate.entrance.router().expiry.findTables());
+      gate.env.execute(() -> gate.entrance.router().expiry.askAbout(table.name));
     }
     return new TableCalls<>(gate, table, codec, millis);
   }

@@ -43,16 +43,33 @@ public final class Expiry {
     findTables();
   }
 
-  /** Starts to ask about the tables that are new. */
-  public void findTables() {
+  private void findTables() {
     for (String table : router.host.keys.expiringTables()) {
-      if (dial != null && !tables.containsKey(table)) {
-        coordinators = coordinators != null ? coordinators : dial.get();
-        Asking asking = new Asking(coordinators, table);
-        tables.put(table, asking);
+      askAbout(table, spreadNanos());
+    }
+  }
+
+  /** Starts to ask about a table, if it is new. */
+  public void askAbout(String table) {
+    askAbout(table, 0);
+  }
+
+  private void askAbout(String table, long afterNanos) {
+    if (dial != null && !tables.containsKey(table)) {
+      coordinators = coordinators != null ? coordinators : dial.get();
+      Asking asking = new Asking(coordinators, table);
+      tables.put(table, asking);
+      if (afterNanos == 0) {
         asking.due(context.now());
+      } else {
+        context.timers.set(asking, context.now() + afterNanos);
       }
     }
+  }
+
+  /** Returns the least time between two rounds of one table, so that many make no more work. */
+  long spreadNanos() {
+    return tables.size() * Tuning.SWEEP_SPACING_NANOS;
   }
 
   boolean isAllowed() {
@@ -105,6 +122,7 @@ public final class Expiry {
       } else if (answer instanceof ExpiryRefused refusal) {
         behind = refusal.behind();
       }
+      pauseNanos = sweeper.isInPass() ? pauseNanos : Math.max(pauseNanos, spreadNanos());
       context.timers.set(this, context.now() + pauseNanos);
     }
   }

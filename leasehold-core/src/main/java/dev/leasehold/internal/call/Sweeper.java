@@ -43,6 +43,11 @@ final class Sweeper extends Timer {
     return asideUntilNanos != 0 && nowNanos < asideUntilNanos;
   }
 
+  /** Whether it is somewhere in its table, and so must keep its turn. */
+  boolean isInPass() {
+    return terms.sweeps() && (out != null || after != null);
+  }
+
   void heard(ExpiryAllowed newest) {
     terms = newest;
     asideUntilNanos = 0;
@@ -79,6 +84,7 @@ final class Sweeper extends Timer {
         restNanos =
             Math.min(Tuning.LONGEST_SWEEP_GAP_NANOS, Math.max(Tuning.SWEEP_NANOS, gapNanos));
         gapNanos = 0;
+        return rest(Math.max(restNanos, router.expiry.spreadNanos()));
       }
       return rest(restNanos);
     }
@@ -90,7 +96,8 @@ final class Sweeper extends Timer {
         // One such time ends its turn, and every other member offers within the next.
         asideUntilNanos = context.now() + 2 * Tuning.SWEEP_OFFER_NANOS + Tuning.SWEEP_NANOS;
       }
-      return Objects.equals(out, this) && rest(Tuning.SWEEP_NANOS);
+      return Objects.equals(out, this)
+          && rest(Math.max(Tuning.SWEEP_NANOS, router.expiry.spreadNanos()));
     }
 
     private boolean rest(long nanos) {

@@ -164,7 +164,12 @@ public final class Tuning {
   /** How often a table's sweeper asks to keep its turn, and its least rest between two passes. */
   public static final long SWEEP_NANOS = 2000 * MS;
 
-  /** That rest grows by this much for each page of the table, up to the longest. */
+  /** Each expiring table adds this to the time in which a member asks about all and sweeps all. */
+  public static final long SWEEP_SPACING_NANOS = 40 * MS;
+
+  /**
+   * The rest between two passes grows by this much for each page of the table, up to the longest.
+   */
   public static final long SWEEP_GAP_PER_PAGE_NANOS = 100 * MS;
 
   public static final long LONGEST_SWEEP_GAP_NANOS = 300_000 * MS;

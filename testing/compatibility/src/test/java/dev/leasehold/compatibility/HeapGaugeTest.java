@@ -82,6 +82,20 @@ class HeapGaugeTest {
   }
 
   @Test
+  void anExpiringValueWithAnUnknownFieldIsGaugedClosely() {
+    record Old(List<Item> items) {}
+    record New(List<Item> items, int level) {}
+    Codec<Old> old = Codecs.json(Old.class);
+    byte[] bytes = Codecs.json(New.class).encode(new New(list(400, i -> new Item(i, i)), 7));
+    Value value = Value.of(bytes).expiringAt(Long.MAX_VALUE / 2);
+
+    int gauged = new HeapGauge(old).bytes(value);
+
+    assertThat(value.decode(old)).isNotNull();
+    assertThat((double) gauged / GraphLayout.parseInstance(value).totalSize()).isBetween(0.85, 1.4);
+  }
+
+  @Test
   void aTableOfMixedShapesIsGaugedInSum() {
     assertGauged(JSON, 4000, n -> n % 32 < 16 ? bag("text", n, 6) : bag("rows", n, 10));
   }

@@ -4,8 +4,10 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.Codecs;
 import dev.leasehold.Table;
 import dev.leasehold.Watch;
+import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.sim.game.Answer;
@@ -13,6 +15,7 @@ import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Effect;
 import dev.leasehold.sim.game.Rules.Temper;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -206,6 +209,31 @@ class ExpiryScenarioTest extends Stage {
 
     world.runFor(900 * MILLISECOND);
     assertThat(read(c)).isNotNull();
+  }
+
+  @Test
+  void manyTablesAreAllSweptAtABoundedRate() {
+    for (int i = 0; i < 500; i++) {
+      b.leasehold().table("match-" + i, Codecs.string()).expiringAfter(Duration.ofHours(1));
+    }
+    b.sweep(0);
+    live(a, 15_000);
+    a.crash();
+    world.runFor(10 * SECOND);
+    List<Object> questions = new ArrayList<>();
+    cluster.network.watch(
+        packet -> {
+          if (packet.body() instanceof UseExpiry) {
+            questions.add(packet);
+          }
+        },
+        60 * SECOND);
+    assertThat(stored()).isNotNull();
+
+    world.runFor(60 * SECOND);
+
+    assertThat(questions).hasSizeBetween(500, 60 * 50);
+    assertThat(stored()).isNull();
   }
 
   @Test
