@@ -33,5 +33,5 @@ Copies also hid a key from `hot-keys`, since its owner no longer saw the reads. 
 | Only the answer to this revocation counts | A scenario test; 4,000 seeds missed it |
 | A copy does not outlast its owner's lease | The same |
 | The wall clock ends a copy after a suspend | The same |
-| An owner that closes waits for its copies | Nothing. It stands by argument |
-| A reader that may have lost its copy is still waited for | Nothing. It stands by argument |
+| An owner that closes waits for its copies | `aClosingOwnerWaitsForItsLastCopy` |
+| A reader that may have lost its copy is still waited for | `aReaderWhoseRenewalWasRefusedIsStillWaitedFor` |

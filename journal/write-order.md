@@ -41,7 +41,7 @@ suspended owner would run the write on waking. So P9 rests on the same assumptio
 | The caller waits where it cannot name one | fails at seed 5 |
 | The deadline on the owner's clock | fails at seed 745 |
 | That clock follows the wall clock | 4,000 pass. `aSuspendedOwnerDoesNotRunAWriteThatTimedOutMeanwhile` plays the case |
-| A write that ends early keeps its place until its deadline | 4,000 pass. It needs a lost copy and then a rejection, and stays by argument |
+| A write that ends early keeps its place until its deadline | 4,000 pass. It needs a lost copy and then a rejection, which `aWriteWhoseSecondCopyIsRejectedIsNotPassedWhileItsFirstMayRun` plays |
 
 ## What it cost
 

@@ -34,6 +34,9 @@ public final class Simulation {
 
   private static final int LATE_RETRIES = 12;
 
+  /** Counts the runs whose history was too hard to search for a serial order. */
+  static final String GIVEN_UP = "searches given up";
+
   private final World world;
   private final Mix mix;
   private final Cluster cluster;
@@ -110,7 +113,7 @@ public final class Simulation {
       simulation.awaitSweeps();
       simulation.fallIdle();
       simulation.readEverythingAfresh();
-      cluster.count("searches given up", cluster.history.check(mix.keys()) ? 0 : 1);
+      cluster.count(GIVEN_UP, cluster.history.check(mix.keys()) ? 0 : 1);
       cluster.count("expiries", cluster.servers.ownership.expiries());
       cluster.count("simulated seconds", world.now() / SECOND);
       cluster.count("events", world.eventCount());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.MovePolicy;
 import dev.leasehold.internal.copy.CopyMessage;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.sim.game.Answer;
@@ -143,9 +144,7 @@ class CopiesTest {
     List<Machine> others = new ArrayList<>(cluster.servers.coordinatorMachines);
     others.add(writer.machine());
     cluster.network.separate(List.of(cluster.ownerOf(0).machine()), others, 20 * SECOND);
-    for (int i = 0; i < 400; i++) {
-      world.after(i * (10 * MILLISECOND), () -> reader.readUnrecorded(0));
-    }
+    keepReading(reader);
     world.runFor(SECOND);
 
     assertThat(await(writer, Kind.COMMAND, 0).settled()).isTrue();
@@ -173,6 +172,47 @@ class CopiesTest {
     await(cluster.ownerOf(0), Kind.COMMAND, 0);
 
     assertThat(await(reader, Kind.GET, 0).text()).isNotEqualTo(old);
+  }
+
+  /** The owner cannot tell whether its refusal to renew has reached the reader. */
+  @Test
+  void aReaderWhoseRenewalWasRefusedIsStillWaitedFor() {
+    play(1, 1, Integer.MAX_VALUE);
+    Service owner = cluster.ownerOf(0);
+    Service reader = readerOf(0);
+    String old = await(reader, Kind.GET, 0).text();
+    keepReading(reader);
+    cluster.network.cut(List.of(owner.machine()), List.of(reader.machine()), SECOND);
+
+    assertThat(await(owner, Kind.COMMAND, 0).settled()).isTrue();
+
+    assertThat(await(reader, Kind.GET, 0).text()).isNotEqualTo(old);
+  }
+
+  /** It grants copies for as long as it hands keys over, and the reader is cut off as that ends. */
+  @Test
+  void aClosingOwnerWaitsForItsLastCopy() {
+    play(1, 1, Integer.MAX_VALUE);
+    Service owner = cluster.ownerOf(0);
+    Service reader = readerOf(0);
+    String old = await(reader, Kind.GET, 0).text();
+    keepReading(reader);
+    owner.close(() -> {});
+    world.runFor(Tuning.HANDING_OVER_NANOS - 5 * MILLISECOND);
+    cluster.network.separate(List.of(reader.machine()), List.of(owner.machine()), 10 * SECOND);
+    world.runFor(10 * MILLISECOND);
+
+    while (!await(cluster.services.get(MEMBERS - 1), Kind.COMMAND, 0).settled()) {
+      world.runFor(MILLISECOND);
+    }
+
+    assertThat(await(reader, Kind.GET, 0).text()).isNotEqualTo(old);
+  }
+
+  private void keepReading(Service reader) {
+    for (int i = 0; i < 400; i++) {
+      world.after(i * (10 * MILLISECOND), () -> reader.readUnrecorded(0));
+    }
   }
 
   private enum Change {

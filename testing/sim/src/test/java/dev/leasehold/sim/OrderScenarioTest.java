@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
 import dev.leasehold.sim.game.Request;
@@ -89,6 +90,31 @@ class OrderScenarioTest extends Stage {
     world.runFor(10 * SECOND);
 
     assertThat(stored()).containsExactly(first, warm, next);
+  }
+
+  @Test
+  void aWriteWhoseSecondCopyIsRejectedIsNotPassedWhileItsFirstMayRun() {
+    int warm = write(b);
+    delay(b, PeerMessage.Forward.class, 2 * SECOND, 1500 * MILLISECOND);
+    List<PeerMessage.Forward> copies = new ArrayList<>();
+    cluster.network.watch(
+        p -> {
+          if (p.body() instanceof PeerMessage.Forward forward) {
+            copies.add(forward);
+          }
+        },
+        2 * SECOND);
+    Request slow = purchase();
+    List<Answer> answers = start(b, slow, null);
+    assertThat(world.runUntil(() -> copies.size() == 2, 1400 * MILLISECOND)).isTrue();
+    tell(b, new PeerMessage.Response(copies.get(1).call(), Result.Plain.TOO_LARGE, 0));
+    world.runFor(500 * MILLISECOND);
+    assertThat(answers.get(0).outcome()).isEqualTo(Outcome.UNKNOWN);
+
+    int next = write(b);
+    world.runFor(3 * SECOND);
+
+    assertThat(stored()).containsExactly(first, warm, slow.number(), next);
   }
 
   @Test

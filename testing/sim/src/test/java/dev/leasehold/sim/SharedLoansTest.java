@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.Limits;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.Stats;
+import dev.leasehold.internal.peer.PeerMessage.Forward;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules;
 import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.world.World;
 import java.util.ArrayList;
@@ -88,6 +90,31 @@ class SharedLoansTest {
     deposit(150);
     assertThat(read).singleElement().matches(Answer::settled);
     world.runFor(SECOND);
+  }
+
+  /** It waits with a loan, which goes back for its age just as the transfer's turn comes. */
+  @Test
+  void aTransferThatWaitedForItsThreadsEarlierWriteDoesNotRunOnAnEndedLoan() {
+    start(MovePolicy.NEVER_MOVE);
+    deposit(100);
+    world.runFor(100 * MILLISECOND);
+    cluster.network.delay(
+        p -> p.to().equals(member(4).machine()) && p.body() instanceof Forward,
+        600 * MILLISECOND,
+        50 * MILLISECOND);
+    call(2, Kind.TRANSFER, Temper.WILLING, 0, 4);
+    world.runFor(MILLISECOND);
+    call(2, Kind.TRANSFER, Temper.WILLING, 0, 1);
+    world.runFor(10 * MILLISECOND);
+    member(2)
+        .onThread(7)
+        .call(cluster.request(Kind.TRANSFER, Temper.WILLING, 0, 1), null, answers::add);
+    world.runFor(SECOND);
+    assertThat(answers).hasSize(103).allMatch(Answer::settled);
+
+    Answer read = cluster.await(member(1), cluster.request(Kind.GET, Temper.WILLING, 1), null);
+
+    assertThat(Rules.seenIn(read.text()).get(0)).isEqualTo(cluster.servers.durable.trail(1));
   }
 
   private void deposit(int times) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -20,6 +21,13 @@ class SimulationTest {
   @Test
   void noOutcomeLiesWhereverATurnThrows() throws ReflectiveOperationException {
     assertThat(Main.run("--seeds", "500", "--fault", "THROW")).isZero();
+  }
+
+  @Test
+  void aRunFailsIfManyOfItsHistoriesWentUnchecked() {
+    assertThat(Main.gaveUpTooOften(Map.of("seeds", 1000L, Simulation.GIVEN_UP, 13L))).isFalse();
+    assertThat(Main.gaveUpTooOften(Map.of("seeds", 1000L, Simulation.GIVEN_UP, 50L))).isTrue();
+    assertThat(Main.gaveUpTooOften(Map.of("seeds", 3L, Simulation.GIVEN_UP, 3L))).isTrue();
   }
 
   @Test

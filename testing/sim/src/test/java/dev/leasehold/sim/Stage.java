@@ -9,6 +9,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.DirectoryMessages.Recall;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Rules;
@@ -114,13 +115,17 @@ abstract class Stage {
   /** Asks an owner for a key back, as the directory does, and returns the epoch that is to end. */
   long recall(Service owner, Key key) {
     long epoch = cluster.servers.ownership.epochOf(key);
-    Recall recall = new Recall(key, owner.member(), epoch);
+    tell(owner, new Recall(key, owner.member(), epoch));
+    return epoch;
+  }
+
+  /** Sends a member a message from a machine of the test's own. */
+  void tell(Service member, Message message) {
     Node sender =
         new Node(
             world, cluster.network, new Machine(world, "recaller", 1), new Address("recaller", 0));
     sender.start(new Rpc(sender));
-    sender.execute(() -> sender.send(new Address(owner.machine().name(), 7000), recall));
-    return epoch;
+    sender.execute(() -> sender.send(new Address(member.machine().name(), 7000), message));
   }
 
   /** Keeps A from hearing how its commits have ended. */
