@@ -1,0 +1,77 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.lease.DirectoryMessages.Recall;
+import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Network;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs of the README's known issues. Each says what should hold, and is expected to fail. */
+class KnownIssuesTest extends Stage {
+  private static void expectedToFail(String promise, boolean holds) {
+    assertThat(holds).as("This now holds, so take it off the known issues: " + promise).isFalse();
+  }
+
+  @Test
+  void anOwnerThatRenewsAndDoesNotAnswer() {
+    write(b);
+    cutOff(a, List.of(b.machine(), c.machine()), 60 * SECOND);
+    cluster.network.delay(p -> p.to().equals(a.machine()) && p.body() instanceof Recall, 60 * SECOND, 60 * SECOND);
+    long startNanos = world.now();
+
+    write(b);
+
+    expectedToFail("its keys take writes within a lease", world.now() - startNanos < 3500 * MILLISECOND);
+  }
+
+  @Test
+  void aMemberWhoseClockIsBehindByMoreThanTheRetention() {
+    write(b);
+    b.machine().jumpWallClock(-Mix.DAY.multipliedBy(2).toMillis());
+    world.runFor(5 * SECOND);
+
+    expectedToFail("its writes settle", cluster.await(b, purchase(), null).settled());
+  }
+
+  @Test
+  void aKeyThatADeadShardsTransactionHasLocked() {
+    cluster.await(a, cluster.request(Kind.PUT, Temper.WILLING, 1), null);
+    List<Machine> homes = new ArrayList<>();
+    cluster.network.watch(
+        p -> {
+          if (is(p, "Prepare")) {
+            homes.add(p.from());
+          }
+        },
+        SECOND);
+    cluster.network.delay(p -> is(p, "Finish"), 20 * SECOND, SECOND);
+    start(a, cluster.request(Kind.TRANSFER, Temper.WILLING, 0, 1), null);
+    world.runFor(50 * MILLISECOND);
+    String home = homes.get(0).name().substring(0, 3);
+    List<Machine> dead =
+        cluster.servers.storeMachines.stream().filter(each -> each.name().startsWith(home)).toList();
+    List<Machine> rest = new ArrayList<>(cluster.machines());
+    rest.removeAll(dead);
+    cluster.network.separate(dead, rest, 20 * SECOND);
+    world.runFor(5 * SECOND);
+
+    boolean anyWritten = false;
+    for (int key = 0; key < 2; key++) {
+      anyWritten |= cluster.await(a, cluster.request(Kind.PUT, Temper.WILLING, key), null).settled();
+    }
+
+    world.runFor(30 * SECOND);
+    expectedToFail("its key on the healthy shard takes writes", anyWritten);
+  }
+
+  private static boolean is(Network.Packet packet, String kind) {
+    return packet.body().getClass().getSimpleName().equals(kind);
+  }
+}
