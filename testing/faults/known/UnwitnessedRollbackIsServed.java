@@ -11,7 +11,8 @@ public class UnwitnessedRollbackIsServed {
           f.upSmall();
           write(f, "first", "1000");
           f.stop(7400, 7500);
-          for (int port : new int[] {7400, 7500}) Rig.sh("cp -a %s %<s.old".formatted(f.data(port)));
+          for (int port : new int[] {7400, 7500})
+            Rig.sh("cp -a %s %<s.old".formatted(f.data(port)));
           f.start(7400, 7500);
           write(f, "second", "900");
           f.stop(7400, 7500);

@@ -23,12 +23,14 @@ class KnownIssuesTest extends Stage {
   void anOwnerThatRenewsAndDoesNotAnswer() {
     write(b);
     cutOff(a, List.of(b.machine(), c.machine()), 60 * SECOND);
-    cluster.network.delay(p -> p.to().equals(a.machine()) && p.body() instanceof Recall, 60 * SECOND, 60 * SECOND);
+    cluster.network.delay(
+        p -> p.to().equals(a.machine()) && p.body() instanceof Recall, 60 * SECOND, 60 * SECOND);
     long startNanos = world.now();
 
     write(b);
 
-    expectedToFail("its keys take writes within a lease", world.now() - startNanos < 3500 * MILLISECOND);
+    expectedToFail(
+        "its keys take writes within a lease", world.now() - startNanos < 3500 * MILLISECOND);
   }
 
   @Test
@@ -56,7 +58,9 @@ class KnownIssuesTest extends Stage {
     world.runFor(50 * MILLISECOND);
     String home = homes.get(0).name().substring(0, 3);
     List<Machine> dead =
-        cluster.servers.storeMachines.stream().filter(each -> each.name().startsWith(home)).toList();
+        cluster.servers.storeMachines.stream()
+            .filter(each -> each.name().startsWith(home))
+            .toList();
     List<Machine> rest = new ArrayList<>(cluster.machines());
     rest.removeAll(dead);
     cluster.network.separate(dead, rest, 20 * SECOND);
@@ -64,7 +68,8 @@ class KnownIssuesTest extends Stage {
 
     boolean anyWritten = false;
     for (int key = 0; key < 2; key++) {
-      anyWritten |= cluster.await(a, cluster.request(Kind.PUT, Temper.WILLING, key), null).settled();
+      anyWritten |=
+          cluster.await(a, cluster.request(Kind.PUT, Temper.WILLING, key), null).settled();
     }
 
     world.runFor(30 * SECOND);
