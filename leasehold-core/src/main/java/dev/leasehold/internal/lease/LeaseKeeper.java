@@ -25,7 +25,9 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +76,12 @@ public final class LeaseKeeper implements Actor {
   /** The coordinator says so just before it grants a lease. */
   private boolean expiryInUse;
 
+  /** The last time that each coordinator has told since the present question was asked. */
+  private final Map<Address, TimeBetween> times = new HashMap<>();
+
+  /** That of the coordinator whose message is being handled. */
+  private @Nullable TimeBetween sendersTime;
+
   private record Held(Lease lease, Identity identity) {}
 
   public LeaseKeeper(
@@ -119,7 +127,7 @@ public final class LeaseKeeper implements Actor {
   public void receive(Address from, Message message) {
     beginStep();
     if (message instanceof TimeIs time) {
-      told(time.millis(), time.millis());
+      times.put(from, new TimeBetween(time.millis(), time.millis()));
     } else if (message instanceof ExpiryInUse) {
       expiryInUse = true;
       if (held != null) {
@@ -134,9 +142,10 @@ public final class LeaseKeeper implements Actor {
       if (client != null) {
         client.told(coordinator);
       }
-    } else if (message instanceof TimeBetween times) {
-      told(times.earliestMillis(), times.latestMillis());
+    } else if (message instanceof TimeBetween disputed) {
+      times.put(from, disputed);
     } else {
+      sendersTime = times.get(from);
       rpc.receive(from, message);
     }
     midStep = false;
@@ -152,9 +161,12 @@ public final class LeaseKeeper implements Actor {
     }
   }
 
-  private void told(long earliestMillis, long latestMillis) {
-    if (waiting != null) {
-      membership.toldTime(earliestMillis, latestMillis, env.clock().nanos() - askedNanos);
+  /** A time names no call, so it counts only with the answer that its sender gives next. */
+  private void takeTime(long sentNanos) {
+    TimeBetween time = sendersTime;
+    if (time != null) {
+      membership.toldTime(
+          time.earliestMillis(), time.latestMillis(), env.clock().nanos() - sentNanos);
     }
   }
 
@@ -220,6 +232,7 @@ public final class LeaseKeeper implements Actor {
   private void ask(long sentNanos, long sentWallMillis) {
     tellHangNanos = Long.MAX_VALUE;
     askedNanos = sentNanos;
+    times.clear();
     Held renewing = held;
     int request = ++requests;
     if (renewing != null && request % REQUESTS_PER_ASK_FOR_SERVERS == 0) {
@@ -239,6 +252,7 @@ public final class LeaseKeeper implements Actor {
               }
               waiting = null;
               dueNanos = sentNanos + RENEWAL_NANOS;
+              takeTime(sentNanos);
               if (renewing == null && reply instanceof Joined joined) {
                 joined(joined, nonce, sentNanos, sentWallMillis);
               } else if (renewing != null && reply instanceof Standing standing) {
