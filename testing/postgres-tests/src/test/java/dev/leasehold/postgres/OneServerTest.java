@@ -4,10 +4,12 @@ import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.testkit.StoreClient;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -180,9 +182,11 @@ class OneServerTest {
 
   @Test
   void aBackupFromWhileAProcessWasCutOffIsACopyAtAnotherAddress() throws Exception {
-    cutOffAt("127.0.0.1");
+    List<StoreClient> cutOff = cutOffAt("127.0.0.1");
     Path backup = SERVER.folder.resolve("backup");
     SERVER.postgres.backUp(backup);
+    // It would reach the backup, miss its later calls there, and halt it.
+    cutOff.get(0).store().close();
 
     SERVER.postgres.restore(backup);
 
@@ -193,11 +197,10 @@ class OneServerTest {
   /**
    * Leaves a process at each address that has noted its use, and reaches the coordinator no more.
    */
-  private void cutOffAt(String... addresses) throws Exception {
+  private List<StoreClient> cutOffAt(String... addresses) throws Exception {
     TestMemory.View cutOff = memory.new View();
-    for (String address : addresses) {
-      SERVER.connect(cutOff.of(at(address)));
-    }
+    List<StoreClient> processes =
+        Stream.of(addresses).map(each -> SERVER.connect(cutOff.of(at(each)))).toList();
     cutOff.isAway = true;
     String noted =
         "select distinct lane from leasehold.calls where call < 0 and called_at > to_timestamp(%s / 1000.0)";
@@ -205,6 +208,7 @@ class OneServerTest {
         () ->
             SERVER.sql("game", noted.formatted(Mark.parse(memory.mark()).wallMillis())).size()
                 == addresses.length);
+    return processes;
   }
 
   private static PostgresStore at(String address) {
