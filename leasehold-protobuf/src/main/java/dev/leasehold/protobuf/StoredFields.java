@@ -25,13 +25,17 @@ final class StoredFields {
   /** Stands for the value of a single field that holds its default. */
   private static final Object ONLY_DEFAULT = new Object();
 
+  /** Stands for a map's entry with more than a key and a value, which a generated class drops. */
+  private static final Object FULLER_ENTRY = new Object();
+
   private StoredFields() {}
 
   /**
    * Throws unless the second encoding has all that the first has in the known fields.
    *
    * @return the fields that are set to their default in the first, and unset in the second. Only a
-   *     build in which they are optional stores that, and it means something by it
+   *     build in which they are optional stores that, and it means something by it. Also the maps
+   *     whose entries have lost a further field
    */
   static List<FieldDescriptor> requireGivenBack(Descriptor type, byte[] stored, byte[] again)
       throws IOException {
@@ -41,7 +45,7 @@ final class StoredFields {
     List<FieldDescriptor> unset = new ArrayList<>();
     left.forEach(
         (leaf, count) -> {
-          if (count > 0 && leaf.value.equals(ONLY_DEFAULT)) {
+          if (count > 0 && (leaf.value.equals(ONLY_DEFAULT) || leaf.value.equals(FULLER_ENTRY))) {
             unset.add(leaf.field);
           } else if (count > 0) {
             throw changed(leaf.field);
@@ -68,6 +72,9 @@ final class StoredFields {
                   ? UnknownFieldSet.parseFrom(bytes)
                   : (UnknownFieldSet) value;
           count(field.getMessageType(), nested, each, counts);
+          if (field.isMapField() && nested.asMap().keySet().stream().anyMatch(n -> n > 2)) {
+            counts.merge(new Leaf(field, FULLER_ENTRY), each, Integer::sum);
+          }
           leaf = true;
         }
         boolean onlyDefault =

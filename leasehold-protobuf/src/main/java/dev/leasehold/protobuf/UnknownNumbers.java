@@ -114,7 +114,8 @@ final class UnknownNumbers {
   /**
    * Returns what a message holds that this build does not know, or null if nothing.
    *
-   * @param unset the fields whose stored default this build cannot tell from none
+   * @param unset the fields whose stored default this build cannot tell from none, and the maps
+   *     whose entries have further fields
    */
   static @Nullable UnknownFields in(Message message, List<FieldDescriptor> unset) {
     List<Message> holders = all(message).filter(each -> !unknownNumbersOf(each).isEmpty()).toList();
@@ -128,6 +129,12 @@ final class UnknownNumbers {
       return null;
     }
     String type = "a " + types.get(0).getFullName();
+    if (holders.isEmpty() && unset.get(0).isMapField()) {
+      return new UnknownFields(
+          types,
+          "further fields in the entries of " + unset.get(0).getFullName(),
+          "declare the map as a repeated message that reserves their numbers");
+    }
     return holders.isEmpty()
         ? new UnknownFields(
             types,

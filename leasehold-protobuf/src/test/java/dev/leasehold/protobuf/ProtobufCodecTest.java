@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldOptions;
@@ -294,6 +295,25 @@ class ProtobufCodecTest {
             .setUnknownFields(constant99(FieldOptions.TARGETS_FIELD_NUMBER))
             .build(),
         "FieldOptions.targets");
+  }
+
+  @Test
+  void aGeneratedClassNoticesAFurtherFieldInAMapsEntry() throws Exception {
+    ByteString entry =
+        UnknownFieldSet.parseFrom(struct("sword").toByteArray())
+            .getField(Struct.FIELDS_FIELD_NUMBER)
+            .getLengthDelimitedList()
+            .get(0);
+    UnknownFieldSet stored =
+        UnknownFieldSet.newBuilder()
+            .mergeLengthDelimitedField(1, entry.concat(constant99(3).toByteString()))
+            .build();
+    Schema.Reading<Struct> reading =
+        ((Schema<Struct>) ProtobufCodec.of(Struct.getDefaultInstance()))
+            .read(stored.toByteArray(), false);
+    assertThat(reading.value()).isEqualTo(struct("sword"));
+    assertThat(reading.unknown()).isNotNull();
+    assertThat(reading.unknown().refusal()).hasMessageContaining("Struct.fields");
   }
 
   @Test

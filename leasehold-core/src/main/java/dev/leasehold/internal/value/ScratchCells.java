@@ -301,8 +301,11 @@ public final class ScratchCells implements Cells {
 
     void encode() {
       if (read == null && replacement == null) {
-        // Like a delete, it needs no decoding, but may follow an earlier read.
+        // Like a delete, it may follow an earlier read.
         OutdatedTypes.requireNoneIn(codec);
+        if (mayStayUnset) {
+          requireWholeOrUnreadable();
+        }
       } else if (read == null) {
         requireWhole();
       }
@@ -313,6 +316,19 @@ public final class ScratchCells implements Cells {
     private void requireWhole() {
       if (codec.keepsUnknownFields() && !stored.isChecked()) {
         stored.decodeWhole(codec);
+      }
+    }
+
+    /** A procedure's caller may have read the value, which this process cannot know. */
+    private void requireWholeOrUnreadable() {
+      try {
+        if (codec.keepsUnknownFields() && !stored.isChecked()) {
+          stored.decode(codec, this::refuse);
+        }
+      } catch (CodecException e) {
+        if (refusal != null) {
+          throw e;
+        }
       }
     }
 

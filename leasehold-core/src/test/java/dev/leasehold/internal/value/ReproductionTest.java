@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -429,6 +430,33 @@ class ReproductionTest {
   @Test
   void aClassCanSayThatAChangeIsMeant() {
     assertThat(rewritten(Codecs.json(Capped.class), "{'v':60}")).isEqualTo("{'v':50}");
+  }
+
+  sealed interface Ware {}
+
+  record Blade(int edge) implements Ware {}
+
+  record Potion(int sips) implements Ware {}
+
+  @Retired({"bag", "worn"})
+  record Tidy(int level, List<Ware> bag, Map<String, Blade> worn) {
+    Tidy {
+      bag = bag.stream().filter(Blade.class::isInstance).toList();
+      worn = new TreeMap<>(worn);
+      worn.putIfAbsent("belt", new Blade(1));
+    }
+  }
+
+  @Test
+  void thatDoesNotRetireTheUnknownFieldsOfItsElements() {
+    Codec<Tidy> codec = Codecs.json(Tidy.class);
+    BinaryOperator<String> stored =
+        (carried, worn) ->
+            "{'level':1,'bag':[{'@type':'Potion','sips':2},{'@type':'Blade','edge':3%s}],'worn':{'hand':{'edge':4%s}}}"
+                .formatted(carried, worn);
+    assertThat(rewritten(codec, stored.apply("", ""))).contains("belt").doesNotContain("Potion");
+    assertRefused(Writes.update(codec, json(stored.apply(",'level':9", "")), tidy -> tidy));
+    assertRefused(Writes.update(codec, json(stored.apply("", ",'level':9")), tidy -> tidy));
   }
 
   record Secret(String plain) {

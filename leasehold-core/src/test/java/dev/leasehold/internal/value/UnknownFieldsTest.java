@@ -121,11 +121,18 @@ class UnknownFieldsTest {
   }
 
   @Test
-  void aKeyThatTheCodeLeavesAloneOrDeletesUnreadIsNoHindrance() {
+  void aKeyThatTheCodeLeavesAloneIsNoHindrance() {
     assertThat(stored(transfer(ENCHANTED, (one, other) -> other.set(other.get()))))
         .containsExactly(ENCHANTED, WHOLE);
-    assertThat(stored(transfer(ENCHANTED, (one, other) -> one.set(null))))
-        .containsExactly("absent", WHOLE);
+  }
+
+  @Test
+  void codeDoesNotDeleteOneUnreadSinceItsCallerMayHaveReadIt() {
+    assertRefused(transfer(ENCHANTED, (one, other) -> one.set(null)));
+    for (String deletable : List.of(WHOLE, "damaged")) {
+      assertThat(stored(transfer(deletable, (one, other) -> one.set(null))))
+          .containsExactly("absent", WHOLE);
+    }
   }
 
   @Test

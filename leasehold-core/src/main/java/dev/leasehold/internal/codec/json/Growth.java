@@ -1,13 +1,8 @@
 package dev.leasehold.internal.codec.json;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /**
  * Says whether decoding has added elements to what is stored. It only counts, so it needs no
@@ -24,7 +19,7 @@ final class Growth {
 
   /** Whether a decoded node itself has more elements than the stored one. */
   boolean isIn(Node stored, Node seen) {
-    return (isContainer(seen) || codec.bound(seen.type()).holdsAnyName)
+    return (Pools.isContainer(seen) || codec.bound(seen.type()).holdsAnyName)
         && hasMore(List.of(stored), List.of(seen));
   }
 
@@ -39,15 +34,16 @@ final class Growth {
     if (seen.isEmpty()) {
       return false;
     }
-    if (seen.stream().allMatch(Growth::isContainer)) {
-      return hasMore(stored, seen) || isBelow(childrenOf(stored), childrenOf(seen));
+    if (seen.stream().allMatch(Pools::isContainer)) {
+      return hasMore(stored, seen) || isBelow(Pools.childrenOf(stored), Pools.childrenOf(seen));
     }
     if (seen.stream().allMatch(node -> codec.bound(node.type()).holdsAnyName)
         && hasMore(stored, seen)) {
       return true;
     }
-    Map<String, List<Node>> before = byName(stored, codec.bound(seen.get(0).type())::currentName);
-    for (Map.Entry<String, List<Node>> field : byName(seen, name -> name).entrySet()) {
+    Map<String, List<Node>> before =
+        Pools.byName(stored, codec.bound(seen.get(0).type())::currentName);
+    for (Map.Entry<String, List<Node>> field : Pools.byName(seen, name -> name).entrySet()) {
       List<Node> had = before.getOrDefault(field.getKey(), List.of());
       // Where a stored object lacks the field, its default is no addition.
       if (had.size() >= field.getValue().size() && isBelow(had, field.getValue())) {
@@ -58,8 +54,8 @@ final class Growth {
   }
 
   private boolean hasMore(List<Node> stored, List<Node> seen) {
-    List<Node> before = childrenOf(stored);
-    List<Node> after = childrenOf(seen);
+    List<Node> before = Pools.childrenOf(stored);
+    List<Node> after = Pools.childrenOf(seen);
     for (Class<?> type : seen.stream().map(Node::type).distinct().toList()) {
       BoundClass bound = codec.bound(type);
       if (bound.holdsAnyName) {
@@ -75,27 +71,5 @@ final class Growth {
     return elements.stream()
         .filter(each -> !each.isScalar() || each.kind == Node.Kind.TEXT || !each.isEmpty())
         .count();
-  }
-
-  /** An object is none even if it is written as an array, since it may have gained a field. */
-  private static boolean isContainer(Node seen) {
-    return seen.source instanceof Collection
-        || seen.source instanceof Map
-        || seen.source instanceof JsonNode
-        || seen.type().isArray();
-  }
-
-  private static List<Node> childrenOf(List<Node> nodes) {
-    List<Node> children = new ArrayList<>();
-    nodes.forEach(node -> children.addAll(node.children));
-    return children;
-  }
-
-  private static Map<String, List<Node>> byName(List<Node> objects, UnaryOperator<String> naming) {
-    Map<String, List<Node>> fields = new HashMap<>();
-    for (Node field : childrenOf(objects)) {
-      fields.computeIfAbsent(naming.apply(field.name), unused -> new ArrayList<>()).add(field);
-    }
-    return fields;
   }
 }

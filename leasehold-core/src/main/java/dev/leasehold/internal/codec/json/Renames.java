@@ -13,7 +13,7 @@ final class Renames {
    * Throws if a stored object lacks a field that an unknown one could be. That holds for a class
    * that leaves out its empty fields too: the missing one may be empty, but nothing shows it.
    */
-  static void refuse(BoundClass bound, Node stored, Node seen, List<Node> unknown) {
+  static void refuse(BoundClass bound, Node stored, Class<?> type, List<Node> unknown) {
     List<String> present = stored.children.stream().map(f -> bound.currentName(f.name)).toList();
     for (BoundClass.Property property : bound.stored()) {
       if (present.contains(property.name())) {
@@ -21,7 +21,7 @@ final class Renames {
       }
       for (Node field : unknown) {
         if (couldBe(field, kindOf(property.type()))) {
-          throw perhapsRenamed(seen.type(), field.name, property.name());
+          throw perhapsRenamed(type, field.name, property.name());
         }
       }
     }

@@ -26,7 +26,12 @@ import org.jspecify.annotations.Nullable;
  * serializers, constructors and a mapper's settings therefore need no special case.
  */
 final class RoundTrip {
-  private record Holder(Node stored, Node seen, List<Node> unknown) {}
+  /**
+   * A stored object that has unknown fields.
+   *
+   * @param type its class, or {@code Object} if that is not known
+   */
+  record Holder(Node stored, Class<?> type, List<Node> unknown) {}
 
   /** A stored field that is empty, and the seen object that does not write it again. */
   record LeftOut(Node holder, Node field) {}
@@ -111,8 +116,8 @@ final class RoundTrip {
     }
     Set<Object> types = new HashSet<>();
     for (Holder holder : holders) {
-      Renames.refuse(codec.bound(holder.seen.type()), holder.stored, holder.seen, holder.unknown);
-      types.add(holder.seen.type());
+      Renames.refuse(codec.bound(holder.type), holder.stored, holder.type, holder.unknown);
+      types.add(holder.type);
     }
     if (grown != null || codec.model() == 0 || !codec.types().containsAll(types)) {
       // With a serializer or an unwrapped object, JSON does not show which class has a field.
@@ -123,8 +128,7 @@ final class RoundTrip {
         types,
         "a %s with the fields %s"
             .formatted(
-                first.seen.type().getName(),
-                first.unknown.stream().map(field -> field.name).toList()),
+                first.type.getName(), first.unknown.stream().map(field -> field.name).toList()),
         "list them in the class's @Retired");
   }
 
@@ -242,6 +246,9 @@ final class RoundTrip {
         back &= field.text.equals(counterpart.text);
       }
       if (bound.retired.contains(field.name)) {
+        if (!back && counterpart != null) {
+          holders.addAll(UnpairedFields.in(codec, field, counterpart));
+        }
         continue;
       }
       if (!back) {
@@ -256,7 +263,7 @@ final class RoundTrip {
       }
     }
     if (!unknown.isEmpty()) {
-      holders.add(new Holder(stored, seen, unknown));
+      holders.add(new Holder(stored, seen.type(), unknown));
     }
   }
 
