@@ -27,7 +27,7 @@ public final class Contents {
   }
 
   /** Returns the value or a part of it that is wanted, or null if none is. */
-  static @Nullable Object find(
+  public static @Nullable Object find(
       @Nullable Object value, Function<Class<?>, Field[]> kept, Predicate<Object> wanted) {
     Set<Object> met = Collections.newSetFromMap(new IdentityHashMap<>());
     List<@Nullable Object> left = new ArrayList<>();

@@ -12,6 +12,7 @@ import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
 import dev.leasehold.internal.codec.json.StoredEmpties;
+import dev.leasehold.internal.codec.json.UnstoredTimes;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import java.nio.ByteBuffer;
@@ -112,6 +113,10 @@ public final class Value {
     requireSame(codec, value, read);
     if (!unknown.isEmpty()) {
       throw unknown.get(0).refusal();
+    }
+    if (codec instanceof JsonCodec<V> json) {
+      UnstoredTimes.requireNoneIn(
+          json, Objects.requireNonNull(value), Objects.requireNonNull(bytes));
     }
   }
 

@@ -254,9 +254,9 @@ class ReproductionTest {
         Arguments.of(Sorted.class, "null", "[]"),
         Arguments.of(Scattered.class, "['b','a']", "['a','b']"),
         Arguments.of(Roster.class, "['b','a']", "['a','b']"),
-        // What JDK 17 prints for a float, and what later ones print.
-        Arguments.of(Score.class, "1.23456792E8", Float.toString(123456792f)),
-        Arguments.of(Score.class, "1.2345679E8", Float.toString(123456792f)));
+        // What JDK 17 prints for a float, and what later ones print. A double tells them apart.
+        Arguments.of(Score.class, "1.23456792E8", "1.23456792E8"),
+        Arguments.of(Score.class, "1.2345679E8", "1.2345679E8"));
   }
 
   private static <V> String rewritten(Codec<V> codec, String stored) {
@@ -418,6 +418,21 @@ class ReproductionTest {
   void anotherSpellingIsTheSameValue(Class<?> type, String field, String written) {
     assertThat(rewritten(Codecs.json(type), "{'v':" + field + "}"))
         .isEqualTo("{'v':" + written + "}");
+  }
+
+  record Vaults(float gold, float gems, double exact) {}
+
+  @Test
+  void aFloatKeepsItsStoredDigitsAndGivesThemToNoOtherNumber() {
+    Codec<Vaults> codec = Codecs.json(Vaults.class);
+    for (String digits : List.of("1.23456792E8", "1.2345679E8")) {
+      Value stored = json("{'gold':" + digits + ",'gems':1.0,'exact':1.0}");
+      assertThat(stored(Writes.update(codec, stored, v -> new Vaults(v.gold, 2, 1))))
+          .containsExactly("{'gold':" + digits + ",'gems':2.0,'exact':1.0}");
+      double alike = Double.parseDouble(Float.toString(123456792f));
+      assertThat(stored(Writes.update(codec, stored, v -> new Vaults(v.gold, 2, alike))))
+          .containsExactly("{'gold':" + digits + ",'gems':2.0,'exact':" + alike + "}");
+    }
   }
 
   @Retired("v")

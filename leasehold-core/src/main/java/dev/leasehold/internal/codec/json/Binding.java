@@ -38,6 +38,9 @@ abstract class Binding {
   /** The formats of dates whose texts depend on the locale. Each is added when it is first read. */
   final Set<NamedDates> namedDates = ConcurrentHashMap.newKeySet();
 
+  /** Whether a class has been met for which {@link UnstoredTimes} must look. */
+  volatile boolean mayOmitTimes;
+
   abstract JsonGenerator open(OutputStream bytes) throws IOException;
 
   abstract void write(JsonGenerator out, @Nullable Object value) throws IOException;

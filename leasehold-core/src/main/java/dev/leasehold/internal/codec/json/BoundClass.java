@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -52,6 +53,14 @@ final class BoundClass {
 
   /** Whether it keeps further fields in a map, which {@code JsonAnyGetter} writes. */
   boolean holdsAnyName;
+
+  /** The names of the fields that may hold a time, and are left out if a new object has it too. */
+  final Map<Field, String> omittedIfInitial = new HashMap<>();
+
+  /**
+   * Those that may hold a time and are no property, until one is seen to be stored all the same.
+   */
+  final Set<Field> unnamed = ConcurrentHashMap.newKeySet();
 
   private final boolean ordered;
 

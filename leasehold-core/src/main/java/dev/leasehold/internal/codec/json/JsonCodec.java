@@ -125,7 +125,7 @@ public final class JsonCodec<V> implements Schema<V> {
               + " is meant, list the field in its class's @Retired",
           null);
     }
-    if (!found.leftOut.isEmpty()) {
+    if (!found.leftOut.isEmpty() || !found.digits.isEmpty()) {
       StoredEmpties.noteFound(this);
     }
     return found;

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -20,8 +21,11 @@ import com.fasterxml.jackson.databind.util.NameTransformer;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -105,7 +109,33 @@ final class MapperBinding extends Binding {
       }
     }
     DerivedGetters.secondNames(written).forEach((name, second) -> bound.copies.put(second, name));
+    if (!type.isRecord()) {
+      noteTimes(written, bound);
+    }
     return bound;
+  }
+
+  private void noteTimes(BeanDescription written, BoundClass bound) {
+    boolean omitsInitial =
+        written.findPropertyInclusion(JsonInclude.Value.empty()).getValueInclusion()
+            == JsonInclude.Include.NON_DEFAULT;
+    Map<Field, String> names = new HashMap<>();
+    for (BeanPropertyDefinition property : written.findProperties()) {
+      if (property.hasField() && property.couldSerialize()) {
+        names.put(property.getField().getAnnotated(), property.getName());
+      }
+    }
+    for (Field field : Arrays.stream(bound.kept).filter(UnstoredTimes::mayHoldOne).toList()) {
+      String name = names.get(field);
+      if (name == null) {
+        bound.unnamed.add(field);
+      } else if (omitsInitial) {
+        bound.omittedIfInitial.put(field, name);
+      }
+    }
+    if (!bound.unnamed.isEmpty() || !bound.omittedIfInitial.isEmpty()) {
+      mayOmitTimes = true;
+    }
   }
 
   @Override

@@ -43,7 +43,7 @@ record Place(Class<?> type, String name) {
     return tree;
   }
 
-  private static boolean readsAs(JsonCodec<?> codec, Node tree, Object value) {
+  static boolean readsAs(JsonCodec<?> codec, Node tree, Object value) {
     try {
       Object read = codec.binding.read(tree.toBytes()).value();
       return Comparison.difference(value, read, codec.keptFields) == null;

@@ -44,6 +44,7 @@ final class RoundTrip {
 
   final List<LeftOut> leftOut = new ArrayList<>();
 
+  final StoredDigits digits = new StoredDigits();
   final Node seen;
   private final JsonCodec<?> codec;
   private final List<String> excused;
@@ -135,8 +136,11 @@ final class RoundTrip {
   /** A difference inside an object is listed in {@link #changed}, and is not returned. */
   private boolean givesBack(Node stored, Node seen, boolean ordered) {
     if (stored.isScalar() || stored.kind != seen.kind) {
-      return Scalars.same(stored, seen)
-          || codec.binding.synonyms.values().stream()
+      if (Scalars.same(stored, seen)) {
+        digits.note(stored, seen);
+        return true;
+      }
+      return codec.binding.synonyms.values().stream()
               .anyMatch(all -> all.contains(stored.text) && all.contains(seen.text))
           || codec.binding.namedDates.stream().anyMatch(dates -> dates.areSame(stored, seen))
           || sets.isJoinedSet(stored, seen);

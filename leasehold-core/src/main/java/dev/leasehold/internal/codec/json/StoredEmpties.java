@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The empty fields that a value stores, and that this build would leave out. Their writer may read
  * a missing field as another default, so a write must neither drop one nor add one that was
- * missing.
+ * missing. The {@link StoredDigits} are kept along with them.
  */
 public final class StoredEmpties {
-  public static final StoredEmpties NONE = new StoredEmpties(Map.of(), List.of(), Set.of());
+  public static final StoredEmpties NONE =
+      new StoredEmpties(Map.of(), List.of(), Set.of(), new StoredDigits());
 
   /** The classes of the values in which a decoding has found one. */
   private static final PerClass<AtomicBoolean> FOUND = new PerClass<>(c -> new AtomicBoolean());
@@ -37,10 +38,17 @@ public final class StoredEmpties {
   /** The very objects that the write's code got from the value. */
   private final Set<Object> objects;
 
+  private final StoredDigits digits;
+
   /** Whether the value is an argument, which even a build like this one leaves them out of. */
   private boolean isArgument;
 
-  private StoredEmpties(Map<Place, Map<Node, Node>> stored, List<Node> seen, Set<Object> objects) {
+  private StoredEmpties(
+      Map<Place, Map<Node, Node>> stored,
+      List<Node> seen,
+      Set<Object> objects,
+      StoredDigits digits) {
+    this.digits = digits;
     this.stored = stored;
     this.seen = seen;
     this.objects = objects;
@@ -85,7 +93,7 @@ public final class StoredEmpties {
         objects.add(decoded);
         objects.addAll(json.trace(decoded).sourcesByEnd.values());
       }
-      return new StoredEmpties(stored, trip.seen.all().toList(), objects);
+      return new StoredEmpties(stored, trip.seen.all().toList(), objects, trip.digits);
     } catch (IOException e) {
       throw json.failure("cannot be read from these bytes", e);
     }
@@ -118,28 +126,36 @@ public final class StoredEmpties {
     List<StoredEmpties> all = new ArrayList<>(List.of(replaced));
     all.addAll(sources);
     Map<Place, Node> fields = new LinkedHashMap<>();
+    StoredDigits digits = new StoredDigits();
     for (StoredEmpties source : all) {
+      digits.addAll(source.digits);
       source.stored.forEach(
           (place, had) -> fields.putIfAbsent(place, had.values().iterator().next()));
     }
-    if (fields.isEmpty()) {
+    if (fields.isEmpty() && digits.isEmpty()) {
       return null;
     }
     List<Node> written = codec.writing(() -> codec.trace(given).tree()).all().toList();
     fields.keySet().removeIf(place -> written.stream().noneMatch(place::isMissingIn));
     fields.entrySet().removeIf(each -> !isKept(each.getKey(), each.getValue(), written, all));
-    return fields.isEmpty()
-        ? null
-        : Place.editWhereHarmless(
-                codec,
-                value,
-                fields.keySet(),
-                (object, place) -> {
-                  if (place.isMissingIn(object)) {
-                    object.children.add(fields.get(place));
-                  }
-                })
-            .toBytes();
+    if (fields.isEmpty() && digits.isEmpty()) {
+      return null;
+    }
+    Node tree =
+        Place.editWhereHarmless(
+            codec,
+            value,
+            fields.keySet(),
+            (object, place) -> {
+              if (place.isMissingIn(object)) {
+                object.children.add(fields.get(place));
+              }
+            });
+    if (digits.isEmpty()) {
+      return tree.toBytes();
+    }
+    Node restored = digits.restoredIn(tree);
+    return (Place.readsAs(codec, restored, value) ? restored : tree).toBytes();
   }
 
   /**

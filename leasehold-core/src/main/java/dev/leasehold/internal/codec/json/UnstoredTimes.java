@@ -1,0 +1,138 @@
+package dev.leasehold.internal.codec.json;
+
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.Contents;
+import dev.leasehold.internal.codec.Structure;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Date;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field that is not stored passes the check of a write if its initialiser gives the same again.
+ * {@code LocalDate.now()} does so until midnight. So a time of our era must be stored.
+ *
+ * <p>The era is fixed, so that no class is accepted on one day and refused on the next.
+ */
+public final class UnstoredTimes {
+  private static final int FIRST_YEAR = 2024;
+  private static final int LAST_YEAR = 2089;
+  private static final long FIRST_SECOND = 1_704_067_200L;
+  private static final long LAST_SECOND = 3_786_912_000L;
+  private static final long ROUND_SECONDS = 100_000_000;
+
+  private UnstoredTimes() {}
+
+  static boolean mayHoldOne(Field field) {
+    Class<?> type = field.getType();
+    return List.of(long.class, Long.class, int.class, Integer.class, Date.class).contains(type)
+        || Temporal.class.isAssignableFrom(type);
+  }
+
+  /** Throws {@link CodecException} if a value has one. It must have read back from the bytes. */
+  public static void requireNoneIn(JsonCodec<?> codec, Object value, byte[] bytes) {
+    if (codec.binding.mayOmitTimes
+        && Contents.find(value, codec.keptFields, part -> !doubtfulIn(codec, part).isEmpty())
+            != null) {
+      Field lost = codec.writing(() -> Optional.ofNullable(findIn(codec, bytes))).orElse(null);
+      if (lost != null) {
+        throw new CodecException(
+            "The value would not read back as it was written: "
+                + lost.getDeclaringClass().getName()
+                + "."
+                + lost.getName()
+                + " holds a time that is not stored, so each read would take its initialiser's."
+                + " Put @JsonProperty and @JsonInclude(ALWAYS) on it, or make it static or transient",
+            null);
+      }
+    }
+  }
+
+  /** Returns an object's fields that hold a time, and are not known to be stored. */
+  private static List<Field> doubtfulIn(JsonCodec<?> codec, Object part) {
+    BoundClass bound = codec.bound(part.getClass());
+    List<Field> fields = new ArrayList<>(bound.omittedIfInitial.keySet());
+    fields.addAll(bound.unnamed);
+    fields.removeIf(field -> !isOfOurEra(Structure.read(field, part)));
+    return fields;
+  }
+
+  private static @Nullable Field findIn(JsonCodec<?> codec, byte[] bytes) throws IOException {
+    Object copy = Objects.requireNonNull(codec.binding.read(bytes).value());
+    for (Node object : codec.trace(copy).tree().all().toList()) {
+      if (object.source == null || object.kind != Node.Kind.OBJECT) {
+        continue;
+      }
+      BoundClass bound = codec.bound(object.type());
+      for (Field field : doubtfulIn(codec, object.source)) {
+        String name = bound.omittedIfInitial.get(field);
+        if (name != null
+            ? object.field(name) == null
+            : !isWritten(codec, copy, object.source, field)) {
+          return field;
+        }
+        bound.unnamed.remove(field);
+      }
+    }
+    return null;
+  }
+
+  /** Accessors or a serializer may store it under any name, so this changes it in a copy to see. */
+  private static boolean isWritten(JsonCodec<?> codec, Object copy, Object holder, Field field)
+      throws IOException {
+    byte[] before = codec.binding.write(copy);
+    Object time = Objects.requireNonNull(Structure.read(field, holder));
+    try {
+      field.set(holder, earlierThan(time));
+      try {
+        return !Arrays.equals(before, codec.binding.write(copy));
+      } finally {
+        field.set(holder, time);
+      }
+    } catch (IllegalAccessException | IOException cannotBeTried) {
+      return true;
+    }
+  }
+
+  private static Object earlierThan(Object time) {
+    if (time instanceof Temporal point) {
+      return point instanceof Instant
+          ? point.minus(400, ChronoUnit.DAYS)
+          : point.minus(1, ChronoUnit.YEARS);
+    }
+    if (time instanceof Long number) {
+      return number / 2;
+    }
+    return time instanceof Integer number ? number / 2 : Date.from(Instant.EPOCH);
+  }
+
+  /** A number counts as seconds or milliseconds since 1970, unless it looks like a limit. */
+  @SuppressWarnings("JavaUtilDate") // The application has chosen it.
+  private static boolean isOfOurEra(@Nullable Object held) {
+    if (held instanceof Temporal point && point.isSupported(ChronoField.YEAR)) {
+      long year = point.getLong(ChronoField.YEAR);
+      return year >= FIRST_YEAR && year <= LAST_YEAR;
+    }
+    long number =
+        held instanceof Instant instant
+            ? instant.getEpochSecond()
+            : held instanceof Date date
+                ? date.getTime()
+                : held instanceof Number any ? any.longValue() : 0;
+    long seconds = number > LAST_SECOND ? number / 1000 : number;
+    return seconds >= FIRST_SECOND
+        && seconds < LAST_SECOND
+        && seconds % ROUND_SECONDS != 0
+        && Long.bitCount(number) > 1
+        && Long.bitCount(number + 1) > 1;
+  }
+}

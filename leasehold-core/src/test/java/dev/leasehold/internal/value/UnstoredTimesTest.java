@@ -1,0 +1,89 @@
+package dev.leasehold.internal.value;
+
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+import static dev.leasehold.internal.value.Writes.json;
+import static dev.leasehold.internal.value.Writes.text;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The constants stand for a clock that does not move between a write and its check. */
+class UnstoredTimesTest {
+  private static final LocalDate TODAY = LocalDate.of(2027, 1, 8);
+  private static final long NOW_SECONDS = 1_799_386_000;
+
+  static final class Pass {
+    public String kind = "gold";
+    private final LocalDate bought = TODAY;
+
+    LocalDate bought() {
+      return bought;
+    }
+  }
+
+  record Wallet(List<Pass> passes) {}
+
+  @JsonInclude(NON_DEFAULT)
+  static final class Player {
+    public long lastReward = NOW_SECONDS;
+  }
+
+  @JsonInclude(NON_DEFAULT)
+  static final class Ordinary {
+    public long lives = 3;
+    public long cap = 2_000_000_000;
+    public int limit = Integer.MAX_VALUE;
+    public Instant seen = Instant.EPOCH;
+    public LocalDate banned = LocalDate.MAX;
+  }
+
+  static final class Renamed {
+    private long millis = NOW_SECONDS * 1000;
+    private final LocalDate day = TODAY;
+
+    public long getAt() {
+      return millis;
+    }
+
+    public void setAt(long at) {
+      millis = at;
+    }
+
+    public LocalDate getDay() {
+      return day;
+    }
+  }
+
+  @Test
+  void aTimeThatOnlyTheInitialiserGivesBackIsRefused() {
+    assertThatThrownBy(
+            () -> Value.encode(Codecs.json(Wallet.class), new Wallet(List.of(new Pass()))))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("Pass.bought");
+    assertThatThrownBy(() -> Value.encode(Codecs.json(Player.class), new Player()))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("Player.lastReward");
+  }
+
+  @Test
+  void whatIsStoredWithoutItStillReads() {
+    assertThat(json("{'kind':'gold'}").decode(Codecs.json(Pass.class)).bought()).isEqualTo(TODAY);
+  }
+
+  @Test
+  void aStoredTimeAndAnOrdinaryDefaultPass() {
+    Player player = new Player();
+    player.lastReward++;
+    assertThat(text(Value.encode(Codecs.json(Player.class), player))).contains("lastReward");
+    assertThat(text(Value.encode(Codecs.json(Ordinary.class), new Ordinary()))).isEqualTo("{}");
+    assertThat(text(Value.encode(Codecs.json(Renamed.class), new Renamed())))
+        .contains("'at':1799386000000", "'day':'2027-01-08'");
+  }
+}
