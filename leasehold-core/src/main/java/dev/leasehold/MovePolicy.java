@@ -6,6 +6,6 @@ public enum MovePolicy {
   ADAPTIVE,
   /** Every call from another process moves the key. It is there to compare against. */
   ALWAYS_MOVE,
-  /** Only {@link Table#prefer} and failures move a key. */
+  /** No call but {@link Table#prefer} moves a key. Its owner may still give it up, or fail. */
   NEVER_MOVE
 }

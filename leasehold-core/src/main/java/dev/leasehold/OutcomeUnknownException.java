@@ -2,7 +2,8 @@ package dev.leasehold;
 
 /**
  * The write may have taken effect, or may yet. Repeat the call with {@link #requestId()}, through
- * any process: it then takes effect once, and returns the first result.
+ * any process and within the cluster's retention of receipts: it then takes effect once, and
+ * returns the first result, or throws {@link AlreadyAppliedException} if that was not kept.
  */
 public final class OutcomeUnknownException extends LeaseholdException {
   private static final long serialVersionUID = 2;

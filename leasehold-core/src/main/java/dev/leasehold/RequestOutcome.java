@@ -11,7 +11,10 @@ public enum RequestOutcome {
    */
   REFUSED,
 
-  /** It ended in {@link UpdateFailedException}. It changed nothing, and no retry will. */
+  /**
+   * It ended in {@link UpdateFailedException}. It changed nothing, and no retry will. A failure of
+   * the codec leaves no receipt, and so is not reported as this.
+   */
   FAILED,
 
   /**

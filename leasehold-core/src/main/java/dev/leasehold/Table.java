@@ -87,7 +87,7 @@ public interface Table<V> {
    * at most once. It takes as long as it needs, and gives up when one put has failed for five
    * timeouts.
    *
-   * @throws PartlyAppliedException naming each key that was not written; all others were
+   * @throws PartlyAppliedException naming each key that may not have been written; all others were
    */
   void putAll(Map<String, ? extends V> values);
 
