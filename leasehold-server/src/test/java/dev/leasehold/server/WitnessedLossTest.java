@@ -7,6 +7,7 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdException;
 import dev.leasehold.Table;
+import dev.leasehold.Transfer;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
@@ -143,6 +144,47 @@ class WitnessedLossTest extends ServersOnFolders {
       put("again");
       assertThat(get()).isEqualTo("again");
     }
+  }
+
+  @Test
+  void aMemberIsAWitnessOfEveryShardOfItsTransaction() throws Exception {
+    startCluster(1, 1);
+    List<Address> store = List.of(shard.get(0), cluster.shards().get(1).get(0));
+    Transfer<Long, Long, Long, Long> mark =
+        new Transfer<>(
+            "mark",
+            1,
+            Codecs.int64(),
+            Codecs.int64(),
+            (from, to, number) -> {
+              from.set(number);
+              to.set(number);
+              return number;
+            });
+    try (Leasehold member =
+        Leasehold.builder().coordinators(coordinator.toString()).register(mark).start()) {
+      Table<Long> table = member.table("t", Codecs.int64());
+      var first = table.key(keyOn(0));
+      var second = table.key(keyOn(1));
+      patiently(() -> "" + member.transact(mark, first, second, 1L));
+      snapshot(store);
+      patiently(() -> "" + member.transact(mark, first, second, 2L));
+      // No server may remember more than these folders hold.
+      stop(List.of(coordinator));
+      Folders.delete(data(coordinator));
+      restartOnOtherFolders(store);
+      start(List.of(coordinator));
+      awaitRefusal("shard-0");
+      awaitRefusal("shard-1");
+    }
+  }
+
+  private static String keyOn(int shard) {
+    int number = 0;
+    while (new Key("t", "key" + number).slot(2) != shard) {
+      number++;
+    }
+    return "key" + number;
   }
 
   @Test

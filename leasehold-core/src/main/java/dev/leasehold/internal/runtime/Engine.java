@@ -24,6 +24,7 @@ import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.shard.RemoteStore;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.shard.ShardedStore;
@@ -108,6 +109,8 @@ public final class Engine implements Actor {
       host.alarms.check(from, check);
     } else if (message instanceof Request request) {
       host.inspector.receive(from, request);
+    } else if (message instanceof HaveSeen seen) {
+      lastingRpc.book().sightings().take(seen);
     } else {
       // Each Rpc ignores the answers that are not its own, so both must see them all.
       lastingRpc.receive(from, message);

@@ -3,7 +3,9 @@ package dev.leasehold.server.store;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.rpc.Sightings;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.Handovers;
@@ -57,6 +59,7 @@ final class Attempts {
   private final Proposals proposals;
   private final LockWaits lockWaits;
   private final Handovers shards;
+  private final Sightings sightings;
   private final int home;
   private final Clock clock;
   private final Map<Attempt, Open> open = new LinkedHashMap<>();
@@ -68,7 +71,14 @@ final class Attempts {
   /** Starts at random, since a home that has lost its log repeats the reigns of old attempts. */
   private long lastNumber;
 
-  Attempts(ShardState state, Proposals proposals, LockWaits lockWaits, Handovers shards, Env env) {
+  Attempts(
+      ShardState state,
+      Proposals proposals,
+      LockWaits lockWaits,
+      Handovers shards,
+      Sightings sightings,
+      Env env) {
+    this.sightings = sightings;
     this.state = state;
     this.proposals = proposals;
     this.lockWaits = lockWaits;
@@ -214,7 +224,7 @@ final class Attempts {
     }
     if (attempt.firm) {
       state.audit.acknowledged(attempt.own);
-      attempt.askers.forEach(asker -> asker.verdict(true));
+      answer(attempt, true);
       attempt.askers.clear();
     }
     logOutcome(attempt, true);
@@ -266,10 +276,21 @@ final class Attempts {
     if (!committed && attempt.mayBeSentAgain) {
       attempt.askers.forEach(Caller::busy);
     } else {
-      attempt.askers.forEach(asker -> asker.verdict(committed));
+      answer(attempt, committed);
     }
     if (committed) {
       announce(attempt.name, attempt.others);
+    }
+  }
+
+  /** The other shards never answer the member, which could then not see them lose their parts. */
+  private void answer(Open attempt, boolean committed) {
+    for (Caller asker : attempt.askers) {
+      if (committed) {
+        sightings.passOn(
+            asker.env(), asker.address(), attempt.others.stream().map(GroupId::shard).toList());
+      }
+      asker.verdict(committed);
     }
   }
 

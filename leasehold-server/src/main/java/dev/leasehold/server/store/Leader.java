@@ -96,7 +96,8 @@ final class Leader implements Leadership {
             new Verdict(false));
     this.proposals = new Proposals(log);
     this.lockWaits = new LockWaits(state, proposals, handovers, env.clock());
-    this.attempts = new Attempts(state, proposals, lockWaits, handovers, env);
+    this.attempts =
+        new Attempts(state, proposals, lockWaits, handovers, rpc.book().sightings(), env);
     this.queries = new Queries(log);
     this.rowReads = new RowReads(state, env);
     this.scans = new Scans(state, lockWaits, env);
