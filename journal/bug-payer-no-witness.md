@@ -11,4 +11,4 @@ One from another leader than the member last heard is kept beside its own, and n
 
 **Cost.** One small message for each commit that spans shards. Members before 0.7.1 are sent none.
 
-**Test.** `WitnessedLossTest.aMemberIsAWitnessOfEveryShardOfItsTransaction`.
+**Test.** `WitnessedLossTest.aMemberIsAWitnessOfEveryShardOfItsTransaction`. Without the fix the other shard served. Its first form passed, since the coordinator remembered a later term.
