@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** One thread makes 500 transfers a second, between keys of two other members. */
+/** The store is away for 6 s, while each caller makes 500 transfers a second between two keys. */
 class BacklogTest {
   @Test
   void transfersThatBeginAfterAnOutageDoNotExpireBehindThoseFromBefore() {
@@ -25,10 +25,7 @@ class BacklogTest {
         cluster.await(
             cluster.services.get(key), cluster.request(Kind.PREFER, Temper.WILLING, key), null);
       }
-      cluster.maxInFlight = 16_384;
-      cluster.services.get(2).crash();
-      Service caller = cluster.replace(cluster.services.get(2), false);
-      assertThat(cluster.world.runUntil(caller::up, 5 * SECOND)).isTrue();
+      List<Service> caller = List.of(withRoomForCalls(cluster, cluster.services.get(2)));
       // A loan takes longer than the gap between two transfers.
       cluster.network.delay(
           p -> p.body() instanceof PeerMessage.Forward forward && forward.ask().borrows(),
@@ -45,20 +42,47 @@ class BacklogTest {
     }
   }
 
+  @Test
+  void thoseThatTimedOutMakeNoMemberRefuseTheNext() {
+    try (Cluster cluster =
+        new Cluster(new World(1, null), Mix.plain(4, 2, MovePolicy.ADAPTIVE, true))) {
+      List<Service> callers =
+          List.copyOf(cluster.services).stream()
+              .map(member -> withRoomForCalls(cluster, member))
+              .toList();
+      offer(cluster, callers, 1);
+      cluster.network.separate(cluster.memberMachines(), cluster.servers.storeMachines, 6 * SECOND);
+      offer(cluster, callers, 6);
+
+      List<CompletableFuture<Boolean>> later = offer(cluster, callers, 1);
+
+      cluster.world.runFor(4 * SECOND);
+      assertThat(later.stream().filter(committed -> !committed.join()).count()).isZero();
+    }
+  }
+
+  private static Service withRoomForCalls(Cluster cluster, Service member) {
+    cluster.maxInFlight = 16_384;
+    member.crash();
+    Service next = cluster.replace(member, false);
+    assertThat(cluster.world.runUntil(next::up, 5 * SECOND)).isTrue();
+    return next;
+  }
+
   /** The transfers commit refusals, so that the values do not grow. */
   private static List<CompletableFuture<Boolean>> offer(
-      Cluster cluster, Service caller, int seconds) {
+      Cluster cluster, List<Service> callers, int seconds) {
     List<CompletableFuture<Boolean>> calls = new ArrayList<>();
-    for (int i = 0; i < 500 * seconds; i++) {
+    for (int i = 0; i < 500 * seconds * callers.size(); i++) {
       calls.add(
           cluster
               .request(Kind.TRANSFER, Temper.REFUSING, 0, 1)
-              .call(caller.leasehold(), null)
+              .call(callers.get(i % callers.size()).leasehold(), null)
               .handle(
                   (result, failure) ->
                       failure instanceof RefusedException
                           || failure.getCause() instanceof RefusedException));
-      cluster.world.runFor(2 * MILLISECOND);
+      cluster.world.runFor(2 * MILLISECOND / callers.size());
     }
     return calls;
   }

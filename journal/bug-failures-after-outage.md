@@ -1,0 +1,24 @@
+# Transfers went on failing after an outage had ended
+
+A model-run check of the lab's `twobanks` found it, and `TwoBanksFailAfterOutage` shows it. After a pause of the shard of 6 s, transfers that began up to 7 s later failed. Two causes are fixed. **A third is open.**
+
+## A backlog that expired for ever
+
+A thread's writes to a key run in order. After the outage the first in line had a millisecond left, and expired while it waited for a loan. The owner turned away the 256 behind it, and all were sent again. By then the next had a millisecond left.
+One member sent 40,000 forwards a second for 500 calls, and none succeeded.
+
+A write that has been turned away so three times now gives up once it is in the last sixth of its time, as one does that waits to be admitted. The next in line then has time to run. The cost is that such a write might just have succeeded.
+
+## A timeout that was taken for an answer
+
+`Admission` knew a timeout by the time at which a call ended. But a call is also given up just before that time, when it is too late to send again. One such call made a round look answered and slow, which closed the window to 64.
+Members then refused calls for a second after the store was back: 251 to 1,334 calls in each of 16 simulated runs, and none after the fix. A call now says whether it ran out of time.
+
+## What is left
+
+On a machine that is short of CPU, `Ration` takes the outage for an overload, since every call is overdue and the engine is late. Its limit starts at 2 and grows slowly. That fits a run at a load of 130 on 32 cores,
+in which one member sent about 60 forwards a second, and refused the rest for 7 s. It was not changed: a member cannot tell this from the collapse that `Ration` is there to end, and a quicker rise needs runs of a large fleet.
+
+## Tests
+
+`BacklogTest` has one for each fixed cause. Both failed before. The program stays.
