@@ -272,8 +272,8 @@ final class Admission implements Lines.Line {
     }
     long nowNanos = context.now();
     ends++;
-    // A call that times out is ended a little before its deadline.
-    if (nowNanos >= Router.startByNanos(call)) {
+    // Taken for a slow answer, one timeout in an outage would close the window as a queue does.
+    if (call.ranOutOfTime || nowNanos >= Router.startByNanos(call)) {
       ration.timedOut();
       return;
     }

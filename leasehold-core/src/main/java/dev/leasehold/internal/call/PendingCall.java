@@ -50,6 +50,9 @@ public abstract class PendingCall extends Timer {
   /** When a forward of it was last found to be late on a link that was backed up. */
   long queuedNanos = Long.MIN_VALUE;
 
+  /** Whether it was ended for lack of time, which can be well before its deadline. */
+  boolean ranOutOfTime;
+
   int redirects;
   int pauses;
 

@@ -389,7 +389,12 @@ public final class Router {
   }
 
   private void expire(PendingCall call) {
-    giveUp(call, Waits.timedOut(call));
+    expire(call, Waits.timedOut(call));
+  }
+
+  void expire(PendingCall call, String reason) {
+    call.ranOutOfTime = true;
+    giveUp(call, reason);
   }
 
   /** Gives up on the forward that is out, which may still run. */

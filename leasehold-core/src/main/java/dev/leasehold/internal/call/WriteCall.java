@@ -368,7 +368,7 @@ public final class WriteCall extends PendingCall implements Context.Running {
    */
   private void tryAgainInOrder() {
     if (++misses > MOST_MISSES && router.context.now() >= Admission.lastStartNanos(this)) {
-      router.giveUp(this, "The write to " + key + " timed out behind earlier ones of its thread");
+      router.expire(this, "The write to " + key + " timed out behind earlier ones of its thread");
     } else {
       attempt();
     }
