@@ -51,6 +51,8 @@ public interface Watch<V> extends AutoCloseable {
    *
    * @return a future that completes when the watch closes, and fails if the listener throws. Cancel
    *     it to stop listening.
+   * @throws IllegalStateException if the watch has a listener already. Each state is given once, so
+   *     the slower of two would miss the newest
    */
   CompletableFuture<Void> forEach(Consumer<@Nullable V> listener, Executor executor);
 

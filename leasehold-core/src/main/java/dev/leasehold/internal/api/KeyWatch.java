@@ -41,6 +41,11 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
   private final WatchedStates states = new WatchedStates();
   private boolean rereading;
 
+  /** Whether a wait has begun since the last read. It may be over before the engine hears of it. */
+  private boolean asked;
+
+  private @Nullable Listening listening;
+
   /** The newest state, while it is kept for a caller that polls. */
   private @Nullable Value kept;
 
@@ -111,10 +116,17 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
   @Override
   public CompletableFuture<Void> forEach(
       Consumer<@Nullable V> listener, Consumer<CodecException> undecodable, Executor executor) {
-    Listening listening = new Listening(listener, undecodable, executor);
-    listening.awaitNext();
-    var unused = listening.ended.whenComplete((none, failure) -> listening.stop());
-    return listening.ended;
+    Listening begun = new Listening(listener, undecodable, executor);
+    synchronized (this) {
+      if (!closed && listening != null && !listening.ended.isDone()) {
+        throw new IllegalStateException(
+            "This watch on " + key + " has a listener already. Open a watch for each listener");
+      }
+      listening = begun;
+    }
+    begun.awaitNext();
+    var unused = begun.ended.whenComplete((none, failure) -> begun.stop());
+    return begun.ended;
   }
 
   /** One {@code forEach}. */
@@ -175,6 +187,7 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
     boolean first;
     synchronized (this) {
       open = !closed;
+      asked = open;
       first = open && waiting.add(wait) && waiting.size() == 1;
     }
     if (!open) {
@@ -276,7 +289,7 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
 
   @Override
   public synchronized boolean wantsState() {
-    return !waiting.isEmpty() || rereading || (kept != null && states.hasNews());
+    return asked || !waiting.isEmpty() || rereading || (kept != null && states.hasNews());
   }
 
   @Override
@@ -291,6 +304,7 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
     synchronized (this) {
       kept = rereading || (kept != null && states.hasNews()) ? value : null;
       rereading = false;
+      asked = false;
       states.found(digest);
       given = states.hasNews() && !waiting.isEmpty() ? takeForNewest() : List.of();
     }
@@ -299,6 +313,7 @@ final class KeyWatch<V> implements Watch<V>, Watcher {
 
   @Override
   public synchronized void lostTrack() {
+    asked = false;
     kept = null;
   }
 }

@@ -65,6 +65,10 @@ public final class ReadCall extends PendingCall {
     return lastNumber();
   }
 
+  boolean isForWatch() {
+    return ask == Ask.Plain.WATCH;
+  }
+
   @Override
   long bytes() {
     return table.likelyBytes();

@@ -65,6 +65,9 @@ public final class Router {
   /** A scan waits for every shard, and so must hold up no call that needs only one. */
   private final Admission scans;
 
+  /** Watches repeat their reads for ever, and their line must not make the gate refuse callers. */
+  private final Admission watches;
+
   /** A few large calls take all room, so those of each shard have their own line and share. */
   private final Map<ByteBudget, Admission> large = new HashMap<>();
 
@@ -86,6 +89,7 @@ public final class Router {
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
     reads = new Admission(context, this::start, callers);
     writes = new Admission(context, this::start, callers);
+    watches = new Admission(context, this::start, callers);
     scans =
         new Admission(
             context, this::start, callers, new ByteBudget(context.settings.bytesUnderWay()));
@@ -104,8 +108,7 @@ public final class Router {
   public void admit(PendingCall call, long startNanos, long deadlineNanos) {
     call.startNanos = startNanos;
     call.deadlineNanos = deadlineNanos;
-    Admission admission =
-        Budgets.isLarge(call.bytes()) ? large(call) : call instanceof WriteCall ? writes : reads;
+    Admission admission = Budgets.isLarge(call.bytes()) ? large(call) : small(call);
     if (call instanceof WriteCall write) {
       admission = order.add(write, admission);
     }
@@ -113,6 +116,13 @@ public final class Router {
     if (!admission.offer(call)) {
       setTimer(call);
     }
+  }
+
+  private Admission small(PendingCall call) {
+    if (call instanceof ReadCall read && read.isForWatch()) {
+      return watches;
+    }
+    return call instanceof WriteCall ? writes : reads;
   }
 
   private Admission large(PendingCall call) {

@@ -3,6 +3,7 @@ package dev.leasehold.sim;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.leasehold.Stats;
 import dev.leasehold.TableKey;
@@ -10,8 +11,10 @@ import dev.leasehold.Watch;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +46,35 @@ class QuietWatchTest extends Stage {
   private void assertComesPromptly(CompletableFuture<int[]> next) {
     assertThat(world.runUntil(next::isDone, 100 * MILLISECOND)).isTrue();
     assertThat(next.join()).isEqualTo(stored());
+  }
+
+  @Test
+  void oneThatIsPolledWithNoWaitComesToTheNewestState() throws InterruptedException {
+    Watch<int[]> watch = watch(b, 0);
+    write(c);
+
+    int[] polled = null;
+    for (int i = 0; i < 4 && polled == null; i++) {
+      world.runFor(50 * MILLISECOND);
+      try {
+        polled = watch.next(Duration.ZERO);
+      } catch (TimeoutException e) {
+        // The next poll may have it.
+      }
+    }
+
+    assertThat(polled).isEqualTo(stored());
+  }
+
+  @Test
+  void oneHasOneListenerAtATime() {
+    Watch<int[]> watch = watch(b, 0);
+    CompletableFuture<Void> listening = watch.forEach(state -> {}, Runnable::run);
+
+    assertThatIllegalStateException().isThrownBy(() -> watch.forEach(state -> {}, Runnable::run));
+
+    listening.cancel(false);
+    assertThat(watch.forEach(state -> {}, Runnable::run)).isNotDone();
   }
 
   @ParameterizedTest
