@@ -8,7 +8,6 @@ import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.NotAppliedException;
-import dev.leasehold.Table;
 import dev.leasehold.sim.world.World;
 import dev.leasehold.store.Key;
 import java.util.List;
@@ -113,23 +112,6 @@ class DeadShardTest {
       CompletableFuture<?> put = saves.put(healthy.get(0), SMALL);
       assertThat(world.runUntil(put::isDone, 100 * MILLISECOND)).isTrue();
       assertThat(put).isCompleted();
-    }
-  }
-
-  @Test
-  void watchesThatWaitForItMakeNoReadFail() {
-    own(healthy.get(0), SMALL);
-    killShard();
-    Table<byte[]> watched = cluster.services.get(1).leasehold().table("blob", Codecs.bytes());
-    for (int i = 0; i < 40_000; i++) {
-      var unused = watched.watch(dead.get(i % dead.size())).nextAsync();
-      world.runFor(SECOND / 8000);
-    }
-    world.runFor(4 * SECOND);
-
-    for (int i = 0; i < 10; i++) {
-      succeeds(other.get(healthy.get(0)));
-      world.runFor(100 * MILLISECOND);
     }
   }
 

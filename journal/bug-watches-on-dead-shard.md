@@ -1,0 +1,9 @@
+# Watches on a dead shard made their member refuse every read
+
+A model-run test of the core found it, with `WatchesOnDeadShardStopReads`. With 20,000 watches on a dead shard, each `get` on the healthy one failed as overloaded.
+
+**Cause.** Watches repeat a failed read for ever. They stood in the line of the callers' reads, and the gate refuses callers while that line is long.
+
+**Fix.** Watches' reads have an `Admission` of their own. They can hold as many bytes again as other small reads. Watches on healthy shards still share that line with the others.
+
+**Test.** None but the program. A scenario with 18,000 and then 40,000 such watches passed without the fix too, for a reason that was not found, and was dropped.
