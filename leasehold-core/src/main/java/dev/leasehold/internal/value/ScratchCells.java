@@ -194,7 +194,7 @@ public final class ScratchCells implements Cells {
     /** An encoding of {@link #read} as it was handed out, if the stored bytes may not show that. */
     private Value handedOut = Value.ABSENT;
 
-    /** What {@link #get} threw because the value has fields that this build does not know. */
+    /** What {@link #get} threw because the value may be one that only another build can use. */
     private @Nullable CodecException refusal;
 
     private @Nullable V replacement;
@@ -236,7 +236,14 @@ public final class ScratchCells implements Cells {
         return replacement;
       }
       if (read == null) {
-        read = stored.decode(codec, this::refuse);
+        try {
+          read = stored.decode(codec, this::refuse);
+        } catch (CodecException e) {
+          if (codec.keepsUnknownFields()) {
+            refusal = e;
+          }
+          throw e;
+        }
         if (read != null && mayStayUnset && !stored.isShared() && !stored.encodedHere) {
           handedOut = snapshot(read);
         }

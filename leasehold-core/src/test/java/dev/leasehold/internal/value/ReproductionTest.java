@@ -33,9 +33,12 @@ import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.RefusedException;
 import dev.leasehold.Retired;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -650,6 +653,58 @@ class ReproductionTest {
   void aBuildThatComputesAFieldDoesNotRunThePutsOfOneThatHoldsIt() {
     assertThat(Value.model(Codecs.json(Computes.class)))
         .isNotEqualTo(Value.model(Codecs.json(Holds.class)));
+  }
+
+  static final class HoldsMore {
+    public long xp;
+    public long level;
+    @JsonAnySetter @JsonAnyGetter public Map<String, Integer> more = new HashMap<>();
+  }
+
+  static final class Lists {
+    public Iterable<Holds> all;
+  }
+
+  @Test
+  void norDoesOneThatMayHoldFieldsWhichItsModelDoesNotShow() {
+    assertThat(Value.model(Codecs.json(Holds.class))).isNotZero();
+    assertThat(Value.model(Codecs.json(HoldsMore.class))).isZero();
+    assertThat(Value.model(Codecs.json(Lists.class))).isZero();
+  }
+
+  record Season(@JsonFormat(pattern = "YYYY-'W'ww-e") LocalDate end) {}
+
+  record BritishSeason(
+      @JsonFormat(pattern = "YYYY-'W'ww-e", locale = "en_GB") LocalDate end,
+      @JsonFormat(pattern = "'wk 'yyyy-MM-dd") LocalDate start) {}
+
+  @Test
+  void aWeeksNumberNeedsALocale() {
+    assertThatThrownBy(() -> Codecs.json(Season.class))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("locale");
+    assertThat(json("{'end':'2027-W11-4'}").decode(Codecs.json(BritishSeason.class)).end)
+        .isEqualTo(LocalDate.of(2027, 3, 18));
+  }
+
+  @Test
+  void codeThatCatchesAValuesFailureToReadHasNoOutcome() {
+    Command<Level, Void, Void> claim =
+        new Command<>(
+            "claim",
+            1,
+            Codecs.none(),
+            Codecs.none(),
+            (cell, unused) -> {
+              try {
+                cell.get();
+                return null;
+              } catch (CodecException e) {
+                throw new RefusedException("nothing to claim");
+              }
+            });
+    assertThat(Writes.call(claim, Value.ABSENT, Codecs.json(Level.class), json("{'v':60}")).cause())
+        .isInstanceOf(CodecException.class);
   }
 
   static final class Marker {

@@ -70,6 +70,19 @@ record NamedDates(String pattern, Locale locale) {
         new SimpleModule(NamedDates.class.getName()).setDeserializerModifier(translating));
   }
 
+  /** Locales begin their weeks on different days, and the text does not show which was meant. */
+  static void refuseLocalWeeks(JsonFormat.@Nullable Value format, String place) {
+    if (format != null
+        && format.hasPattern()
+        && !format.hasLocale()
+        && format.getPattern().replaceAll("'[^']*'", "").matches(".*[wW].*")) {
+      throw new IllegalArgumentException(
+          "The number of a week depends on the locale, so the @JsonFormat of "
+              + place
+              + " needs one. Stored values still read if you name the locale that wrote them");
+    }
+  }
+
   boolean areSame(Node stored, Node seen) {
     return stored.kind == Node.Kind.TEXT && seen.text.equals(translate(stored.text));
   }

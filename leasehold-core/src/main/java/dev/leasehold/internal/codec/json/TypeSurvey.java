@@ -92,6 +92,7 @@ final class TypeSurvey {
       Arrays.stream(raw.getFields()).forEach(this::addAliases);
     } else if (!isOfApplication(raw)) {
       note(raw.getName());
+      custom |= raw == Iterable.class;
       if (raw == Optional.class || raw == Map.Entry.class) {
         type.getBindings().getTypeParameters().forEach(part -> visit(part, explained));
       }
@@ -156,7 +157,7 @@ final class TypeSurvey {
               + " name its classes with @JsonTypeInfo(use = NAME) and @JsonSubTypes");
     }
     custom |= isCustom(annotated) || bean.findJsonValueAccessor() != null || delegates(bean);
-    found.reorders |= bean.findAnyGetter() != null;
+    custom |= bean.findAnyGetter() != null;
     addIdName(introspector.findObjectIdInfo(annotated));
     found.classes.add(raw);
     omitsInitial |= noteInclusion(annotated) == JsonInclude.Include.NON_DEFAULT && !raw.isRecord();
@@ -179,6 +180,9 @@ final class TypeSurvey {
     found.reorders |= !property.hasField() && !property.hasConstructorParameter();
     addIdName(introspector.findObjectIdInfo(member));
     noteInclusion(member);
+    if (ownMapper) {
+      NamedDates.refuseLocalWeeks(introspector.findFormat(member), member.getFullName());
+    }
     boolean typed = isTyped(config, member);
     custom |= isCustom(member);
     visit(property.getPrimaryType(), typed || isCustom(member));
