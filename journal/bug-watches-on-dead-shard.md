@@ -6,4 +6,5 @@ A model-run test of the core found it, with `WatchesOnDeadShardStopReads`. With 
 
 **Fix.** Watches' reads have an `Admission` of their own. They can hold as many bytes again as other small reads. Watches on healthy shards still share that line with the others.
 
-**Test.** None but the program. A scenario with 18,000 and then 40,000 such watches passed without the fix too, for a reason that was not found, and was dropped.
+**Test.** `DeadShardTest.watchesThatWaitForItLeaveRoomForCallersReads`, which fails without the fix. Three earlier scenarios passed without it. One like them was traced: its member had seen no value of the table,
+so the watches' reads counted as large, and those have a line for each shard.

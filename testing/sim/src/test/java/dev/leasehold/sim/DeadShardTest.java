@@ -8,6 +8,7 @@ import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.NotAppliedException;
+import dev.leasehold.Table;
 import dev.leasehold.sim.world.World;
 import dev.leasehold.store.Key;
 import java.util.List;
@@ -142,6 +143,27 @@ class DeadShardTest {
 
     assertThat(ended(owner.put(dead.get(0), LARGE)).handle((done, failure) -> failure).join())
         .isInstanceOf(NotAppliedException.class);
+  }
+
+  @Test
+  void watchesThatWaitForItLeaveRoomForCallersReads() {
+    own(healthy.get(0), SMALL);
+    // Until a table's values are known to be small, its reads wait with the large calls.
+    for (int i = 0; i < 100; i++) {
+      succeeds(other.get(healthy.get(0)));
+    }
+    killShard();
+    Table<byte[]> watched = cluster.services.get(1).leasehold().table("blob", Codecs.bytes());
+    for (int i = 0; i < 20_000; i++) {
+      var unused = watched.watch(dead.get(i % dead.size())).nextAsync();
+      world.runFor(MILLISECOND / 3);
+    }
+    world.runFor(10 * SECOND);
+
+    for (int i = 0; i < 100; i++) {
+      succeeds(other.get(healthy.get(1 + i)));
+      world.runFor(40 * MILLISECOND);
+    }
   }
 
   private AsyncTable<byte[]> table(int member) {
