@@ -1,4 +1,4 @@
-# What the fixes of 0.7.0 cost
+# What the fixes of 0.7.0 and 0.7.1 cost
 
 Several fixes touch the common path: a checksum and a copy for each log entry, a byte in each request that names its group, a second clock for expiry, and a flag for outdated types.
 
@@ -16,7 +16,21 @@ Three runs of each build alternated on one 32-core AMD EPYC virtual machine. The
 | 6 | 6b6e9036 | 9.9 | 96 ms | 234 ms | 0 | 1,112 s |
 
 No run had a violation. The host took a third to a half of the machine in the last four, so these runs do not give the cost. The new build had the worse latency in each pair, and the one
-quiet pair suggests up to a sixth more CPU, though there too the host held the new build up more. It needs measuring again on a quiet host.
+quiet pair suggests up to a sixth more CPU, though there too the host held the new build up more.
+
+On a quiet host, with the same command and the fixes of 0.7.1 (1f6f98e2), that guess was wrong. The runs are in their order.
+
+| Build | Cores | Median write | Write p99 | Members' memory | Waited |
+|---|---|---|---|---|---|
+| 0.6.0 | 12.6 | 2.33 ms | 6.37 ms | 4,920 MiB | 23 s |
+| 1f6f98e2 | 12.5 | not kept | not kept | 5,115 MiB | 19 s |
+| 0.6.0 | 11.9 | 2.08 ms | 5.12 ms | 4,941 MiB | 2 s |
+| 1f6f98e2 | 12.0 | 2.01 ms | 4.51 ms | 5,119 MiB | 1 s |
+| 0.6.0 | 12.1 | 2.11 ms | 5.57 ms | 4,911 MiB | 20 s |
+| 1f6f98e2 | 12.1 | 2.08 ms | 4.70 ms | 5,128 MiB | 1 s |
+
+No run had an error or a violation. At this rate the fixes cost no CPU that three runs can show, and about 12 MiB for each member. The output was cut too short to keep the new build's reads, or the writes of its
+first run, which was its worst. The highest rates were not measured again.
 
 Not measured at all: the gateways' witnesses, a write under a caller's id, which encodes its argument once more, and the check on writing values with views or lazy fields.
 Two costs are by design: a page of a scan waits 52 ms, and PostgreSQL's calls wait 1.5 to 2.5 s after a restart or promotion.
