@@ -8,9 +8,9 @@ if the members had used two addresses, or if the server had moved. It came with 
 **Fix.** A process that is cut off takes no restarted server. So the question is only whether the noted server has stopped, and either of two signs now answers it.
 
 - Any one note has this connection's address. A loopback address is on every host, so there all notes must still have it.
-- A note has this server's timeline and the time at which its statistics were last reset. PostgreSQL keeps those through an orderly shutdown. It resets the statistics in any copy of a running server, and a promotion changes the timeline.
+- A note has the time of this server's last `ANALYZE` of `last_server`, which PostgreSQL keeps only through an orderly shutdown. The first sign that I took for this [let a copy pass](bug-cloned-standby-served.md).
 
-**Cost.** One more row for each note. One copy now passes that did not: a standby that was cloned from a stopped primary, has never crashed, and is then started as a primary without a promotion.
+**Cost.** One more row for each note.
 
 **What is left.** A crash followed by a new address, which `CrashAndMoveIsCalledACopy` shows. That folder has the same bytes as a snapshot of the disk of a server that still runs, so nothing in it can tell them apart.
 A file's inode needs a superuser, and a snapshot of a block device has the same. Silence at the old address proves nothing either. The start is refused, since the other choice loses writes.

@@ -92,15 +92,32 @@ AS $$ SELECT -1 - abs(hashtext(concat_ws(' ', inet_server_addr(), inet_server_po
 CREATE OR REPLACE FUNCTION leasehold.is_loopback() RETURNS boolean LANGUAGE sql STABLE
 AS $$ SELECT coalesce(inet_server_addr() <<= ANY ('{127.0.0.0/8,::1,::ffff:127.0.0.0/104}'::inet[]), true) $$;
 
--- A negative number that lasts through an orderly restart, at any address. PostgreSQL resets its
--- statistics after a crash and in any copy of a running server, and a promotion begins a new timeline.
--- It is null on a service that does not show these.
+-- A negative number that lasts through an orderly restart, at any address, or else null. It is from the
+-- time of the last ANALYZE of last_server, which PostgreSQL writes to disk only when it shuts down. So a
+-- crash loses it, and no standby or copy of a running server gets it.
 CREATE OR REPLACE FUNCTION leasehold.continuity() RETURNS bigint LANGUAGE plpgsql
 AS $$
 BEGIN
-  RETURN (SELECT -1 - abs(hashtext(extract(epoch FROM a.stats_reset) || concat_ws(' ', '',
-      left(pg_walfile_name(pg_current_wal_lsn()), 8), d.oid, 'leasehold.store'::regclass::oid))::bigint)
-    FROM pg_stat_archiver a, pg_database d WHERE d.datname = current_database());
+  RETURN -1 - abs(hashtext(
+    extract(epoch FROM pg_stat_get_last_analyze_time('leasehold.last_server'::regclass))::text)::bigint);
+EXCEPTION WHEN OTHERS THEN
+  RETURN NULL;
+END $$;
+
+-- Answers a continuity from since this server's start, or else null. An earlier one is also in any
+-- standby that was cloned while the server was stopped.
+CREATE OR REPLACE FUNCTION leasehold.own_continuity() RETURNS bigint LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+AS $$
+DECLARE
+  stamped constant regclass := 'leasehold.last_server';
+BEGIN
+  IF (pg_stat_get_last_analyze_time(stamped) > pg_postmaster_start_time()) IS NOT TRUE THEN
+    ANALYZE (SKIP_LOCKED) leasehold.last_server;
+    PERFORM pg_stat_clear_snapshot();
+  END IF;
+  RETURN CASE WHEN pg_stat_get_last_analyze_time(stamped) > pg_postmaster_start_time()
+    THEN leasehold.continuity() END;
 EXCEPTION WHEN OTHERS THEN
   RETURN NULL;
 END $$;
@@ -117,7 +134,7 @@ BEGIN
   PERFORM leasehold.enter_2(ticket, known_lineage, declared);
   DELETE FROM leasehold.calls WHERE lane = process;
   INSERT INTO leasehold.calls (lane, call)
-    SELECT DISTINCT process, sign FROM unnest(ARRAY[leasehold.place(), leasehold.continuity()]) sign
+    SELECT DISTINCT process, sign FROM unnest(ARRAY[leasehold.place(), leasehold.own_continuity()]) sign
     WHERE goes_on AND sign IS NOT NULL;
   answer := true;
   COMMIT;

@@ -167,6 +167,22 @@ public final class LocalPostgres implements AutoCloseable {
     return standby().connect();
   }
 
+  /** Makes the standby anew from the primary's files, while the primary is shut down. */
+  public void cloneStandbyFromStoppedPrimary() throws IOException, InterruptedException {
+    standby().wipe();
+    primary().stop("INT");
+    Server.copy(primary().data, standby().data, Set.of());
+    primary().start();
+    startNewStandby();
+  }
+
+  /** Shuts the standby down in order, and starts it as a second primary, with no promotion. */
+  public void restartStandbyAsPrimary() throws IOException, InterruptedException {
+    standby().stop("INT");
+    Files.deleteIfExists(standby().data.resolve("standby.signal"));
+    standby().start();
+  }
+
   /** Takes a base backup into a new folder, while the database runs. */
   public void backUp(Path to) throws IOException {
     primary().backUp(to);
@@ -190,9 +206,13 @@ public final class LocalPostgres implements AutoCloseable {
   }
 
   private void replaceStandby() throws IOException, InterruptedException {
-    Path data = standby().data;
     standby().wipe();
-    primary().backUp(data);
+    primary().backUp(standby().data);
+    startNewStandby();
+  }
+
+  private void startNewStandby() throws IOException, InterruptedException {
+    Path data = standby().data;
     Files.createFile(data.resolve("standby.signal"));
     Files.writeString(
         data.resolve("postgresql.auto.conf"),
