@@ -10,7 +10,8 @@ then took that memory too, and had nothing to give up when its own turn threw.
 **Fix.** Each member has a `HeapReserve` of its own. A neighbour that rebuilds its engine may take the freed memory for a moment, but its own next allocation fails, and it gives that up again.
 The simulation's members have none, since they are built by the thousand.
 
-**Cost.** A thousandth of the heap, from 2 to 32 MiB, for each further member of a JVM.
+**Cost.** A thousandth of the heap, from 2 to 32 MiB, for each further member of a JVM. A model-run test of this fix found that closed members kept theirs, so that an `EmbeddedCluster` in 512 MB ran out after 62 members in place of 96.
+A member now gives it up as it ends; `aMemberThatHasEndedKeepsNoReserve`.
 
 **Test.** `FullHeapTest.alsoWhileAnotherMemberOfItsProcessIsFailing`, which timed out without the fix. `OwnJvm` now prints what the JVM wrote when a test times out; CI's report had said nothing.
 

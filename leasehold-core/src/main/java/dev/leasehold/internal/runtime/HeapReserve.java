@@ -32,6 +32,10 @@ public final class HeapReserve {
     }
   }
 
+  boolean isHeld() {
+    return held != null;
+  }
+
   void giveUp() {
     held = null;
   }

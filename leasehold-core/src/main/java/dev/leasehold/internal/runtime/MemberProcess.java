@@ -31,6 +31,8 @@ public final class MemberProcess {
 
   private static final long REOPEN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  final HeapReserve reserve = HeapReserve.ofOneRegion();
+
   private final Launch launch;
   private final Node engineNode;
   private final Node keeperNode;
@@ -68,7 +70,7 @@ public final class MemberProcess {
             engineNode::inLoop,
             task -> Daemons.of("leasehold-overdue", task).start(),
             launch.security(),
-            HeapReserve.ofOneRegion(),
+            reserve,
             this::close);
   }
 
@@ -179,6 +181,7 @@ public final class MemberProcess {
       return;
     }
     engineNode.close();
+    reserve.giveUp();
     // The store leaves a last mark with the coordinator, through the keeper.
     closeStore();
     keeperNode.close();
@@ -189,6 +192,7 @@ public final class MemberProcess {
     assembly.abort();
     keeperNode.abort();
     engineNode.abort();
+    reserve.giveUp();
     MemoryClient client = memory;
     if (client != null) {
       client.close();

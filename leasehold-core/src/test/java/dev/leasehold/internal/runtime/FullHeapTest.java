@@ -50,7 +50,37 @@ class FullHeapTest {
     OwnJvm.assertPasses(FullHeapTest.class, folder, "-Xmx96m", "-XX:+UseG1GC", "-Dneighbour=true");
   }
 
-  public static void main(String[] arguments) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(60)
+  void aMemberThatHasEndedKeepsNoReserve(boolean aborts) {
+    Node servers = startServers();
+    CompletableFuture<MemberProcess> started = new CompletableFuture<>();
+    Hooks hooks =
+        new Hooks() {
+          @Override
+          public void started(MemberProcess process) {
+            started.complete(process);
+          }
+        };
+    try {
+      Leasehold member =
+          Leasehold.builder().coordinators(servers.env().self().toString()).hooks(hooks).start();
+      assertThat(started.join().reserve.isHeld()).isTrue();
+
+      if (aborts) {
+        started.join().abort();
+      } else {
+        member.close();
+      }
+
+      assertThat(started.join().reserve.isHeld()).isFalse();
+    } finally {
+      servers.abort();
+    }
+  }
+
+  private static Node startServers() {
     Node servers =
         Node.bind(
             new NodeSettings("servers", Engine.READER)
@@ -58,6 +88,11 @@ class FullHeapTest {
                 .clusterId("test")
                 .admitNewcomers());
     servers.start(new StubServers(servers.env(), "test"));
+    return servers;
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Node servers = startServers();
     Stores others = new Stores();
     Table<String> other = table(servers.env(), others);
     Stores own = new Stores();
