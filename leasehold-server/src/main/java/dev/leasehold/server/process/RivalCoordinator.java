@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.AddressBook;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.replication.GroupMemory.Past;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps empty coordinators from beginning beside the cluster's real ones, as hosts that have all
+ * Keeps empty coordinators from beginning beside the cluster's real ones, as hosts that have mostly
  * been replaced would if they came back with the file that they had. Servers trade a line that says
  * where the coordinators are, which older releases skip. Only a higher generation overrules it,
  * since the real ones may be down for the moment. Any thread may call.
@@ -70,8 +71,12 @@ public final class RivalCoordinator {
   }
 
   /** Notes an answer whose lines have been taken in. */
-  void answered(Address server, List<String> lines) {
+  void answered(Address server, Level level, List<String> lines) {
     if (!cluster.coordinators().contains(server) && !book.coordinators().contains(server)) {
+      // An older shard gives the coordinators before a rebuild the new one's generation.
+      if (level.has(Level.V0_7_1)) {
+        lines.stream().map(LINE::matcher).filter(Matcher::matches).forEach(this::heardFromShard);
+      }
       awaitsShard = false;
       if (!namedIn(lines).isEmpty()) {
         awaitsLine = false;
@@ -144,12 +149,30 @@ public final class RivalCoordinator {
     return others;
   }
 
+  private synchronized void heardFromShard(Matcher line) {
+    List<Address> named = Address.parseList(line.group(2));
+    if (canServeWithout(named, cluster.coordinators())) {
+      foundOthers(Integer.parseInt(line.group(1)), named);
+    }
+  }
+
   /** Returns whether these are other coordinators, and no successors of the known ones. */
   private synchronized boolean heard(int theirGeneration, List<Address> coordinators) {
     if (!Collections.disjoint(coordinators, book.coordinators())) {
-      generation = Math.max(generation, theirGeneration);
+      if (!canServeWithout(book.coordinators(), coordinators)) {
+        generation = Math.max(generation, theirGeneration);
+      }
       return false;
     }
+    foundOthers(theirGeneration, coordinators);
+    return theirGeneration <= generation;
+  }
+
+  private static boolean canServeWithout(List<Address> group, List<Address> servers) {
+    return group.stream().filter(each -> !servers.contains(each)).count() > group.size() / 2;
+  }
+
+  private void foundOthers(int theirGeneration, List<Address> coordinators) {
     if ((inDoubt || awaitsLine) && !found && theirGeneration >= cluster.generation()) {
       found = true;
       LOG.warn(
@@ -157,6 +180,5 @@ public final class RivalCoordinator {
           coordinators,
           cluster.coordinators());
     }
-    return theirGeneration <= generation;
   }
 }

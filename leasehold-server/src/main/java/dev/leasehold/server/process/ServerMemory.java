@@ -340,7 +340,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
         && agreesOnPartitions(from, heard.names())
         && takeIn(heard.names())) {
       shardCount.agreed(from);
-      rival.answered(from, heard.names());
+      rival.answered(from, node.env().level(from), heard.names());
       connected.add(from);
       if (answered.add(from) && answered.containsAll(book.coordinators())) {
         waitEndNanos = Math.min(waitEndNanos, Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS);
