@@ -22,6 +22,6 @@ learns of gateways only from its coordinator.
 
 **Cost.** One more call at a process's start, after a `replace`, and on a new server. Empty coordinators on mostly new addresses need `rebuild-coordinator`.
 
-**What is left.** Processes and coordinators before 0.7.1 make no check. Nor is a member stopped that was cut off through all the replacements, if its gateways are missing from the retired hosts' file.
+**What is left.** Processes and coordinators before 0.7.1 make no check. A file with no gateways needed [another fix](bug-cut-off-member-keeps-gateways.md).
 
 **Tests.** `OneCoordinatorTest`, and `LeaseRoleTest.behindGatewaysAMemberIsTakenBackOnlyOnceTheDatabaseHasAcceptedTheCoordinator`.

@@ -82,6 +82,9 @@ public final class LeaseKeeper implements Actor {
   /** That of the coordinator whose message is being handled. */
   private @Nullable TimeBetween sendersTime;
 
+  /** Whether a coordinator has said, since the present question, that it remembers no store. */
+  private boolean lacksMark;
+
   private record Held(Lease lease, Identity identity) {}
 
   public LeaseKeeper(
@@ -138,6 +141,7 @@ public final class LeaseKeeper implements Actor {
     } else if (message instanceof RetentionIs retention) {
       told(retention);
     } else if (message instanceof CoordinatorIs coordinator) {
+      lacksMark |= !coordinator.hasMark();
       MemoryClient client = memory;
       if (client != null) {
         client.told(coordinator);
@@ -233,6 +237,7 @@ public final class LeaseKeeper implements Actor {
     tellHangNanos = Long.MAX_VALUE;
     askedNanos = sentNanos;
     times.clear();
+    lacksMark = false;
     Held renewing = held;
     int request = ++requests;
     if (renewing != null && request % REQUESTS_PER_ASK_FOR_SERVERS == 0) {
@@ -283,6 +288,10 @@ public final class LeaseKeeper implements Actor {
       LOG.error(
           "Refusing to join: the coordinator's cluster file names another store than the one that holds this cluster's keys");
       return;
+    } else if (lacksMark && usesGateways()) {
+      // The gateways that it knows may be another coordinator's, and only the database can tell.
+      LOG.warn("Not joining {} until a gateway of theirs has its database", layout.coordinators());
+      return;
     }
     Lease lease =
         new Lease(
@@ -295,6 +304,11 @@ public final class LeaseKeeper implements Actor {
     }
     held = new Held(lease, new Identity(clusterId, joined.member(), nonce));
     membership.joined(lease, layout);
+  }
+
+  private boolean usesGateways() {
+    MemoryClient client = memory;
+    return client != null && client.usesGateways();
   }
 
   private void renewEarly() {

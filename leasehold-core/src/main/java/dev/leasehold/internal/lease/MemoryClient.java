@@ -53,6 +53,7 @@ public final class MemoryClient
 
   private volatile @Nullable Duration retention;
   private volatile @Nullable Coordinator coordinator;
+  private volatile boolean usesGateways;
   private volatile boolean closed;
 
   /** Calls through {@code rpc}, which the actor of {@code env} drives. */
@@ -127,6 +128,11 @@ public final class MemoryClient
           "None of the cluster's gateways runs and has its database.",
           new IOException("no gateway"));
     }
+    usesGateways = true;
+  }
+
+  boolean usesGateways() {
+    return usesGateways;
   }
 
   private Message askLeases(Message question) {
