@@ -56,6 +56,11 @@ public record Generation(int number) {
     return ofThisGeneration && earlierMember >= byClock ? earlierMember + UNHEARD_MEMBERS : byClock;
   }
 
+  /** Returns the first id by the clock that named a history, which counts from the same origin. */
+  long firstMemberOf(long history) {
+    return firstMember(ORIGIN_MILLIS + history);
+  }
+
   long firstEpoch(long wallMillis) {
     return (start(wallMillis) << (EPOCH_BITS - MEMBER_BITS)) + 1;
   }

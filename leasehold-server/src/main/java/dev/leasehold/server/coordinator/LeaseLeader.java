@@ -159,10 +159,11 @@ final class LeaseLeader {
       caller.busy(env);
       return;
     }
+    // After trust-disk, the partitions may know of ids and rosters that this log has lost.
     long lowestId =
         hasUnknownIds()
             ? generation.firstMember(env.clock().wallMillis(), highestEarlierMember)
-            : 1;
+            : generation.firstMemberOf(log.history());
     boolean isFirstTry = table.joinedWith(join.nonce()) == null;
     propose(
         new Admit(lowestId, join.nonce(), join.address()),

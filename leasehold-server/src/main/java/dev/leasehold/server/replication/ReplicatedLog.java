@@ -50,7 +50,7 @@ public interface ReplicatedLog<T> {
   /** Returns the group's replicas, this one included. */
   List<Address> replicas();
 
-  /** Returns a number that changes when the group begins from empty folders, or by trust-disk. */
+  /** Returns when the group last began, from empty folders or by trust-disk, in ms since 2026. */
   default long history() {
     return 0;
   }

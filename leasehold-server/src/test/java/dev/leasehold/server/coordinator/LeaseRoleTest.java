@@ -70,6 +70,25 @@ class LeaseRoleTest {
   }
 
   @Test
+  void afterTrustDiskIdsPassThoseThatTheLogHasLost() {
+    Script trusted = new Script(s -> new LeaseRole(s, s, Script.LAYOUT, 1, Audit.NONE));
+    trusted.run(3200, true);
+    trusted.call(new Join("", 7, Script.CLIENT));
+    trusted.quorum();
+    trusted.role.stoppedLeading();
+    trusted.history = 60_000;
+    trusted.role.startedLeading();
+
+    List<Message> first = trusted.call(new Join("", 8, Script.CLIENT));
+    trusted.quorum();
+    List<Message> second = trusted.call(new Join("", 9, Script.CLIENT));
+    trusted.quorum();
+
+    assertThat(((Joined) first.get(0)).member()).isEqualTo(60_001);
+    assertThat(((Joined) second.get(0)).member()).isEqualTo(60_002);
+  }
+
+  @Test
   void aPunctualRenewalWritesNothingToTheLog() {
     for (int i = 0; i < 10; i++) {
       script.run(500, false);

@@ -31,6 +31,7 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   final Role<Runnable> role;
   Level clientLevel = Level.CURRENT;
   Level groupLevel = Level.CURRENT;
+  long history;
   private final Map<Long, List<Message>> answers = new HashMap<>();
   private long calls;
 
@@ -103,6 +104,11 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   @Override
   public Level level() {
     return groupLevel;
+  }
+
+  @Override
+  public long history() {
+    return history;
   }
 
   @Override
