@@ -16,4 +16,10 @@ A restart keeps its place, so it is not refused. A process that closes takes its
 
 **What is left.** A copy that is made after the last mark and before the note, about 3 s later. The program shows that. A copy whose server sees the original's address as its own passes too, as does a running process that is led to a copy.
 
+**A second attempt, built and not kept.** Every process noted its use each second, and a note counted if it was from 3 s before the mark or later. `CopyAtCutOffIsServed` was then refused, and `DurabilityTest` and `OwnDatabaseTest` passed.
+But so was a plain recovery refused: with the coordinator up throughout, the member was killed, and PostgreSQL crashed and came back at another address. Without the change that start succeeds. It is what a power cut does to
+a host of containers. Each was one run on separate processes.
+
+No rule can have both. A disk snapshot from just before the cut has the same bytes as that crashed server's folder, and in both cases the coordinator has only heard the marks stop.
+
 **Test.** `OneServerTest.aCopyFromWhileAProcessWasCutOffIsRefusedUnlessThatOneHadStopped` failed without the fix. `aRestartIsNoCopyEvenIfAProcessWasCutOffBeforeIt` covers the restart.

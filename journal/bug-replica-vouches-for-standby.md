@@ -13,8 +13,17 @@ distinct standbys answered as there are connections that look like it. Under `ev
 
 **What is left.** `CascadedReplicaVouchesForStandby`: the primary does not list a replica that follows the standby, so with no slot and no visible name of its own that replica passes for the standby.
 
+**A second attempt, built and not kept.** A synchronous standby has every commit by the time that it returns. So a start kept a connection to each listed standby, made 32 calls, and after each compared
+`pg_last_wal_receive_lsn()` with the primary's position before the call. It was refused if too few standbys had one.
+
+| The replica's folder was | Calls that it lacked, in two runs | The program |
+|---|---|---|
+| On a disk | 14 and 10 of 32 | Was refused |
+| In memory, standing for a quick disk | 0 and 0 | Was admitted, and lost the deposit |
+
+So it finds only a slow replica. It would add 32 commits to every start, and a process that is restarted until it passes would get in by chance.
+
 | Considered, not built | Why not |
 |---|---|
 | Compare the addresses at both ends | Only a privileged user sees them, and a NAT or a second network makes them differ |
-| See whether the replica has each commit in time | A quick replica has |
 | Refuse unless a slot or a name proves the match | It is sound. But it refuses the plainest set-up, one standby and a plain user, whose operator would declare `standby_fsync` and so lose the check altogether |

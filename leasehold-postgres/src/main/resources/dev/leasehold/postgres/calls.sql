@@ -232,4 +232,7 @@ AS $$
     lineage = gen_random_uuid(),
     halted = false,
     horizon_millis = greatest(horizon_millis, leasehold.now_millis());
+  -- The note of serve_coordinator is as old as the backup.
+  UPDATE leasehold.receipts SET receipt = receipt || ' restored'::bytea
+    WHERE issued_millis = 9223372036854775807 AND key = '\xffff' AND request = '' AND receipt <> '';
 $$;

@@ -35,6 +35,8 @@ BEGIN
       OR generation > noted[1]::integer
       -- It has begun again where most of the former's servers were, so that one has no majority.
       OR shared > cardinality(noted_servers) / 2
+      -- The note is from a backup, and this one has served the cluster since.
+      OR (has_mark AND cardinality(noted) > 3 AND generation = noted[1]::integer)
       -- trust-disk has gone on from one of the former's disks.
       OR (has_mark AND shared > 0 AND history > noted[2]::bigint)) THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = format(

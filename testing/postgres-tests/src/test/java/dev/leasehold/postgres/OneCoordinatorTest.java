@@ -91,6 +91,20 @@ class OneCoordinatorTest {
     }
   }
 
+  @Test
+  void aRestoreTakesTheFirstCoordinatorThatRemembersAStore() throws Exception {
+    memory.coordinator = new Coordinator(2, 50, List.of("a", "b", "c"), true);
+    admitted().close();
+    SERVER.sql("call leasehold.after_restore()");
+
+    memory.coordinator = new Coordinator(2, 70, List.of("g", "h", "i"), false);
+    assertThatThrownBy(this::admitted).hasMessageContaining(REFUSAL);
+    memory.coordinator = new Coordinator(2, 60, List.of("d", "e", "f"), true);
+    admitted().close();
+    memory.coordinator = new Coordinator(2, 70, List.of("g", "h", "i"), true);
+    assertThatThrownBy(this::admitted).hasMessageContaining(REFUSAL);
+  }
+
   private Session admitted() throws SQLException {
     Database database =
         new Database(
