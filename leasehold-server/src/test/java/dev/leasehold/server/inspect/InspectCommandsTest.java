@@ -211,7 +211,11 @@ class InspectCommandsTest {
   void explainSaysWhyAKeyStayedAndThenWhyItMoved() {
     here.put("roams", "x");
     long first = owner("t/roams");
-    there.get("roams");
+    // The store answers a first read, unless the key has only just been written.
+    TestCluster.until(
+        () ->
+            there.get("roams") != null
+                && !cluster.run("explain", "t/roams").out().contains("no other member has called"));
     assertThat(cluster.run("explain", "t/roams").out()).contains("It stays for now");
 
     TestCluster.until(() -> there.get("roams") != null && owner("t/roams") != first);
