@@ -114,9 +114,10 @@ public final class Value {
     if (!unknown.isEmpty()) {
       throw unknown.get(0).refusal();
     }
-    if (codec instanceof JsonCodec<V> json) {
-      UnstoredTimes.requireNoneIn(
-          json, Objects.requireNonNull(value), Objects.requireNonNull(bytes));
+    if (codec instanceof JsonCodec<V> json
+        && UnstoredTimes.requireNoneIn(
+            json, Objects.requireNonNull(value), Objects.requireNonNull(bytes))) {
+      requireSame(codec, value, decodeBytes(codec, unknown::add));
     }
   }
 

@@ -477,6 +477,72 @@ class ReproductionTest {
     assertRefused(Writes.update(codec, json(stored.apply("", ",'level':9")), tidy -> tidy));
   }
 
+  sealed interface Mail {}
+
+  record Sharp(Blade reward) implements Mail {}
+
+  record Coins(long amount) {}
+
+  record Paid(Coins reward) implements Mail {}
+
+  @Retired("v")
+  record Newest(List<Mail> v) {
+    Newest {
+      v = List.of(v.get(v.size() - 1));
+    }
+  }
+
+  @Test
+  void aDroppedElementIsNotJudgedByTheClassOfOneThatStays() {
+    Codec<Newest> codec = Codecs.json(Newest.class);
+    String dropped = "{'v':[{'@type':'Sharp','reward':{'@type':'Blade','edge':3}},";
+    String kept = "{'@type':'Paid','reward':{'amount':5}}]}";
+    assertThat(rewritten(codec, dropped + kept)).isEqualTo("{'v':[" + kept);
+    assertRefused(Writes.update(codec, json(dropped + kept.replace("5", "5,'tax':1")), v -> v));
+  }
+
+  enum Tab {
+    GEAR,
+    PETS
+  }
+
+  record Stash(Map<Tab, List<String>> v) {
+    Stash {
+      v = new TreeMap<>(v);
+      v.putIfAbsent(Tab.PETS, List.of());
+    }
+  }
+
+  @Test
+  void anEmptyListUnderANewEnumConstantIsPadding() {
+    assertThat(rewritten(Codecs.json(Stash.class), "{'v':{'GEAR':['axe']}}"))
+        .isEqualTo("{'v':{'GEAR':['axe'],'PETS':[]}}");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind", defaultImpl = Extensible.class)
+  static final class Extensible {
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public int schema = 2;
+
+    private final Map<String, Object> further = new TreeMap<>();
+
+    @JsonAnyGetter
+    Map<String, Object> further() {
+      return further;
+    }
+
+    @JsonAnySetter
+    void add(String name, Object value) {
+      further.put(name, value);
+    }
+  }
+
+  @Test
+  void aNewReadOnlyFieldOrTypeIdIsNoAddedElement() {
+    assertThat(rewritten(Codecs.json(Extensible.class), "{'sword':1}"))
+        .contains("'kind':", "'schema':2", "'sword':1");
+  }
+
   record Secret(String plain) {
     private static final AtomicInteger NONCE = new AtomicInteger();
 

@@ -6,7 +6,9 @@ import static dev.leasehold.internal.value.Writes.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import java.time.Instant;
@@ -70,6 +72,56 @@ class UnstoredTimesTest {
     assertThatThrownBy(() -> Value.encode(Codecs.json(Player.class), new Player()))
         .isInstanceOf(CodecException.class)
         .hasMessageContaining("Player.lastReward");
+  }
+
+  static final class Buff {
+    public final Instant start;
+    final Instant end;
+
+    @JsonCreator
+    Buff(@JsonProperty("start") Instant start) {
+      this.start = start;
+      end = start.plusSeconds(3600);
+    }
+  }
+
+  static final class Hoard {
+    public final long gold;
+    final long total;
+
+    @JsonCreator
+    Hoard(@JsonProperty("gold") long gold) {
+      this.gold = gold;
+      total = gold + 5;
+    }
+  }
+
+  static final class Trial {
+    private LocalDate start = TODAY;
+    LocalDate end = TODAY.plusDays(7);
+
+    public LocalDate getStart() {
+      return start;
+    }
+
+    public void setStart(LocalDate day) {
+      start = day;
+      end = day.plusDays(7);
+    }
+  }
+
+  record Derived(Buff buff, Hoard hoard, Trial trial) {}
+
+  @Test
+  void whatIsWorkedOutFromStoredFieldsPasses() {
+    Trial trial = new Trial();
+    trial.setStart(TODAY.minusDays(1));
+    Derived value =
+        new Derived(new Buff(Instant.ofEpochSecond(NOW_SECONDS)), new Hoard(NOW_SECONDS), trial);
+    Derived read =
+        json(text(Value.encode(Codecs.json(Derived.class), value)))
+            .decode(Codecs.json(Derived.class));
+    assertThat(read).usingRecursiveComparison().isEqualTo(value);
   }
 
   @Test

@@ -32,6 +32,9 @@ abstract class Binding {
   /** The fields in which {@code JsonIdentityInfo} may store an object's id. */
   final Set<String> idNames = new HashSet<>(Set.of("@id"));
 
+  /** The fields in which the id of a subtype may be stored. */
+  final Set<String> typeIdNames = new HashSet<>();
+
   /** The application's classes that a value can hold. */
   final Set<Class<?>> classes = new HashSet<>();
 
@@ -57,9 +60,18 @@ abstract class Binding {
     return false;
   }
 
+  /** Returns an object that is decoded from no fields, or null if its class makes none. */
+  @Nullable Object blank(Class<?> type) {
+    return null;
+  }
+
   /** Returns what a value's JSON would decode to, or null if only decoding it can tell. */
   @Nullable Object copy(Object value) throws IOException {
     return null;
+  }
+
+  final boolean areSynonyms(String one, String other) {
+    return synonyms.values().stream().anyMatch(all -> all.contains(one) && all.contains(other));
   }
 
   final byte[] write(Object value) throws IOException {

@@ -39,6 +39,9 @@ final class BoundClass {
   /** The computed getters that ask to be stored. Each write replaces their results. */
   final List<String> shown = new ArrayList<>();
 
+  /** The properties that are stored under their names, whether or not they are read. */
+  final Set<String> written = new HashSet<>();
+
   /** The readable properties that are never stored under their names, such as unwrapped ones. */
   final Set<String> unwritten = new HashSet<>();
 
@@ -58,7 +61,8 @@ final class BoundClass {
   final Map<Field, String> omittedIfInitial = new HashMap<>();
 
   /**
-   * Those that may hold a time and are no property, until one is seen to be stored all the same.
+   * Those that may hold a time and are no property, until one is seen to be stored all the same, or
+   * not to start at a time.
    */
   final Set<Field> unnamed = ConcurrentHashMap.newKeySet();
 

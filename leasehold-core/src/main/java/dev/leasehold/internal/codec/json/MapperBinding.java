@@ -103,6 +103,7 @@ final class MapperBinding extends Binding {
           config.getAnnotationIntrospector().findUnwrappingNameTransformer(property.getAccessor());
       if (unwrapping == null) {
         bound.unwritten.remove(property.getName());
+        bound.written.add(property.getName());
       } else if (bound.readable.containsKey(property.getName())
           && property.getRawPrimaryType() != type) {
         bound.addUnwrapped(bound(property.getRawPrimaryType()), unwrapping::transform);
@@ -161,17 +162,33 @@ final class MapperBinding extends Binding {
   private @Nullable Object scalarIn(SettableBeanProperty property, Node field) {
     try (JsonParser in = reader.createParser(field.toBytes())) {
       in.nextToken();
-      Object value =
-          property.deserialize(
-              in,
-              ((DefaultDeserializationContext) mapper.getDeserializationContext())
-                  .createInstance(reader.getConfig(), in, mapper.getInjectableValues()));
+      Object value = property.deserialize(in, contextFor(in));
       return value != null && Structure.of(value.getClass()).kind == Structure.Kind.SCALAR
           ? value
           : null;
     } catch (IOException | RuntimeException needsItsHolder) {
       return null;
     }
+  }
+
+  @Override
+  @Nullable Object blank(Class<?> type) {
+    BeanDescription bean = mapper.getDeserializationConfig().introspect(mapper.constructType(type));
+    if (!(DerivedGetters.readerOf(mapper, bean) instanceof BeanDeserializerBase fields)) {
+      return null;
+    }
+    try (JsonParser in = reader.createParser("{}")) {
+      in.nextToken();
+      Object blank = fields.deserialize(in, contextFor(in));
+      return type.isInstance(blank) ? blank : null;
+    } catch (IOException | RuntimeException | AssertionError needsItsFields) {
+      return null;
+    }
+  }
+
+  private DefaultDeserializationContext contextFor(JsonParser in) {
+    return ((DefaultDeserializationContext) mapper.getDeserializationContext())
+        .createInstance(reader.getConfig(), in, mapper.getInjectableValues());
   }
 
   private @Nullable Node resultOf(BeanPropertyDefinition getter, Object holder) {

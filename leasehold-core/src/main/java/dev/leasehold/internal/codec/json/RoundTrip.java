@@ -140,8 +140,7 @@ final class RoundTrip {
         digits.note(stored, seen);
         return true;
       }
-      return codec.binding.synonyms.values().stream()
-              .anyMatch(all -> all.contains(stored.text) && all.contains(seen.text))
+      return codec.binding.areSynonyms(stored.text, seen.text)
           || codec.binding.namedDates.stream().anyMatch(dates -> dates.areSame(stored, seen))
           || sets.isJoinedSet(stored, seen);
     }

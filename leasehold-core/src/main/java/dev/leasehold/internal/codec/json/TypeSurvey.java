@@ -106,11 +106,16 @@ final class TypeSurvey {
   }
 
   /** Stored bytes must never choose which class is loaded, only among those that the code lists. */
-  private static boolean isTyped(MapperConfig<?> config, Annotated annotated) {
+  private boolean isTyped(MapperConfig<?> config, Annotated annotated) {
     JsonTypeInfo.Value typing =
         config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, annotated);
     if (typing != null) {
       refuseClassNames(typing.getIdType(), "the @JsonTypeInfo of " + annotated.getName());
+      String name = typing.getPropertyName();
+      name = name == null || name.isEmpty() ? typing.getIdType().getDefaultPropertyName() : name;
+      if (name != null) {
+        found.typeIdNames.add(name);
+      }
     }
     return typing != null;
   }

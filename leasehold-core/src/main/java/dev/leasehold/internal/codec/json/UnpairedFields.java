@@ -37,6 +37,7 @@ final class UnpairedFields {
       return;
     }
     Map<String, List<Node>> written = Pools.byName(seen, name -> name);
+    stored = stored.stream().filter(object -> !isOfDroppedType(object, written)).toList();
     if (seen.stream().allMatch(node -> node.source != null)) {
       List<BoundClass> classes = classesLike(seen);
       for (Node object : stored) {
@@ -54,6 +55,24 @@ final class UnpairedFields {
     }
     Pools.byName(stored, codec.bound(first.type())::currentName)
         .forEach((name, fields) -> visit(fields, written.getOrDefault(name, List.of())));
+  }
+
+  /** Whether a stored object names a subtype of which none has stayed. */
+  private boolean isOfDroppedType(Node stored, Map<String, List<Node>> written) {
+    for (String name : codec.binding.typeIdNames) {
+      Node id = stored.field(name);
+      List<Node> stayed = written.get(name);
+      if (id != null
+          && stayed != null
+          && stayed.stream()
+              .noneMatch(
+                  other ->
+                      id.text.equals(other.text)
+                          || codec.binding.areSynonyms(id.text, other.text))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A dropped element may be of any class that shares a parent with those that stay. */

@@ -38,8 +38,12 @@ public final class UnstoredTimes {
         || Temporal.class.isAssignableFrom(type);
   }
 
-  /** Throws {@link CodecException} if a value has one. It must have read back from the bytes. */
-  public static void requireNoneIn(JsonCodec<?> codec, Object value, byte[] bytes) {
+  /**
+   * Throws {@link CodecException} if a value has one. It must have read back from the bytes.
+   *
+   * @return whether it must be read back again, since a tick of the clock may have hidden one
+   */
+  public static boolean requireNoneIn(JsonCodec<?> codec, Object value, byte[] bytes) {
     if (codec.binding.mayOmitTimes
         && Contents.find(value, codec.keptFields, part -> !doubtfulIn(codec, part).isEmpty())
             != null) {
@@ -54,7 +58,11 @@ public final class UnstoredTimes {
                 + " Put @JsonProperty and @JsonInclude(ALWAYS) on it, or make it static or transient",
             null);
       }
+      return Contents.find(
+              value, codec.keptFields, part -> !codec.bound(part.getClass()).unnamed.isEmpty())
+          != null;
     }
+    return false;
   }
 
   /** Returns an object's fields that hold a time, and are not known to be stored. */
@@ -77,13 +85,26 @@ public final class UnstoredTimes {
         String name = bound.omittedIfInitial.get(field);
         if (name != null
             ? object.field(name) == null
-            : !isWritten(codec, copy, object.source, field)) {
+            : isOnlyInitial(codec, copy, object.source, field)) {
           return field;
         }
-        bound.unnamed.remove(field);
       }
     }
     return null;
+  }
+
+  /**
+   * A hash or an end that is worked out from stored fields is another in an object without them.
+   */
+  private static boolean isOnlyInitial(JsonCodec<?> codec, Object copy, Object holder, Field field)
+      throws IOException {
+    Object blank = codec.binding.blank(holder.getClass());
+    Object initial = blank == null ? null : Structure.read(field, blank);
+    if (isOfOurEra(initial) && !isWritten(codec, copy, holder, field)) {
+      return Objects.equals(initial, Structure.read(field, holder));
+    }
+    codec.bound(holder.getClass()).unnamed.remove(field);
+    return false;
   }
 
   /** Accessors or a serializer may store it under any name, so this changes it in a copy to see. */
