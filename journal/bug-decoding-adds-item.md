@@ -17,7 +17,7 @@ Additions to a `JsonNode`, a `@JsonAnyGetter` map or a `long[]` were stored too,
 
 `Growth` now counts for every container, and needs no pairing. Inside an excused field it adds up all nodes of one path. Padding is only a null, 0 or false, and never in a set. A list is readable if it has the stored elements in their order.
 
-Counting padding too would be simpler, but would stop every write of a wallet that has gained a currency. So a class for which `"sword": 0` means a sword still stores it. A class that pads a map with empty lists or texts now needs `@Retired`, unless [its keys are an enum's](bug-new-empty-tab.md).
+Counting padding too would be simpler, but would stop every write of a wallet that has gained a currency. So a class for which `"sword": 0` means a sword still stores it. Counting empty lists and texts [was undone](bug-new-empty-tab.md), so `AddedItemWithoutRunesIsStored` is open again.
 Additions inside a field that is encrypted as a whole, or to a container that a serializer writes without naming it, are not seen.
 
 Ten more cases of the same test failed before this fix.

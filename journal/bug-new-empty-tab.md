@@ -4,8 +4,10 @@
 
 **Cause.** An empty list had ceased to count as padding, since under a key such as "sword" it is an item.
 
-**Fix.** Anything empty is padding again in a map whose keys are an enum's. Other maps and lists stay strict.
+**Fix.** That part is undone: an empty list, map or text is padding again, except in a set.
 
-**Cost.** A class for which an empty list under a constant is an item stores it, as 0.7.0 does, and as one does for which a 0 is an item.
+Allowing it only under an enum's keys was tried, and passed the program. But it still stopped a class that pads with `""` or under keys of text, which is plain use.
 
-**Test.** `ReproductionTest.anEmptyListUnderANewEnumConstantIsPadding`, which failed before.
+**Cost.** A class for which an empty list is an item stores it, as in 0.7.0. Its bytes are those of padding, so no check tells them apart. `AddedItemWithoutRunesIsStored` shows it, and is expected to fail.
+
+**Test.** `ReproductionTest.anEmptyListOrTextIsPadding`, which failed before. The row `Runeless` of `whatDecodingOnlyAddsToIsReadButNotOverwritten` went with the undo.

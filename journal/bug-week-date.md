@@ -6,6 +6,8 @@
 
 **Fix.** The library's mapper refuses a pattern with a week's number and no `locale` when the codec is made. A fixed locale would have changed what stored values mean.
 
+A model-run test then found a text's pattern `\w+` refused too. Only a field that holds dates is judged now (`onlyADatesPatternCanHaveAWeek`, which failed before).
+
 **Left.** An application's own mapper is not refused, since nothing shows whether its locale was chosen. Nor are the names of months, which are far more common, and nearly always tell their language.
 
 **Cost.** Such a class must name the locale that wrote its values before it can upgrade.

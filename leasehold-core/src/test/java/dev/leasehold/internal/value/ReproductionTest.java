@@ -299,13 +299,6 @@ class ReproductionTest {
 
   record FreshInField(FreshRune v) {}
 
-  record Runeless(Map<String, List<String>> v) {
-    Runeless {
-      v = new HashMap<>(v);
-      v.putIfAbsent("sword", List.of());
-    }
-  }
-
   record FirstId(Set<Integer> v) {
     FirstId {
       v = new HashSet<>(v);
@@ -385,7 +378,6 @@ class ReproductionTest {
         Arguments.of(FreshKey.class, "{'1':'potion'}"),
         Arguments.of(FreshInSet.class, "[{'runes':['fire']},{'runes':[]}]"),
         Arguments.of(FreshInField.class, "{'runes':null}"),
-        Arguments.of(Runeless.class, "{'axe':['fire']}"),
         Arguments.of(FirstId.class, "[5]"),
         Arguments.of(InFront.class, "[{'v':1},{'v':2}]"),
         Arguments.of(Ids.class, "[5]"),
@@ -513,8 +505,15 @@ class ReproductionTest {
     }
   }
 
+  record Hotbar(List<String> v) {
+    Hotbar {
+      v = v.size() < 2 ? List.of(v.get(0), "") : v;
+    }
+  }
+
   @Test
-  void anEmptyListUnderANewEnumConstantIsPadding() {
+  void anEmptyListOrTextIsPadding() {
+    assertThat(rewritten(Codecs.json(Hotbar.class), "{'v':['axe']}")).isEqualTo("{'v':['axe','']}");
     assertThat(rewritten(Codecs.json(Stash.class), "{'v':{'GEAR':['axe']}}"))
         .isEqualTo("{'v':{'GEAR':['axe'],'PETS':[]}}");
   }
@@ -743,6 +742,16 @@ class ReproductionTest {
   record BritishSeason(
       @JsonFormat(pattern = "YYYY-'W'ww-e", locale = "en_GB") LocalDate end,
       @JsonFormat(pattern = "'wk 'yyyy-MM-dd") LocalDate start) {}
+
+  record Word(@JsonFormat(pattern = "\\w+") String v) {}
+
+  record Seasons(@JsonFormat(pattern = "YYYY-'W'ww-e") List<LocalDate> ends) {}
+
+  @Test
+  void onlyADatesPatternCanHaveAWeek() {
+    assertThat(rewritten(Codecs.json(Word.class), "{'v':'ada'}")).isEqualTo("{'v':'ada'}");
+    assertThatThrownBy(() -> Codecs.json(Seasons.class)).hasMessageContaining("locale");
+  }
 
   @Test
   void aWeeksNumberNeedsALocale() {

@@ -3,14 +3,13 @@ package dev.leasehold.internal.codec.json;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Says whether decoding has added elements to what is stored. It only counts, so it needs no
  * pairing of elements, and sees those whose form differs at each decoding.
  *
- * <p>Padding adds nothing: a null, 0 or false reads as a new field does. So does anything empty
- * under an enum constant. A set has no padding.
+ * <p>Padding adds nothing: what is null, 0, false or empty reads as a new field does. A set has no
+ * padding.
  */
 final class Growth {
   private final JsonCodec<?> codec;
@@ -65,15 +64,8 @@ final class Growth {
         after.removeIf(field -> isOwn(bound, field.name));
       }
     }
-    if (after.size() <= before.size()) {
-      return false;
-    }
-    Predicate<Node> filled =
-        seen.stream().anyMatch(Growth::hasEnumKeys)
-            ? each -> !each.isEmpty()
-            : each -> !each.isScalar() || each.kind == Node.Kind.TEXT || !each.isEmpty();
-    return seen.get(0).source instanceof Set
-        || after.stream().filter(filled).count() > before.stream().filter(filled).count();
+    return after.size() > before.size()
+        && (seen.get(0).source instanceof Set || countFilled(after) > countFilled(before));
   }
 
   /** Whether a name is the class's, and no key of its map of further fields. */
@@ -83,9 +75,7 @@ final class Growth {
         || codec.binding.typeIdNames.contains(name);
   }
 
-  private static boolean hasEnumKeys(Node seen) {
-    return seen.source instanceof Map<?, ?> map
-        && !map.isEmpty()
-        && map.keySet().iterator().next() instanceof Enum;
+  private static long countFilled(List<Node> elements) {
+    return elements.stream().filter(each -> !each.isEmpty()).count();
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -71,8 +72,9 @@ record NamedDates(String pattern, Locale locale) {
   }
 
   /** Locales begin their weeks on different days, and the text does not show which was meant. */
-  static void refuseLocalWeeks(JsonFormat.@Nullable Value format, String place) {
+  static void refuseLocalWeeks(JsonFormat.@Nullable Value format, JavaType type, String place) {
     if (format != null
+        && holdsDates(type)
         && format.hasPattern()
         && !format.hasLocale()
         && format.getPattern().replaceAll("'[^']*'", "").matches(".*[wW].*")) {
@@ -81,6 +83,14 @@ record NamedDates(String pattern, Locale locale) {
               + place
               + " needs one. Stored values still read if you name the locale that wrote them");
     }
+  }
+
+  private static boolean holdsDates(JavaType type) {
+    return type.isTypeOrSubTypeOf(TemporalAccessor.class)
+        || type.isTypeOrSubTypeOf(Date.class)
+        || type.isTypeOrSubTypeOf(Calendar.class)
+        || (type.isArrayType() && holdsDates(type.getContentType()))
+        || type.getBindings().getTypeParameters().stream().anyMatch(NamedDates::holdsDates);
   }
 
   boolean areSame(Node stored, Node seen) {

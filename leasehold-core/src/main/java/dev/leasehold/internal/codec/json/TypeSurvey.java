@@ -186,7 +186,8 @@ final class TypeSurvey {
     addIdName(introspector.findObjectIdInfo(member));
     noteInclusion(member);
     if (ownMapper) {
-      NamedDates.refuseLocalWeeks(introspector.findFormat(member), member.getFullName());
+      NamedDates.refuseLocalWeeks(
+          introspector.findFormat(member), property.getPrimaryType(), member.getFullName());
     }
     boolean typed = isTyped(config, member);
     custom |= isCustom(member);
