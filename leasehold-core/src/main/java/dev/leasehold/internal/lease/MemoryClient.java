@@ -53,7 +53,7 @@ public final class MemoryClient
 
   private volatile @Nullable Duration retention;
   private volatile @Nullable Coordinator coordinator;
-  private volatile boolean usesGateways;
+  private volatile boolean needsMark;
   private volatile boolean closed;
 
   /** Calls through {@code rpc}, which the actor of {@code env} drives. */
@@ -76,6 +76,8 @@ public final class MemoryClient
 
   @Override
   public @Nullable Coordinator coordinator() {
+    // Only a store that checks its coordinator asks, and that one keeps renewing the mark.
+    needsMark = true;
     return coordinator;
   }
 
@@ -128,11 +130,12 @@ public final class MemoryClient
           "None of the cluster's gateways runs and has its database.",
           new IOException("no gateway"));
     }
-    usesGateways = true;
+    needsMark = true;
   }
 
+  /** Whether a database says which coordinator is the real one, through gateways or directly. */
   boolean usesGateways() {
-    return usesGateways;
+    return needsMark;
   }
 
   private Message askLeases(Message question) {

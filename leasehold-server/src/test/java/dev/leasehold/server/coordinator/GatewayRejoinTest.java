@@ -45,7 +45,17 @@ class GatewayRejoinTest implements Membership {
   }
 
   @Test
-  void aMemberWithItsOwnStoreRejoinsAtOnce() {
+  void soDoesAMemberWhoseOwnStoreChecksItsCoordinator() {
+    admit(1, false);
+    assertThat(keeper.memory(Script.LAYOUT).coordinator()).isNull();
+    expire();
+    admit(2, false);
+    admit(3, true);
+    assertThat(leases).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void aMemberWithAnyOtherStoreRejoinsAtOnce() {
     admit(1, false);
     keeper.memory(Script.LAYOUT);
     expire();
