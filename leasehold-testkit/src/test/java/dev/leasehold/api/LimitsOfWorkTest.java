@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -241,46 +240,6 @@ class LimitsOfWorkTest extends ClusterTest {
 
     stuck.forEach(Runnable::run);
     narrow.banks().put("k", 2L);
-  }
-
-  @Test
-  void newRequestsWhoseFunctionHangsOnTheSameKeyCostNoOtherMember() {
-    CompletableFuture<Void> never = new CompletableFuture<>();
-    List<String> threads = new CopyOnWriteArrayList<>();
-    Command<Long, Void, Void> hang =
-        new Command<>(
-            "hang",
-            1,
-            Codecs.none(),
-            Codecs.none(),
-            (cell, unused) -> {
-              threads.add(Thread.currentThread().getName());
-              return never.join();
-            });
-    Game first = Game.of(cluster.member(builder -> builder.register(hang)));
-    Game second = Game.of(cluster.member(builder -> builder.register(hang)));
-    try {
-      first.banks().withTimeout(PATIENT).prefer("k");
-      var unused = first.banks().withTimeout(PATIENT).async().apply("k", hang, null);
-      awaitSize(threads, 1);
-      second.banks().withTimeout(PATIENT).prefer("k");
-
-      unused = second.banks().withTimeout(PATIENT).async().apply("k", hang, null);
-      awaitSize(threads, 2);
-
-      assertThat(threads.get(1)).isEqualTo("leasehold-side");
-      second.banks().withTimeout(PATIENT).put("other", 1L);
-    } finally {
-      never.complete(null);
-    }
-  }
-
-  private static void awaitSize(List<?> list, int size) {
-    long limitNanos = System.nanoTime() + PATIENT.toNanos();
-    while (list.size() < size && System.nanoTime() < limitNanos) {
-      LockSupport.parkNanos(1_000_000);
-    }
-    assertThat(list).hasSizeGreaterThanOrEqualTo(size);
   }
 
   @Test

@@ -5,7 +5,6 @@ import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.member.Tuning;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * process has runs here, on the value that the owner reserves for it, and commits through the owner
  * on condition that no other write came between.
  */
-public final class WriteCall extends PendingCall implements Context.Running {
+public final class WriteCall extends PendingCall {
   /** A move or a takeover turns a thread's writes away once or twice. */
   private static final int MOST_MISSES = 2;
 
@@ -110,11 +109,6 @@ public final class WriteCall extends PendingCall implements Context.Running {
     long sinceStartMillis = (router.context.now() - startNanos) / Timing.MILLISECOND_NANOS;
     long startMillis = router.context.env.clock().wallMillis() - sinceStartMillis;
     return startMillis - stamp.id().issuedAtMillis() > Tuning.RETRY_AGE_MILLIS;
-  }
-
-  @Override
-  public Key key() {
-    return key;
   }
 
   boolean runsHere() {
@@ -253,9 +247,7 @@ public final class WriteCall extends PendingCall implements Context.Running {
   /** Whether its code belongs on the side thread. */
   boolean runsAside(Member owner, Value value) {
     return change.logic() != null
-        && (isRetry(owner)
-            || router.context.hasHungOn(keys)
-            || SideThread.isLarge((long) value.size() + change.argument().size()));
+        && (isRetry(owner) || SideThread.isLarge((long) value.size() + change.argument().size()));
   }
 
   /**
@@ -279,11 +271,6 @@ public final class WriteCall extends PendingCall implements Context.Running {
     }
     Clock now = router.context.env.clock().stopped();
     afterAttempt = then;
-    String function = Objects.requireNonNullElse(change.procedure(), Signature.NONE).name();
-    if (router.sideThread.refuses(key, function, change.stamp().id())) {
-      router.giveUp(this, "Earlier runs of such a function on " + key + " have not returned");
-      return;
-    }
     Consumer<Effect> send =
         effect -> {
           if (router.context.joined()) {
@@ -295,7 +282,6 @@ public final class WriteCall extends PendingCall implements Context.Running {
     router.sideThread.run(
         new SideThread.Run(
             key,
-            function,
             change.stamp().id(),
             List.of(value),
             () -> effectOn(value, now),

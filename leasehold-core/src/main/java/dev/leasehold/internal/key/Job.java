@@ -2,7 +2,6 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.peer.Ask;
@@ -19,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A call as its key's owner sees it, from its arrival until its answer. */
-public final class Job extends Timer implements Context.Running {
+public final class Job extends Timer {
   /** How far a job has got. */
   enum Stage {
     WAITING,
@@ -243,7 +242,6 @@ public final class Job extends Timer implements Context.Running {
     return sideEffect != null && inputs.equals(sideInputs) ? sideEffect : null;
   }
 
-  @Override
   public Key key() {
     return forward.key();
   }

@@ -20,7 +20,7 @@ public final class DirectoryMessages {
   private DirectoryMessages() {}
 
   /** An oversized key must be turned away here: in the log, it would stop every replica. */
-  static void check(Key key) {
+  private static void check(Key key) {
     int most = Limits.MAX_KEY_BYTES + Limits.MAX_NAME_BYTES;
     // No character takes more than three bytes, so an ordinary key need not be encoded.
     if (key.table().length() + key.name().length() > most / 3

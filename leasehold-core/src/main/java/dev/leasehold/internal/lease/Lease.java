@@ -9,7 +9,6 @@ import dev.leasehold.internal.protocol.Until;
 public final class Lease {
   private final Member member;
   private final Runnable renewEarly;
-  private final HungKeys hungKeys;
   private volatile Until until = Until.PAST;
   private volatile boolean renewsEarly;
   private volatile boolean ended;
@@ -18,11 +17,6 @@ public final class Lease {
 
   /** {@code renewEarly} runs, on any thread, when the clocks are found to disagree about it. */
   public Lease(Member member, Runnable renewEarly) {
-    this(member, renewEarly, new HungKeys());
-  }
-
-  Lease(Member member, Runnable renewEarly, HungKeys hungKeys) {
-    this.hungKeys = hungKeys;
     this.member = member;
     this.renewEarly = renewEarly;
   }
@@ -79,11 +73,6 @@ public final class Lease {
 
   void retainFor(long millis) {
     retentionMillis = millis;
-  }
-
-  /** Returns those that the coordinator has named, under this lease or an earlier one. */
-  public HungKeys hungKeys() {
-    return hungKeys;
   }
 
   /** Ends the lease for good. */

@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
-import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
@@ -24,7 +23,6 @@ import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
-import dev.leasehold.store.Key;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +56,6 @@ public final class LeaseKeeper implements Actor {
   private final Address memberAddress;
   private final Membership membership;
   private final List<Address> givenCoordinators;
-  private final HungKeys hungKeys = new HungKeys();
   private ReplicaGroup coordinators;
   private String clusterId = "";
   private boolean hasShards;
@@ -66,7 +63,6 @@ public final class LeaseKeeper implements Actor {
   private @Nullable Call waiting;
   private long dueNanos;
   private long askedNanos;
-  private long tellHangNanos = Long.MAX_VALUE;
   private boolean leaving;
   private boolean midStep;
   private int requests;
@@ -136,8 +132,6 @@ public final class LeaseKeeper implements Actor {
       if (held != null) {
         held.lease.allowExpiry();
       }
-    } else if (message instanceof HangsOn hang) {
-      hungKeys.add(hang.key(), env.clock().nanos());
     } else if (message instanceof RetentionIs retention) {
       told(retention);
     } else if (message instanceof CoordinatorIs coordinator) {
@@ -193,7 +187,6 @@ public final class LeaseKeeper implements Actor {
         // Resends would go on renewing the lease.
         cancel();
         dueNanos = now + RECHECK_NANOS;
-        tellOfHang(now);
       } else if (held != null && held.lease.ended()) {
         // The member gave the lease up. The coordinator will let it run out.
         cancel();
@@ -222,19 +215,7 @@ public final class LeaseKeeper implements Actor {
     midStep = true;
   }
 
-  /** Warns the fleet before this member's keys are taken. A mere pause is over by then. */
-  private void tellOfHang(long now) {
-    Key key = membership.hungKey();
-    if (key == null || tellHangNanos == Long.MAX_VALUE) {
-      tellHangNanos = now + RENEWAL_NANOS;
-    } else if (now >= tellHangNanos) {
-      tellHangNanos = now + RENEWAL_NANOS;
-      coordinators.tellAll(new HangsOn(key));
-    }
-  }
-
   private void ask(long sentNanos, long sentWallMillis) {
-    tellHangNanos = Long.MAX_VALUE;
     askedNanos = sentNanos;
     times.clear();
     lacksMark = false;
@@ -294,10 +275,7 @@ public final class LeaseKeeper implements Actor {
       return;
     }
     Lease lease =
-        new Lease(
-            new Member(joined.member(), memberAddress),
-            () -> env.execute(this::renewEarly),
-            hungKeys);
+        new Lease(new Member(joined.member(), memberAddress), () -> env.execute(this::renewEarly));
     lease.renewed(sentNanos, sentWallMillis);
     if (expiryInUse) {
       lease.allowExpiry();

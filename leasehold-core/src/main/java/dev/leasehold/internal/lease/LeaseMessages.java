@@ -12,7 +12,6 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
-import dev.leasehold.store.Key;
 import org.jspecify.annotations.Nullable;
 
 /** What members say to the lease group, and its answers. */
@@ -118,19 +117,6 @@ public final class LeaseMessages {
       if (millis <= 0) {
         throw new MalformedException("a retention of " + millis + " ms");
       }
-    }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7_1) ? this : null;
-    }
-  }
-
-  /** One of the {@link HungKeys}, from the member that hangs, or with a lease. */
-  @Tag(79)
-  public record HangsOn(Key key) implements Message {
-    public HangsOn {
-      DirectoryMessages.check(key);
     }
 
     @Override

@@ -1,8 +1,6 @@
 package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.protocol.Layout;
-import dev.leasehold.store.Key;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the lease keeper needs of the rest of a member. It is called on the keeper's thread, which
@@ -26,9 +24,4 @@ public interface Membership {
 
   /** Whether the engine has run in the last few seconds. One that has not is not renewed. */
   boolean working();
-
-  /** Returns the key whose function keeps an engine from {@link #working}, if one does. */
-  default @Nullable Key hungKey() {
-    return null;
-  }
 }

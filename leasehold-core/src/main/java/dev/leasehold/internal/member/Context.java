@@ -4,17 +4,14 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Directory;
-import dev.leasehold.internal.lease.HungKeys;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,11 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class Context {
   /** One period under one member id. */
   public record Incarnation(Lease lease, Directory directory) {}
-
-  /** A request whose code is on the engine's thread. Its text names it in the log. */
-  public interface Running {
-    Key key();
-  }
 
   public final Env env;
   public final MemberSettings settings;
@@ -56,7 +48,7 @@ public final class Context {
   /**
    * The request whose code is running on the engine's thread. Others read it only after seconds.
    */
-  public @Nullable Running running;
+  public @Nullable Object running;
 
   public Context(Env env, MemberSettings settings, Counters counters) {
     this.counters = counters;
@@ -158,14 +150,6 @@ public final class Context {
     return incarnation != null
         && nowNanos
             < incarnation.lease.untilNanos() - Timing.LEASE_NANOS + Tuning.STALE_LEASE_NANOS;
-  }
-
-  /** Whether a function on one of these keys has lately hung a member. */
-  public boolean hasHungOn(List<Key> keys) {
-    HungKeys hung = incarnation == null ? null : incarnation.lease.hungKeys();
-    return hung != null
-        && !hung.isEmpty()
-        && keys.stream().anyMatch(key -> hung.contains(key, now()));
   }
 
   public Incarnation incarnation() {

@@ -23,9 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs user code beside the engine, one run at a time: code on large values, whose decoding would
- * hold up every other call, retries, whose first try may have hung the member that ran it, and code
- * on keys where that has happened. A run that hangs is left behind with its thread, and the next
- * gets a new one.
+ * hold up every other call, and retries, whose first try may have hung the member that ran it. A
+ * run that hangs is left behind with its thread, and the next gets a new one.
  */
 public final class SideThread {
   private static final Logger LOG = LoggerFactory.getLogger(SideThread.class);
@@ -35,9 +34,6 @@ public final class SideThread {
 
   /** Past this, no more are left behind, and the member reports that it is not live. */
   private static final int MOST_HUNG_THREADS = 8;
-
-  /** One function that hangs on one key must not use up those threads. */
-  private static final int MOST_HUNG_ALIKE = 2;
 
   /**
    * A run hangs once the engine has looked at it so many times. A pause of the whole process,
@@ -49,13 +45,11 @@ public final class SideThread {
    * One run of a request's code.
    *
    * @param key the request's first key. An id names another request on each key
-   * @param function its procedure's name, which is the same for all lambdas
    * @param wanted whether the call still waits for it
    * @param then takes the effect, on the engine's thread
    */
   public record Run(
       Key key,
-      String function,
       RequestId id,
       List<Value> inputs,
       Supplier<Effect> code,
@@ -102,17 +96,6 @@ public final class SideThread {
       }
     }
     return false;
-  }
-
-  /**
-   * Whether a request must not be run until earlier ones like it have returned. One that hangs
-   * itself may be queued, and then fails.
-   */
-  public boolean refuses(Key key, String function, RequestId id) {
-    return hung.size() >= MOST_HUNG_ALIKE
-        && !hangs(key, id)
-        && hung.stream().filter(run -> run.key.equals(key) && run.function.equals(function)).count()
-            >= MOST_HUNG_ALIKE;
   }
 
   /**

@@ -164,13 +164,8 @@ final class Writer {
     if (effect == null) {
       Logic logic = procedures.logic(run);
       boolean large = SideThread.isLarge(bytesOf(values) + run.argument().size());
-      if (sideThread.refuses(run.keys().get(0), run.procedure().name(), run.stamp().id())) {
-        jobs.answer(job, Result.Plain.OVERLOADED);
-        return;
-      }
-      boolean mayHang = job.forward.retry() || context.hasHungOn(run.keys());
       // Nothing holds shared loans still meanwhile, so a second run aside could be void as well.
-      if ((mayHang || large) && (state != null || !job.hasRunAside())) {
+      if ((job.forward.retry() || large) && (state != null || !job.hasRunAside())) {
         Clock now = context.env.clock().stopped();
         if (state != null) {
           job.beginAside(drafts, state.draft());
@@ -249,13 +244,7 @@ final class Writer {
     Ask.Run run = (Ask.Run) job.ask();
     sideThread.run(
         new SideThread.Run(
-            run.keys().get(0),
-            run.procedure().name(),
-            run.stamp().id(),
-            inputs,
-            code,
-            () -> !job.isAnswered(),
-            then),
+            run.keys().get(0), run.stamp().id(), inputs, code, () -> !job.isAnswered(), then),
         !job.loans.isEmpty());
   }
 

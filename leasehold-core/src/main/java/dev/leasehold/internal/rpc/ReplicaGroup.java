@@ -139,11 +139,6 @@ public final class ReplicaGroup {
     }
   }
 
-  /** Sends each replica a message that has no answer. */
-  public void tellAll(Message message) {
-    candidates().forEach(replica -> rpc.env.send(replica, message));
-  }
-
   /**
    * Tells the lease group's leader, or else all of its replicas, of a member's {@link Sightings}.
    */

@@ -21,7 +21,6 @@ import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.watch.Watches;
-import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.time.Instant;
 import java.util.List;
@@ -269,11 +268,6 @@ public final class Assembly {
       }
       reportedHang = hang != null;
       return hang == null;
-    }
-
-    @Override
-    public @Nullable Key hungKey() {
-      return supervisor.hungKey();
     }
 
     private void abandonOverdue() {

@@ -16,7 +16,6 @@ import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -227,18 +226,6 @@ final class Supervisor implements Actor {
     drain = new Drain(drained, () -> untilNanos, then);
   }
 
-  /** Returns the key whose code has stalled the engine, if any has. Any thread may ask. */
-  @Nullable Key hungKey() {
-    Engine current = engine;
-    Context.Running running = current == null ? null : current.context.running;
-    boolean hangs = current != null && isStalled(current);
-    return running != null && hangs ? running.key() : null;
-  }
-
-  private boolean isStalled(Engine current) {
-    return env.clock().nanos() - current.context.stepDueNanos() >= Tuning.HUNG_NANOS;
-  }
-
   /**
    * Says what keeps the member from working, or returns null if nothing does. Any thread may ask.
    */
@@ -252,7 +239,7 @@ final class Supervisor implements Actor {
     if (current.router.sideThread.isExhausted()) {
       return "too many of its functions have never returned";
     }
-    if (!isStalled(current)) {
+    if (env.clock().nanos() - current.context.stepDueNanos() < Tuning.HUNG_NANOS) {
       return null;
     }
     Object running = current.context.running;

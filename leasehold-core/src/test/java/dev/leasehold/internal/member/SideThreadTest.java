@@ -45,27 +45,6 @@ class SideThreadTest {
   }
 
   @Test
-  void oneFunctionOnOneKeyLeavesTwoThreadsBehindAtMost() {
-    Key key = new Key("t", "k1");
-    RequestId next = new RequestId("", 1, 9, 1);
-    List<Runnable> late = new ArrayList<>();
-    for (int request = 1; request <= 2; request++) {
-      assertThat(sideThread.refuses(key, "count", next)).isFalse();
-      run(key, request, false);
-      late.add(env.tasks.remove());
-      passTime(Tuning.HUNG_NANOS + Timing.SECOND_NANOS);
-    }
-
-    assertThat(sideThread.refuses(key, "count", next)).isTrue();
-    assertThat(sideThread.refuses(key, "repair", next)).isFalse();
-    assertThat(sideThread.refuses(new Key("t", "k2"), "count", next)).isFalse();
-
-    late.get(0).run();
-    runTasks();
-    assertThat(sideThread.refuses(key, "count", next)).isFalse();
-  }
-
-  @Test
   void pausesOfTheProcessAreNoHang() {
     Runnable late = startAndStall("ada");
     for (int i = 0; i < 3; i++) {
@@ -98,7 +77,6 @@ class SideThreadTest {
     sideThread.run(
         new SideThread.Run(
             new Key("t", key),
-            "reward",
             new RequestId("daily-reward", 0, 0, 1),
             List.of(),
             () -> new Effect(Receipt.Outcome.APPLIED, List.of(), Value.ABSENT, null),
@@ -121,14 +99,9 @@ class SideThreadTest {
   }
 
   private void run(int number, boolean urgent) {
-    run(new Key("t", "k" + number), number, urgent);
-  }
-
-  private void run(Key key, int number, boolean urgent) {
     sideThread.run(
         new SideThread.Run(
-            key,
-            "count",
+            new Key("t", "k" + number),
             new RequestId("", 1, number, 1),
             List.of(),
             () -> Effect.failed("", List.of()),

@@ -4,10 +4,8 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
 import dev.leasehold.internal.lease.ExpiryMessages.ExpiryRefused;
-import dev.leasehold.internal.lease.HungKeys;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
-import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
@@ -76,7 +74,6 @@ final class LeaseLeader {
   private final Runnable countRenewal;
   private final ListeningClock clock;
   private final GroupClock groupClock;
-  private final HungKeys hungKeys;
   private final long startedNanos;
   private final Map<Long, Count> counts = new HashMap<>();
 
@@ -119,7 +116,6 @@ final class LeaseLeader {
       Generation generation,
       LeaseTable table,
       GroupClock groupClock,
-      HungKeys hungKeys,
       Runnable countRenewal) {
     this.env = env;
     this.log = log;
@@ -129,7 +125,6 @@ final class LeaseLeader {
     this.countRenewal = countRenewal;
     this.clock = new ListeningClock(env.clock());
     this.groupClock = groupClock;
-    this.hungKeys = hungKeys;
     this.startedNanos = env.clock().nanos();
     table.holders().forEach(this::count);
   }
@@ -264,7 +259,6 @@ final class LeaseLeader {
     if (table.allowsExpiry()) {
       env.send(caller.address(), new ExpiryInUse());
     }
-    hungKeys.all(env.clock().nanos()).forEach(key -> env.send(caller.address(), new HangsOn(key)));
   }
 
   private void tellRetention(Caller caller) {

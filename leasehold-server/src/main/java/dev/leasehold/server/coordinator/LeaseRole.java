@@ -6,8 +6,6 @@ import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
-import dev.leasehold.internal.lease.HungKeys;
-import dev.leasehold.internal.lease.LeaseMessages.HangsOn;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
 import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
@@ -69,7 +67,6 @@ public final class LeaseRole implements Role<Runnable> {
   private final Generation generation;
   private final Audit audit;
   private final GroupClock groupClock;
-  private final HungKeys hungKeys = new HungKeys();
   private final GatewayList gateways = new GatewayList();
   private AddressBook book = new AddressBook();
   private BooleanSupplier vouchedFor = () -> true;
@@ -185,8 +182,6 @@ public final class LeaseRole implements Role<Runnable> {
       relay.heard(seen);
     } else if (message instanceof Halted halted && leader != null) {
       leader.heard(halted);
-    } else if (message instanceof HangsOn hang) {
-      hungKeys.add(hang.key(), env.clock().nanos());
     } else if (message instanceof Announce) {
       gateways.announced(from, env.clock().nanos());
     } else if (message instanceof ServersAre news && news.isAll()) {
@@ -303,8 +298,7 @@ public final class LeaseRole implements Role<Runnable> {
   @Override
   public void startedLeading() {
     leader =
-        new LeaseLeader(
-            env, log, this::layout, generation, table, groupClock, hungKeys, () -> renewals++);
+        new LeaseLeader(env, log, this::layout, generation, table, groupClock, () -> renewals++);
     shapeLeader = new ShapeLeader(env, log, shape, book);
     serverNews = new ServerNews(env, log, book, this::layout);
   }
