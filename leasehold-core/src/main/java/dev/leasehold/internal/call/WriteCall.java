@@ -283,6 +283,7 @@ public final class WriteCall extends PendingCall {
         new SideThread.Run(
             key,
             change.stamp().id(),
+            true,
             List.of(value),
             () -> effectOn(value, now),
             () -> !hasEnded(),

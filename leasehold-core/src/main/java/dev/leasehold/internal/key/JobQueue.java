@@ -131,6 +131,12 @@ public final class JobQueue {
     return borrowers;
   }
 
+  /** Whether a job waits that is no read, no transaction and no request for a loan. */
+  public boolean hasOtherThanTransactions() {
+    return jobs.stream()
+        .anyMatch(job -> !job.isAnswered() && !job.isTransaction() && !job.ask().borrows());
+  }
+
   public boolean hasJobsAway() {
     return away > 0;
   }

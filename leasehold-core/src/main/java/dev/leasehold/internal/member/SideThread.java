@@ -7,6 +7,7 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -45,12 +46,15 @@ public final class SideThread {
    * One run of a request's code.
    *
    * @param key the request's first key. An id names another request on each key
+   * @param failsIfHung whether it fails while an earlier run of the request hangs. Otherwise it
+   *     waits for that one, which may only be slow
    * @param wanted whether the call still waits for it
    * @param then takes the effect, on the engine's thread
    */
   public record Run(
       Key key,
       RequestId id,
+      boolean failsIfHung,
       List<Value> inputs,
       Supplier<Effect> code,
       BooleanSupplier wanted,
@@ -112,7 +116,7 @@ public final class SideThread {
   private void startNext() {
     dropUnwanted(urgent);
     dropUnwanted(others);
-    Run run = running != null || exhausted ? null : (urgent.isEmpty() ? others : urgent).poll();
+    Run run = running != null || exhausted ? null : takeNext();
     if (run != null) {
       running = run;
       if (hangs(run.key, run.id)) {
@@ -130,6 +134,21 @@ public final class SideThread {
                 context.env.execute(() -> ended(run, effect));
               });
     }
+  }
+
+  private @Nullable Run takeNext() {
+    for (Queue<Run> waiting : List.of(urgent, others)) {
+      for (Iterator<Run> runs = waiting.iterator(); runs.hasNext(); ) {
+        Run run = runs.next();
+        if (!run.wanted.getAsBoolean()) {
+          runs.remove();
+        } else if (run.failsIfHung || !hangs(run.key, run.id)) {
+          runs.remove();
+          return run;
+        }
+      }
+    }
+    return null;
   }
 
   private static void dropUnwanted(Queue<Run> waiting) {

@@ -244,7 +244,13 @@ final class Writer {
     Ask.Run run = (Ask.Run) job.ask();
     sideThread.run(
         new SideThread.Run(
-            run.keys().get(0), run.stamp().id(), inputs, code, () -> !job.isAnswered(), then),
+            run.keys().get(0),
+            run.stamp().id(),
+            job.forward.retry(),
+            inputs,
+            code,
+            () -> !job.isAnswered(),
+            then),
         !job.loans.isEmpty());
   }
 

@@ -45,6 +45,21 @@ class SideThreadTest {
   }
 
   @Test
+  void aCopyThatIsNoRetryWaitsForItsSlowRunAndHoldsUpNoOther() {
+    Runnable late = startAndStall("ada");
+    List<Receipt.Outcome> copy = new ArrayList<>();
+    reward("ada", false, effect -> copy.add(effect.outcome()));
+    passTime(Tuning.HUNG_NANOS + Timing.SECOND_NANOS);
+
+    assertThat(outcomeOn("bob")).containsExactly(Receipt.Outcome.APPLIED);
+    assertThat(copy).isEmpty();
+
+    late.run();
+    runTasks();
+    assertThat(copy).containsExactly(Receipt.Outcome.APPLIED);
+  }
+
+  @Test
   void pausesOfTheProcessAreNoHang() {
     Runnable late = startAndStall("ada");
     for (int i = 0; i < 3; i++) {
@@ -62,22 +77,23 @@ class SideThreadTest {
 
   /** Starts a run under the shared id, and returns its end, which the engine has not heard. */
   private Runnable startAndStall(String key) {
-    reward(key, effect -> {});
+    reward(key, true, effect -> {});
     return env.tasks.remove();
   }
 
   private List<Receipt.Outcome> outcomeOn(String key) {
     List<Receipt.Outcome> outcome = new ArrayList<>();
-    reward(key, effect -> outcome.add(effect.outcome()));
+    reward(key, true, effect -> outcome.add(effect.outcome()));
     runTasks();
     return outcome;
   }
 
-  private void reward(String key, Consumer<Effect> then) {
+  private void reward(String key, boolean isRetry, Consumer<Effect> then) {
     sideThread.run(
         new SideThread.Run(
             new Key("t", key),
             new RequestId("daily-reward", 0, 0, 1),
+            isRetry,
             List.of(),
             () -> new Effect(Receipt.Outcome.APPLIED, List.of(), Value.ABSENT, null),
             () -> true,
@@ -103,6 +119,7 @@ class SideThreadTest {
         new SideThread.Run(
             new Key("t", "k" + number),
             new RequestId("", 1, number, 1),
+            false,
             List.of(),
             () -> Effect.failed("", List.of()),
             () -> true,

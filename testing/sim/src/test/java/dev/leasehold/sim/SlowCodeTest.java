@@ -97,6 +97,39 @@ class SlowCodeTest extends Stage {
     assertThat(valueOf(wallets(c), "w")).containsExactly(1, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000, 5000})
+  void twoSlowOnesDoNotVoidEachOther(int gapMillis) {
+    c.slowSideThread(6 * SECOND);
+    var first = transfer();
+    world.runFor(gapMillis * MILLISECOND);
+    var second = transfer();
+
+    world.runFor(14 * SECOND);
+
+    assertThat(first).isCompleted();
+    assertThat(second).isCompleted();
+    assertThat(valueOf(wallets(c), "w")).containsExactly(1, 2, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000, 5000})
+  void aWriteThatVoidsOneSlowRunFailsNoTransaction(int gapMillis) {
+    c.slowSideThread(6 * SECOND);
+    var first = transfer();
+    world.runFor(gapMillis * MILLISECOND);
+    var second = transfer();
+    world.runFor(100 * MILLISECOND);
+    var put = guilds(b).async().put("g", new int[] {3});
+
+    world.runFor(29 * SECOND);
+
+    assertThat(put).isCompleted();
+    assertThat(first).isCompleted();
+    assertThat(second).isCompleted();
+    assertThat(valueOf(wallets(c), "w")).containsExactly(1, 2, 2);
+  }
+
   /** It runs at C, which borrows the guild. */
   private CompletableFuture<String> transfer() {
     return a.leasehold()
