@@ -8,7 +8,7 @@ A model-run test of the fixes to the engine found it, with `HungTransactionKeeps
 
 ## Fix
 
-`ExtendLoan` says whether the run has been left behind as hung. The lender then honours it only while nothing but reads waits for the key. So a write waits about 5 s at most, and a run that is only slow is void only if a write needs its key.
+`ExtendLoan` says whether the run has been left behind as hung. The lender then honours it only while nothing but reads [and transactions](bug-slow-transactions-void-each-other.md) waits for the key. So a write waits about 5 s at most, and a run that is only slow is void only if a write needs its key.
 
 The first version still voided a slow run that nobody else disturbed. Its caller sends a copy each second, and that asked for the same loan. A copy of the request that is computing now queues without loans.
 
