@@ -269,9 +269,9 @@ public final class LeaseKeeper implements Actor {
       LOG.error(
           "Refusing to join: the coordinator's cluster file names another store than the one that holds this cluster's keys");
       return;
-    } else if (lacksMark && usesGateways()) {
-      // The gateways that it knows may be another coordinator's, and only the database can tell.
-      LOG.warn("Not joining {} until a gateway of theirs has its database", layout.coordinators());
+    } else if (lacksMark && needsMark()) {
+      // These may be retired hosts, and only the database can tell.
+      LOG.warn("Not joining {} until the database has accepted them", layout.coordinators());
       return;
     }
     Lease lease =
@@ -284,9 +284,9 @@ public final class LeaseKeeper implements Actor {
     membership.joined(lease, layout);
   }
 
-  private boolean usesGateways() {
+  private boolean needsMark() {
     MemoryClient client = memory;
-    return client != null && client.usesGateways();
+    return client != null && client.needsMark();
   }
 
   private void renewEarly() {

@@ -134,7 +134,7 @@ public final class MemoryClient
   }
 
   /** Whether a database says which coordinator is the real one, through gateways or directly. */
-  boolean usesGateways() {
+  boolean needsMark() {
     return needsMark;
   }
 
