@@ -8,7 +8,7 @@ and a member then read a stale value.
 
 | Built, on separate processes | Result |
 |---|---|
-| A member whose store has seen a mark rejoins no coordinator without one | A stale read in the one run. By reading, `obtainPermit` can give the rival a mark unchecked |
+| A member whose store has seen a mark rejoins no coordinator without one | A stale read in the one run. By reading, the rival was [given a mark](bug-rival-coordinator-given-a-mark.md) |
 | A mark from another generation or history ends the lease | A stale read in one run of three, and writes timed out in all. The directory probably went over alone |
 | `candidates()` gives only the address book's entry, if there is one | Neither a stale read nor a stopped member, in one run of each program |
 

@@ -146,6 +146,8 @@ final class Admission {
   /** Returns whether the mark now names this server, and gives a permit. */
   private boolean claimMark(Session session, Survey survey, Permit.Look look, int renewals)
       throws SQLException {
+    // That look may have reached another coordinator, which members would join once it had a mark.
+    requireCoordinator(session, survey);
     Mark last = look.mark();
     Mark.Fresh here = Mark.make(session, survey, last);
     boolean isMarked = last != null && last.hasPlaceOf(here.mark());

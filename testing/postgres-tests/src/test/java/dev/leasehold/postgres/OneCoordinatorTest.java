@@ -105,6 +105,26 @@ class OneCoordinatorTest {
     assertThatThrownBy(this::admitted).hasMessageContaining(REFUSAL);
   }
 
+  @Test
+  void aCoordinatorThatIsFirstReachedInTheMiddleOfACallGetsNoMark() throws Exception {
+    memory.coordinator = new Coordinator(2, 50, List.of("a", "b", "c"), true);
+    try (Session session = admitted()) {
+      memory.marks.replaceMark(memory.marks.mark(), new byte[0]);
+      memory.answersNext = new Coordinator(2, 60, List.of("d", "e", "f"), false);
+
+      // The mark is looked at once the permit has run out.
+      assertThatThrownBy(
+              () ->
+                  TestServer.await(
+                      () -> {
+                        call(session);
+                        return false;
+                      }))
+          .hasMessageContaining(REFUSAL);
+      assertThat(memory.marks.mark()).isEmpty();
+    }
+  }
+
   private Session admitted() throws SQLException {
     Database database =
         new Database(
@@ -127,6 +147,7 @@ class OneCoordinatorTest {
   private static final class Told implements ClusterMemory, ToldCoordinator {
     private final TestMemory marks = new TestMemory();
     volatile Coordinator coordinator;
+    volatile Coordinator answersNext;
 
     @Override
     public Coordinator coordinator() {
@@ -135,6 +156,9 @@ class OneCoordinatorTest {
 
     @Override
     public byte[] mark() {
+      if (answersNext != null) {
+        coordinator = answersNext;
+      }
       return marks.mark();
     }
 
