@@ -56,3 +56,20 @@ about 3,500 probes and 1,400 questions about the map a second. Over 99% of the c
 The first 10 to 20 s of a sudden overload still fail most calls, before the rations have closed and the queues have drained. Leases can be lost then.
 
 **Test.** `AdmissionTest.aMemberWithFewCallsAndTooLittleCpuShedsThoseThatItCannotCarry` and `StarvedMemberTest`, which fail without the ration. For the lab, `LabTest.aRunInWhichNearlyEveryCallFailsIsCheckedAndThenFails` and `FiguresTest`.
+
+## 400 members
+
+    ./leasehold lab run tidewater --tuned --members 400 --keys 2000000 --rate 40000 --warm-up 60 --seconds 30 --seed 70108
+
+Runs of 0.6.0 and of 4501967e alternated on one 32-core virtual machine. The last column is how long its cores waited for their host.
+
+| Build | Calls a second | Errors | Leases lost | Waited |
+|---|---|---|---|---|
+| 0.6.0 | 34,146 | 178,321 | 0 | 1,111 s |
+| 4501967e | 16,178 | 717,355 | 10 | 2,938 s |
+| 0.6.0 | 393 | 1,190,933 | 294 | 737 s |
+| 4501967e | 40,091 | 0 | 0 | 102 s |
+| 0.6.0 | 40,091 | 0 | 0 | 128 s |
+| 4501967e | 40,090 | 0 | 0 | 182 s |
+
+No run had a violation. On a quiet host both builds carry the load, so these runs do not prove the fix. With a third of the machine withheld, the new build answered two calls in five and still lost leases; with an eighth withheld, 0.6.0 collapsed.
