@@ -13,3 +13,6 @@ A model-run test then found a text's pattern `\w+` refused too. Only a field tha
 **Cost.** Such a class must name the locale that wrote its values before it can upgrade.
 
 **Test.** `ReproductionTest.aWeeksNumberNeedsALocale`, which failed before.
+
+**On older Jackson.** The run of these tests on Jackson 2.16 then read the British week's day as 10 March, not the 18th. That release takes all of `en_GB` for a language, so two processes with different releases of Jackson disagreed.
+Where Jackson drops the country, the class is now refused. The language alone gives the same day in both, which `aWeeksNumberNeedsALocale` checks on each.

@@ -73,15 +73,23 @@ record NamedDates(String pattern, Locale locale) {
 
   /** Locales begin their weeks on different days, and the text does not show which was meant. */
   static void refuseLocalWeeks(JsonFormat.@Nullable Value format, JavaType type, String place) {
-    if (format != null
-        && holdsDates(type)
-        && format.hasPattern()
-        && !format.hasLocale()
-        && format.getPattern().replaceAll("'[^']*'", "").matches(".*[wW].*")) {
+    if (format == null
+        || !holdsDates(type)
+        || !format.hasPattern()
+        || !format.getPattern().replaceAll("'[^']*'", "").matches(".*[wW].*")) {
+      return;
+    }
+    String cause = "The number of a week depends on the locale, so the @JsonFormat of " + place;
+    if (!format.hasLocale()) {
       throw new IllegalArgumentException(
-          "The number of a week depends on the locale, so the @JsonFormat of "
-              + place
-              + " needs one. Stored values still read if you name the locale that wrote them");
+          cause + " needs one. Stored values still read if you name the locale that wrote them");
+    }
+    // Older releases of Jackson take all of "en_GB" for a language, and so count other weeks.
+    if (format.getLocale().getLanguage().matches(".*[-_].*")) {
+      throw new IllegalArgumentException(
+          cause
+              + " needs one that every Jackson reads alike, and this one ignores its country."
+              + " Name the language alone, with which the values that it has stored still read");
     }
   }
 
