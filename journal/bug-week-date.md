@@ -15,4 +15,4 @@ A model-run test then found a text's pattern `\w+` refused too. Only a field tha
 **Test.** `ReproductionTest.aWeeksNumberNeedsALocale`, which failed before.
 
 **On older Jackson.** The run of these tests on Jackson 2.16 then read the British week's day as 10 March, not the 18th. That release takes all of `en_GB` for a language, so two processes with different releases of Jackson disagreed.
-Where Jackson drops the country, the class is now refused. The language alone gives the same day in both, which `aWeeksNumberNeedsALocale` checks on each.
+Where Jackson drops the country, the class is now refused. The locale `en` gives that release's day in both, which `aWeeksNumberNeedsALocale` checks on each. The first advice was to name the language alone; a second reader showed that this changes the names of months.

@@ -89,7 +89,8 @@ record NamedDates(String pattern, Locale locale) {
       throw new IllegalArgumentException(
           cause
               + " needs one that every Jackson reads alike, and this one ignores its country."
-              + " Name the language alone, with which the values that it has stored still read");
+              + " If this Jackson wrote the stored values, name the locale \"en\"."
+              + " If a newer one did, upgrade Jackson");
     }
   }
 
