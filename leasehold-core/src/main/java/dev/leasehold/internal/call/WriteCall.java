@@ -246,8 +246,11 @@ public final class WriteCall extends PendingCall {
 
   /** Whether its code belongs on the side thread. */
   boolean runsAside(Member owner, Value value) {
-    return change.logic() != null
-        && (isRetry(owner) || SideThread.isLarge((long) value.size() + change.argument().size()));
+    return change.logic() != null && (isRetry(owner) || isLargeOn(value));
+  }
+
+  private boolean isLargeOn(Value value) {
+    return SideThread.isLarge((long) value.size() + change.argument().size());
   }
 
   /**
@@ -284,6 +287,7 @@ public final class WriteCall extends PendingCall {
             key,
             change.stamp().id(),
             true,
+            isLargeOn(value) ? deadlineNanos - startNanos : 0,
             List.of(value),
             () -> effectOn(value, now),
             () -> !hasEnded(),

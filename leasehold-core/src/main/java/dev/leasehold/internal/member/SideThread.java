@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
@@ -42,12 +41,16 @@ public final class SideThread {
    */
   private static final int LOOKS = 16;
 
+  private static final long LOOK_NANOS = Tuning.HUNG_NANOS / LOOKS;
+
   /**
    * One run of a request's code.
    *
    * @param key the request's first key. An id names another request on each key
    * @param failsIfHung whether it fails while an earlier run of the request hangs. Otherwise it
    *     waits for that one, which may only be slow
+   * @param allowedNanos how long its code may take, if that is longer than a hang: on large values,
+   *     its call's time. No run fails before the earlier one has taken what either of them may
    * @param wanted whether the call still waits for it
    * @param then takes the effect, on the engine's thread
    */
@@ -55,10 +58,21 @@ public final class SideThread {
       Key key,
       RequestId id,
       boolean failsIfHung,
+      long allowedNanos,
       List<Value> inputs,
       Supplier<Effect> code,
       BooleanSupplier wanted,
       Consumer<Effect> then) {}
+
+  /** A run that has a thread, and for how long the engine has seen it there. */
+  private static final class Begun {
+    final Run run;
+    long seenNanos;
+
+    Begun(Run run) {
+      this.run = run;
+    }
+  }
 
   private final Context context;
   private final Timer watch = Timer.of(unused -> look());
@@ -67,9 +81,8 @@ public final class SideThread {
   private final Queue<Run> urgent = new ArrayDeque<>();
 
   private final Queue<Run> others = new ArrayDeque<>();
-  private final List<Run> hung = new ArrayList<>();
-  private @Nullable Run running;
-  private int looks;
+  private final List<Begun> hung = new ArrayList<>();
+  private @Nullable Begun running;
   private volatile boolean exhausted;
 
   public SideThread(Context context) {
@@ -94,12 +107,24 @@ public final class SideThread {
 
   /** Whether this request's code has been left behind, and must not run again until it returns. */
   public boolean hangs(Key key, RequestId id) {
-    for (Run run : hung) {
-      if (run.id.equals(id) && run.key.equals(key)) {
-        return true;
+    return leftBehind(key, id) != null;
+  }
+
+  private @Nullable Begun leftBehind(Key key, RequestId id) {
+    for (Begun begun : hung) {
+      if (begun.run.id.equals(id) && begun.run.key.equals(key)) {
+        return begun;
       }
     }
-    return false;
+    return null;
+  }
+
+  /** A failure is the request's outcome for good, so a run that may only be slow causes none. */
+  private boolean mustWait(Run run) {
+    Begun earlier = leftBehind(run.key, run.id);
+    return earlier != null
+        && (!run.failsIfHung
+            || earlier.seenNanos < Math.max(run.allowedNanos, earlier.run.allowedNanos));
   }
 
   /**
@@ -118,12 +143,12 @@ public final class SideThread {
     dropUnwanted(others);
     Run run = running != null || exhausted ? null : takeNext();
     if (run != null) {
-      running = run;
+      Begun begun = new Begun(run);
+      running = begun;
       if (hangs(run.key, run.id)) {
-        context.env.execute(() -> ended(run, Effect.failed(describe(run), run.inputs)));
+        context.env.execute(() -> ended(begun, Effect.failed(describe(run), run.inputs)));
         return;
       }
-      looks = 0;
       lookLater();
       context
           .settings
@@ -131,7 +156,7 @@ public final class SideThread {
           .execute(
               () -> {
                 Effect effect = run.code.get();
-                context.env.execute(() -> ended(run, effect));
+                context.env.execute(() -> ended(begun, effect));
               });
     }
   }
@@ -142,7 +167,7 @@ public final class SideThread {
         Run run = runs.next();
         if (!run.wanted.getAsBoolean()) {
           runs.remove();
-        } else if (run.failsIfHung || !hangs(run.key, run.id)) {
+        } else if (!mustWait(run)) {
           runs.remove();
           return run;
         }
@@ -157,37 +182,40 @@ public final class SideThread {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // Two tries of one request are two runs.
-  private void ended(Run run, Effect effect) {
+  private void ended(Begun begun, Effect effect) {
     if (context.isAbandoned()) {
       return;
     }
-    if (run == running) {
+    if (begun == running) {
       running = null;
+    }
+    hung.remove(begun);
+    if (running == null && hung.isEmpty()) {
       context.timers.cancel(watch);
     }
-    hung.removeIf(each -> each == run);
     exhausted = hung.size() >= MOST_HUNG_THREADS;
     startNext();
-    if (run.wanted.getAsBoolean()) {
-      run.then.accept(effect);
+    if (begun.run.wanted.getAsBoolean()) {
+      begun.run.then.accept(effect);
     }
   }
 
   private void lookLater() {
-    context.timers.set(watch, context.now() + Tuning.HUNG_NANOS / LOOKS);
+    context.timers.setBy(watch, context.now() + LOOK_NANOS);
   }
 
   private void look() {
-    if (++looks < LOOKS) {
-      lookLater();
-      return;
+    hung.forEach(begun -> begun.seenNanos += LOOK_NANOS);
+    if (running != null) {
+      running.seenNanos += LOOK_NANOS;
+      if (running.seenNanos >= Tuning.HUNG_NANOS) {
+        LOG.error("{}. Its thread is left behind", describe(running.run));
+        hung.add(running);
+        exhausted = hung.size() >= MOST_HUNG_THREADS;
+        running = null;
+      }
     }
-    Run run = Objects.requireNonNull(running);
-    LOG.error("{}. Its thread is left behind, and its retries here fail", describe(run));
-    hung.add(run);
-    exhausted = hung.size() >= MOST_HUNG_THREADS;
-    running = null;
+    lookLater();
     startNext();
   }
 

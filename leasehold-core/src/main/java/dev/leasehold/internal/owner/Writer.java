@@ -17,6 +17,7 @@ import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
@@ -170,7 +171,7 @@ final class Writer {
         if (state != null) {
           job.beginAside(drafts, state.draft());
         }
-        runAside(job, state, values, () -> Effect.of(logic, codecs, values, now));
+        runAside(job, state, values, large, () -> Effect.of(logic, codecs, values, now));
         if (large) {
           jobs.loans.extendWhileComputing(
               job, () -> sideThread.hangs(run.keys().get(0), run.stamp().id()));
@@ -218,7 +219,7 @@ final class Writer {
 
   /** The job comes back with its effect, which counts only if its keys still have those values. */
   private void runAside(
-      Job job, @Nullable KeyState state, List<Value> inputs, Supplier<Effect> code) {
+      Job job, @Nullable KeyState state, List<Value> inputs, boolean large, Supplier<Effect> code) {
     Runnable goOn =
         () -> {
           job.onAnswer = null;
@@ -247,6 +248,7 @@ final class Writer {
             run.keys().get(0),
             run.stamp().id(),
             job.forward.retry(),
+            large ? job.forward.budgetMillis() * Timing.MILLISECOND_NANOS : 0,
             inputs,
             code,
             () -> !job.isAnswered(),

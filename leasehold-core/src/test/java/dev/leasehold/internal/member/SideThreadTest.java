@@ -12,12 +12,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SideThreadTest {
   private final TestEnv env = new TestEnv();
   private final Context context = env.newContext();
   private final SideThread sideThread = new SideThread(context);
   private final List<Integer> ended = new ArrayList<>();
+  private long allowedNanos;
 
   /** If the newest went first, the oldest would expire in line, and keep their values there. */
   @Test
@@ -59,6 +62,23 @@ class SideThreadTest {
     assertThat(copy).containsExactly(Receipt.Outcome.APPLIED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 0", "0, 10"})
+  void aRetryFailsOnlyOnceTheRunHasTakenWhatEitherMay(int firstSeconds, int retrySeconds) {
+    allowedNanos = firstSeconds * Timing.SECOND_NANOS;
+    Runnable unused = startAndStall("ada");
+    allowedNanos = retrySeconds * Timing.SECOND_NANOS;
+    List<Receipt.Outcome> retry = outcomeOn("ada");
+
+    passTime(9 * Timing.SECOND_NANOS);
+    runTasks();
+    assertThat(retry).isEmpty();
+
+    passTime(2 * Timing.SECOND_NANOS);
+    runTasks();
+    assertThat(retry).containsExactly(Receipt.Outcome.FAILED);
+  }
+
   @Test
   void pausesOfTheProcessAreNoHang() {
     Runnable late = startAndStall("ada");
@@ -94,6 +114,7 @@ class SideThreadTest {
             new Key("t", key),
             new RequestId("daily-reward", 0, 0, 1),
             isRetry,
+            allowedNanos,
             List.of(),
             () -> new Effect(Receipt.Outcome.APPLIED, List.of(), Value.ABSENT, null),
             () -> true,
@@ -120,6 +141,7 @@ class SideThreadTest {
             new Key("t", "k" + number),
             new RequestId("", 1, number, 1),
             false,
+            0,
             List.of(),
             () -> Effect.failed("", List.of()),
             () -> true,

@@ -5,7 +5,10 @@ import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.Codec;
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.RequestId;
 import dev.leasehold.Table;
+import dev.leasehold.UpdateFailedException;
 import dev.leasehold.sim.game.Rules;
 import dev.leasehold.store.Key;
 import java.time.Duration;
@@ -130,11 +133,50 @@ class SlowCodeTest extends Stage {
     assertThat(valueOf(wallets(c), "w")).containsExactly(1, 2, 2);
   }
 
-  /** It runs at C, which borrows the guild. */
+  @Test
+  void aRetryWithMoreTimeWaitsForTheRunOfItsFirstTry() {
+    c.slowSideThread(6 * SECOND);
+    var hurried = transfer(order("trade"), 2);
+    world.runFor(3 * SECOND);
+    assertThat(hurried).isCompletedExceptionally();
+
+    var retry = transfer(order("trade"));
+
+    world.runFor(29 * SECOND);
+    assertThat(retry).isCompleted();
+    assertThat(valueOf(wallets(c), "w")).containsExactly(1, 2);
+  }
+
+  @Test
+  void theRetryOfOneThatNeverReturnsFails() {
+    world.runFor(2 * SECOND);
+    c.slowSideThread(1000 * SECOND);
+    var hung = transfer(order("trade"));
+    world.runFor(30 * SECOND);
+    assertThat(hung.handle((result, failure) -> failure).getNow(null))
+        .isInstanceOf(OutcomeUnknownException.class);
+
+    var retry = transfer(order("trade"));
+
+    world.runFor(3 * SECOND);
+    assertThat(retry.handle((result, failure) -> failure).getNow(null))
+        .isInstanceOf(UpdateFailedException.class)
+        .hasMessageContaining("does not return");
+  }
+
   private CompletableFuture<String> transfer() {
+    return transfer(null);
+  }
+
+  private CompletableFuture<String> transfer(RequestId id) {
+    return transfer(id, 30);
+  }
+
+  /** It runs at C, which borrows the guild. */
+  private CompletableFuture<String> transfer(RequestId id, int timeoutSeconds) {
     return a.leasehold()
-        .withTimeout(Duration.ofSeconds(30))
-        .transactAsync(Rules.TRANSFER, guilds(a).key("g"), wallets(a).key("w"), APPEND_2, null);
+        .withTimeout(Duration.ofSeconds(timeoutSeconds))
+        .transactAsync(Rules.TRANSFER, guilds(a).key("g"), wallets(a).key("w"), APPEND_2, id);
   }
 
   private int[] valueOf(Table<int[]> table, String key) {
