@@ -6,11 +6,12 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class Admission implements Lines.Line {
   private final Function<PendingCall, ByteBudget> budgetOf;
 
   /** The lines for shards that have used up their share of the bytes; null if this is for one. */
-  private final @Nullable Map<ByteBudget, Admission> sidings;
+  private final @Nullable Map<Integer, Admission> sidings;
 
   private final Ration ration;
   private final Queue<PendingCall> line = new ArrayDeque<>();
@@ -95,7 +96,7 @@ final class Admission implements Lines.Line {
 
   /** Makes one for the small calls of all shards, each of which has a share of the bytes. */
   Admission(Context context, Consumer<PendingCall> start, Callers callers) {
-    this(context, start, callers, sharesOfBytes(context), new HashMap<>());
+    this(context, start, callers, sharesOfBytes(context), new ConcurrentHashMap<>());
   }
 
   /** Makes one whose calls all have the same budget. */
@@ -108,7 +109,7 @@ final class Admission implements Lines.Line {
       Consumer<PendingCall> start,
       Callers callers,
       Function<PendingCall, ByteBudget> budgetOf,
-      @Nullable Map<ByteBudget, Admission> sidings) {
+      @Nullable Map<Integer, Admission> sidings) {
     this.context = context;
     this.start = start;
     this.callers = callers;
@@ -132,6 +133,13 @@ final class Admission implements Lines.Line {
     return room;
   }
 
+  /** As {@link #room()}, for calls on a key, whose shard's own line may have less. */
+  int room(Key key) {
+    Admission siding =
+        sidings == null || sidings.isEmpty() ? null : sidings.get(context.shards.lastKnownOf(key));
+    return siding == null ? room : Math.min(room, siding.room);
+  }
+
   /** Starts a call and returns true, or holds it. */
   boolean offer(PendingCall call) {
     long nowNanos = context.now();
@@ -143,12 +151,15 @@ final class Admission implements Lines.Line {
       held |= left <= 1;
     }
     ByteBudget bytes = budgetOf.apply(call);
-    if (line.isEmpty()
-        && sidingFor(bytes) == null
-        && hasRoom(bytes)
-        && nowNanos < lastStartNanos(call)) {
-      start(call, bytes, nowNanos);
-      return true;
+    if (line.isEmpty()) {
+      Admission siding = sidingFor(call, bytes);
+      if (siding != null) {
+        call.admission = siding;
+        return siding.offer(call);
+      } else if (hasRoom(bytes) && nowNanos < lastStartNanos(call)) {
+        start(call, bytes, nowNanos);
+        return true;
+      }
     }
     hold(call);
     return false;
@@ -162,16 +173,18 @@ final class Admission implements Lines.Line {
 
   /**
    * Returns where a shard's calls must wait for its bytes, or null if they need not. In this line
-   * they would hold up those of other shards, for as long as theirs is down.
+   * they would hold up those of other shards, for as long as theirs is down. While it limits the
+   * gate it takes all of its shard's calls, since it learns from them how many to let in.
    */
-  private @Nullable Admission sidingFor(ByteBudget bytes) {
+  private @Nullable Admission sidingFor(PendingCall call, ByteBudget bytes) {
     if (sidings == null || context.shards.count() == 1) {
       return null;
     } else if (!bytes.hasRoom()) {
-      return sidings.computeIfAbsent(bytes, share -> new Admission(context, start, callers, share));
+      return sidings.computeIfAbsent(
+          context.shards.of(call.key), shard -> new Admission(context, start, callers, bytes));
     }
-    Admission siding = sidings.get(bytes);
-    return siding == null || siding.line.isEmpty() ? null : siding;
+    Admission siding = sidings.isEmpty() ? null : sidings.get(context.shards.of(call.key));
+    return siding == null || siding.isEmpty() ? null : siding;
   }
 
   @Override
@@ -189,7 +202,7 @@ final class Admission implements Lines.Line {
       boolean wanted = !call.hasEnded() && nowNanos < lastStartNanos(call);
       boolean shed = wanted && ration.hasWaitedTooLong(call, nowNanos);
       ByteBudget bytes = budgetOf.apply(call);
-      Admission siding = wanted && !shed ? sidingFor(bytes) : null;
+      Admission siding = wanted && !shed ? sidingFor(call, bytes) : null;
       if (wanted && !shed && siding == null && !hasRoom(bytes)) {
         break;
       }
@@ -198,6 +211,7 @@ final class Admission implements Lines.Line {
         any = true;
         call.router.giveUp(call, Router.OVERLOADED);
       } else if (siding != null) {
+        any = true;
         siding.hold(call);
       } else if (wanted) {
         any = true;

@@ -100,11 +100,7 @@ class DeadShardTest {
 
   @Test
   void smallWritesThatWaitForItHoldUpNoOthers() {
-    cluster.maxInFlight = 16_384;
-    cluster.services.get(1).crash();
-    Service saver = cluster.replace(cluster.services.get(1), false);
-    assertThat(world.runUntil(saver::up, 5 * SECOND)).isTrue();
-    AsyncTable<byte[]> saves = table(1);
+    AsyncTable<byte[]> saves = withRoomForCalls();
     succeeds(saves.put(healthy.get(0), SMALL));
     killShard();
 
@@ -114,6 +110,29 @@ class DeadShardTest {
       assertThat(world.runUntil(put::isDone, 100 * MILLISECOND)).isTrue();
       assertThat(put).isCompleted();
     }
+  }
+
+  @Test
+  void smallWritesThatItsMemoryCannotTakeAreRefusedAtOnceUntilItIsBack() {
+    AsyncTable<byte[]> saves = withRoomForCalls();
+    killShard();
+    int refused = 0;
+    for (int i = 0; i < 2000; i++) {
+      refused += saves.put(dead.get(i), new byte[10_000]).isDone() ? 1 : 0;
+      world.runFor(MILLISECOND);
+    }
+
+    assertThat(refused).isGreaterThan(200);
+    healthy.subList(0, 200).stream()
+        .map(key -> saves.put(key, new byte[10_000]))
+        .toList()
+        .forEach(this::succeeds);
+
+    world.runFor(OUTAGE_NANOS);
+    dead.subList(0, 1000).stream()
+        .map(key -> saves.put(key, new byte[10_000]))
+        .toList()
+        .forEach(this::succeeds);
   }
 
   @Test
@@ -164,6 +183,14 @@ class DeadShardTest {
       succeeds(other.get(healthy.get(1 + i)));
       world.runFor(40 * MILLISECOND);
     }
+  }
+
+  private AsyncTable<byte[]> withRoomForCalls() {
+    cluster.maxInFlight = 16_384;
+    cluster.services.get(1).crash();
+    Service saver = cluster.replace(cluster.services.get(1), false);
+    assertThat(world.runUntil(saver::up, 5 * SECOND)).isTrue();
+    return table(1);
   }
 
   private AsyncTable<byte[]> table(int member) {
