@@ -2,6 +2,7 @@ package dev.leasehold.internal.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Observer;
@@ -9,12 +10,14 @@ import dev.leasehold.internal.member.TestEnv;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdmissionTest {
   private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
   private static final long TIMEOUT = 3 * Timing.SECOND_NANOS;
+  private static final Key KEY = new Key("t", "k");
 
   private static final Callers FEW_CALLERS =
       new Callers() {
@@ -59,11 +63,12 @@ class AdmissionTest {
     final boolean reachesServer;
 
     Sent(long size, boolean reachesServer) {
-      super(AdmissionTest.this.router, new Key("t", "k"));
+      super(AdmissionTest.this.router, KEY);
       this.size = size;
       this.reachesServer = reachesServer;
       startNanos = env.nanos;
       deadlineNanos = env.nanos + TIMEOUT;
+      admission = AdmissionTest.this.admission;
     }
 
     @Override
@@ -102,7 +107,7 @@ class AdmissionTest {
     for (int left = millis; left > 0; left--) {
       env.nanos += MILLISECOND;
       // Callers make a whole turn's calls before the engine sees any.
-      int room = admission.room();
+      int room = admission.room(KEY);
       for (int i = 0; i < offered + offeredInVain; i++) {
         if (i >= room) {
           refused++;
@@ -115,12 +120,13 @@ class AdmissionTest {
         answeredInTime += env.nanos < call.deadlineNanos ? 1 : 0;
         longestAtServerNanos = Math.max(longestAtServerNanos, env.nanos - call.admittedNanos);
         longestAnswerNanos = Math.max(longestAnswerNanos, env.nanos - call.startNanos);
-        admission.ended(call);
+        Objects.requireNonNull(call.admission).ended(call);
       }
       while (!lost.isEmpty() && Router.startByNanos(lost.get(0)) <= env.nanos) {
         admission.ended(lost.remove(0));
       }
       admission.startWaiting();
+      context.lines.startWaiting();
     }
     return answeredInTime / (double) millis;
   }
@@ -150,6 +156,26 @@ class AdmissionTest {
     run(15_000, 400, 0, 40);
     assertThat(run(5_000, 400, 0, 40)).isGreaterThan(36);
     assertThat(longestAnswerNanos).isLessThan(250 * MILLISECOND);
+  }
+
+  @Test
+  void soAreTheyIfThoseAreOneShardsOfSeveralAndLaterBurstsPass() {
+    List<Address> replicas = List.of(new Address("shard", 1));
+    RangeMap map =
+        new RangeMap(
+            1,
+            List.of(replicas, replicas),
+            List.of(new RangeMap.Range(0, 0), new RangeMap.Range(RangeMap.SPACE / 2, 1)));
+    context.shards.follow(() -> map);
+    soAreTheyIfTheirBytesAreWhatHoldsThem();
+    assertThat(refused).isPositive();
+
+    for (int i = 0; i < 30; i++) {
+      refused = 0;
+      run(1, 1000, 0, 40);
+      run(99, 0, 0, 40);
+    }
+    assertThat(refused).isZero();
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.UpdateFailedException;
+import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.sim.game.Rules;
 import dev.leasehold.store.Key;
 import java.time.Duration;
@@ -131,6 +132,32 @@ class SlowCodeTest extends Stage {
     assertThat(first).isCompleted();
     assertThat(second).isCompleted();
     assertThat(valueOf(wallets(c), "w")).containsExactly(1, 2, 2);
+  }
+
+  /** A copy of the second gets its keys while that one's own first run is still under way. */
+  @Test
+  void norOneWhoseIdIsOldEnoughToBeARetry() {
+    world.runFor(2 * SECOND);
+    cluster.network.delay(p -> p.body() instanceof Verdict, 20 * MILLISECOND, 60 * SECOND);
+    c.slowSideThread(12 * SECOND);
+    var first = transfer(order("first"), 90);
+    world.runFor(3 * SECOND);
+    var second = transfer(order("second"), 90);
+    world.runFor(SECOND);
+    var unused = guilds(c).async().put("g", new int[] {3});
+    world.runFor(3 * SECOND);
+    unused = guilds(a).async().put("g", new int[] {3});
+    world.runFor(2 * SECOND);
+    c.slowSideThread(18 * SECOND);
+    unused = wallets(b).async().put("w", new int[] {3});
+    world.runFor(4 * SECOND);
+    c.slowSideThread(6 * SECOND);
+    unused = guilds(c).async().put("g", new int[] {3});
+
+    world.runFor(70 * SECOND);
+
+    assertThat(first).isCompleted();
+    assertThat(second).isCompleted();
   }
 
   @Test
