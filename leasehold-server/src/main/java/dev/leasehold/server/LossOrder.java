@@ -3,6 +3,7 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
@@ -10,6 +11,7 @@ import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.inspect.KnownCoordinators;
 import dev.leasehold.server.inspect.LostData;
 import dev.leasehold.server.inspect.MapCheck;
+import dev.leasehold.server.inspect.RememberedReplicas;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.replication.ReplicaStatus.State;
@@ -99,6 +101,8 @@ final class LossOrder {
     if (led) {
       client.acceptMissedMove(addresses(now));
     } else {
+      // The coordinators, which have answered by now, may have been silent at first.
+      requireGone(dropped(now));
       client.beginHistory(group.replicas(), now);
     }
     say("Waiting for %s to serve. If this lasts, see its servers' logs.".formatted(group.name()));
@@ -138,7 +142,8 @@ final class LossOrder {
   /** Returns the replicas that the file lacks. The group will be as the file lists it. */
   private List<Address> dropped(List<ReplicaStatus> answers) throws IOException {
     List<Address> unlisted =
-        Stream.concat(known(answers).stream(), knownElsewhere().stream())
+        Stream.of(known(answers), knownElsewhere(), remembered())
+            .flatMap(List::stream)
             .distinct()
             .filter(replica -> !group.replicas().contains(replica))
             .toList();
@@ -162,6 +167,12 @@ final class LossOrder {
         .filter(map -> group.index() < map.groups().size())
         .map(map -> map.replicas(group.index()))
         .orElse(List.of());
+  }
+
+  /** Those groups may have restarted since, with a file as old as this one. */
+  private List<Address> remembered() {
+    GroupId id = group.kind() == Group.Kind.SHARD ? group.id() : GroupId.LEASES;
+    return RememberedReplicas.of(cluster, id).stream().map(group::replicaIn).toList();
   }
 
   /** Nothing here can tell a dead replica from one that is cut off, and goes on serving. */

@@ -145,6 +145,7 @@ public final class RivalCoordinator {
     }
     if (rival) {
       others.removeIf(CommitMarks::isOfCoordinator);
+      others.removeIf(LastReplicas::isOfCoordinator);
     }
     return others;
   }

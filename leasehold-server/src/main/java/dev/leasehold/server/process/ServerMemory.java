@@ -41,9 +41,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the names of the groups that have started, their {@link CommitMarks} and the {@link
- * KnownShardMap} in a server's folder. It trades them with the other servers, so that the loss of a
- * group's disks does not take the memory of it along.
+ * Keeps the names of the groups that have started, their {@link CommitMarks} and {@link
+ * LastReplicas}, and the {@link KnownShardMap} in a server's folder. It trades them with the other
+ * servers, so that the loss of a group's disks does not take the memory of it along.
  */
 final class ServerMemory implements GroupMemory, Actor, Closeable {
   private static final String FILE = "started-groups";
@@ -78,10 +78,12 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   private final EmptyCluster emptyCluster;
   private final HeardMember heardMember = new HeardMember();
   private final Address self;
+  private final Path data;
   private final Path file;
   private final @Nullable StartedNote note;
   private final Node node;
   private final CommitMarks marks;
+  private final LastReplicas lastReplicas;
 
   /** Empty coordinators are safe, whatever anyone has seen of those before them. */
   private final boolean awaitsWitnesses;
@@ -101,7 +103,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   private volatile long marksWaitEndNanos = Long.MAX_VALUE;
   private volatile long witnessWaitEndNanos = Long.MAX_VALUE;
   private int saved;
-  private boolean newTerm;
+  private boolean tellAll;
   private long sendNanos;
 
   ServerMemory(
@@ -117,6 +119,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     this.shardCount = new ShardCount(cluster, self);
     this.directoryCount = new DirectoryCount(cluster, self);
     this.self = self;
+    this.data = data;
     this.file = data.resolve(FILE);
     this.note = note;
     // A coordinator may start again from nothing, provided that all of it does. So nobody vouches
@@ -128,6 +131,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     this.witnesses =
         cluster.groups().stream().filter(group -> group.kind() != Group.Kind.DIRECTORY).toList();
     this.marks = new CommitMarks(data);
+    this.lastReplicas = LastReplicas.load(data);
     this.emptyCluster = new EmptyCluster(() -> !marks.of(LEASES).equals(LogPosition.NONE));
     load();
     this.awaitsWitnesses = !coordinator || !marks.lines().isEmpty();
@@ -259,9 +263,23 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
       node.env()
           .execute(
               () -> {
-                newTerm |= laterTerm;
+                tellAll |= laterTerm;
                 sendNanos =
                     laterTerm ? 0 : Math.min(sendNanos, Clock.SYSTEM.nanos() + PROGRESS_NANOS);
+              });
+    }
+  }
+
+  @Override
+  public void sawReplicas(String group, long term, List<Address> replicas) {
+    GroupId id = GroupId.named(group);
+    if (id.isShard() || id.equals(GroupId.LEASES)) {
+      lastReplicas.report(group, term, replicas);
+      node.env()
+          .execute(
+              () -> {
+                tellAll = true;
+                sendNanos = 0;
               });
     }
   }
@@ -292,6 +310,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
                 shardCount.addedTo(started),
                 directoryCount.lines,
                 marked,
+                lastReplicas.lines(),
                 shardMap.lines(),
                 started.isEmpty() && marked.isEmpty() ? List.<String>of() : List.of(rival.line()))
             .flatMap(List::stream)
@@ -313,8 +332,8 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
 
   /** Returns whether the names came from a server with the same number of shards. */
   private boolean takeIn(List<String> lines) {
-    List<String> names =
-        DirectoryCount.without(KnownShardMap.without(marks.takeFrom(rival.takeFrom(lines))));
+    List<String> others = lastReplicas.takeFrom(marks.takeFrom(rival.takeFrom(lines)));
+    List<String> names = DirectoryCount.without(KnownShardMap.without(others));
     if (!ShardCount.differs(cluster.foundingShards(), names)) {
       names.forEach(this::sawStart);
       Optional.ofNullable(KnownShardMap.in(lines)).ifPresent(shardMap::saw);
@@ -374,6 +393,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
     long now = Clock.SYSTEM.nanos();
     try {
       marks.save(now);
+      lastReplicas.save(data);
       if (now >= sendNanos) {
         shardMap.save();
       }
@@ -386,7 +406,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
       StartedGroups known = known();
       boolean asking = !started.containsAll(own) || isAskingForMarks() || rival.awaitsShard();
       for (Group group : witnesses) {
-        if (asking || newTerm || group.kind() == Group.Kind.LEASES) {
+        if (asking || tellAll || group.kind() == Group.Kind.LEASES) {
           serversOf(group).forEach(to -> node.env().send(to, new Request(0, group.id(), known)));
         }
       }
@@ -402,7 +422,7 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
         // A coordinator that was rebuilt with an old cluster file has no other way to hear of it.
         book.coordinators().forEach(to -> node.env().send(to, new MapIs(Tier.SHARDS, map)));
       }
-      newTerm = false;
+      tellAll = false;
       sendNanos = now + (asking ? ASK_NANOS : TRADE_NANOS);
     }
     return sendNanos;

@@ -2,6 +2,7 @@ package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.rpc.GroupId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ public interface GroupMemory {
 
   /** Takes a leader's word that its group has committed this far. */
   void sawCommit(String group, LogPosition position);
+
+  /** Takes a leader's word on its group's replicas, when it is elected and when they change. */
+  default void sawReplicas(String group, long term, List<Address> replicas) {}
 
   /** Takes the word of a member, or another caller, that it was answered from this position. */
   default void heardWitness(GroupId group, LogPosition position) {}

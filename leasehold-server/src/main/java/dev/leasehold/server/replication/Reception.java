@@ -17,6 +17,7 @@ import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.rpc.ServerMessages.Sighting;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,8 @@ final class Reception implements Actor {
   private long heldBytes;
   private boolean leaving;
   private LogPosition told = LogPosition.NONE;
+  private List<Address> toldReplicas = List.of();
+  private long toldReplicasTerm;
   private long tellNanos;
   private long compareNanos;
 
@@ -201,6 +204,7 @@ final class Reception implements Actor {
       }
     }
     compareHistories();
+    reportReplicas();
     long nextNanos = Math.min(host.endTurn(), reportCommit());
     boolean waitsForElection = host.leader() == null && (leaving || !held.isEmpty()) && holding;
     return waitsForElection ? Math.min(nextNanos, electionEndNanos()) : nextNanos;
@@ -220,6 +224,16 @@ final class Reception implements Actor {
     LogPosition own = host.committed();
     if (marked != null && marked.isAheadOf(own) && !marked.isOfSameHistoryAs(own)) {
       host.check(new LogMark(marked.term(), 0, marked.index()));
+    }
+  }
+
+  private void reportReplicas() {
+    long term = host.committed().term();
+    boolean leads = term != LogPosition.NONE.term();
+    if (leads && (term != toldReplicasTerm || !host.replicas().equals(toldReplicas))) {
+      toldReplicasTerm = term;
+      toldReplicas = host.replicas();
+      memory.sawReplicas(host.group(), term, toldReplicas);
     }
   }
 

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DamagedDataFolderTest {
   /** A server learns these again from the others, or from its cluster file. */
   private static final List<String> MAY_BE_ABSENT =
-      List.of("commit-marks", "started-groups", "group");
+      List.of("commit-marks", "started-groups", "last-replicas", "group");
 
   @TempDir Path root;
   private final Map<Address, Server> servers = new HashMap<>();
@@ -82,7 +82,7 @@ class DamagedDataFolderTest {
     withTable(table -> table.put("ada", "a sword"));
     Address victim = three.get(2);
     takeSnapshots(victim);
-    for (String file : List.of("commit-marks", "started-groups")) {
+    for (String file : List.of("commit-marks", "started-groups", "last-replicas")) {
       while (!Files.exists(data(victim).resolve(file))) {
         Thread.sleep(10);
       }

@@ -1,0 +1,79 @@
+package dev.leasehold.server;
+
+import static dev.leasehold.server.inspect.TestCluster.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.replication.ReplicaClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two of a group's three servers are replaced, and then all that runs has the file from before. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ForgottenReplacementTest extends ServersOnFolders {
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+
+  @ParameterizedTest(name = "of coordinators: {0}")
+  @ValueSource(booleans = {true, false})
+  void trustDiskNamesTheSuccessorsAfterEveryServerHasRestarted(boolean coordinators)
+      throws Exception {
+    List<Address> group = TestPorts.servers(3);
+    List<Address> other = TestPorts.servers(1);
+    ClusterFile old =
+        ClusterFile.create(coordinators ? group : other, 1, List.of(coordinators ? other : group));
+    old.write(root.resolve("cluster"));
+    cluster = old;
+    start(cluster.servers());
+    servers.values().forEach(server -> server.ready().join());
+    Address survivor = group.get(0);
+    stop(List.of(survivor));
+    Folders.copy(data(survivor), aside(survivor));
+    start(List.of(survivor));
+    servers.get(survivor).ready().join();
+
+    List<Address> successors = TestPorts.servers(2);
+    replaceAllButFirst(group, successors);
+    Path memory = data(other.get(0)).resolve("last-replicas");
+    while (!Files.exists(memory) || !Files.readString(memory).contains("" + successors.get(1))) {
+      Thread.sleep(20);
+    }
+    stopAll();
+    swapFolders(List.of(survivor));
+    cluster = old;
+    start(old.servers());
+    try (ReplicaClient client = old.client()) {
+      until(() -> client.statuses(old.servers()).size() == old.servers().size());
+    }
+
+    assertThat(run("trust-disk", "--server=" + survivor, "--accept-loss")).as("%s", output).isOne();
+    assertThat(output.toString())
+        .contains("only be cut off", "" + successors.get(0), "" + successors.get(1));
+    assertThat(servers.get(survivor).ready()).isNotDone();
+  }
+
+  private void replaceAllButFirst(List<Address> group, List<Address> successors)
+      throws IOException {
+    List<Address> replicas = new ArrayList<>(group);
+    try (ReplicaClient client = cluster.client()) {
+      for (int i = 0; i < successors.size(); i++) {
+        Address successor = successors.get(i);
+        Address replaced = replicas.set(i + 1, successor);
+        cluster = cluster.replacing(replaced, successor);
+        start(List.of(successor));
+        client.setReplicas(replicas, LIMIT);
+        client.awaitCaughtUp(successor, LIMIT);
+        stop(List.of(replaced));
+        Folders.delete(data(replaced));
+      }
+    }
+  }
+}
