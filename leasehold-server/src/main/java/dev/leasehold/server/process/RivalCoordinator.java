@@ -72,7 +72,12 @@ public final class RivalCoordinator {
 
   /** Notes an answer whose lines have been taken in. */
   void answered(Address server, Level level, List<String> lines) {
-    if (!cluster.coordinators().contains(server) && !book.coordinators().contains(server)) {
+    if (book.coordinators().contains(server)) {
+      lines.stream()
+          .map(LINE::matcher)
+          .filter(Matcher::matches)
+          .forEach(this::heardFromCoordinator);
+    } else if (!cluster.coordinators().contains(server)) {
       // An older shard gives the coordinators before a rebuild the new one's generation.
       if (level.has(Level.V0_7_1)) {
         lines.stream().map(LINE::matcher).filter(Matcher::matches).forEach(this::heardFromShard);
@@ -150,6 +155,16 @@ public final class RivalCoordinator {
     return others;
   }
 
+  /**
+   * Only a coordinator's own word raises the generation. A shard before 0.7.1 may pair the new one
+   * with the former coordinators, which must not be repeated by one that is believed.
+   */
+  private synchronized void heardFromCoordinator(Matcher line) {
+    if (!canServeWithout(book.coordinators(), Address.parseList(line.group(2)))) {
+      generation = Math.max(generation, Integer.parseInt(line.group(1)));
+    }
+  }
+
   private synchronized void heardFromShard(Matcher line) {
     List<Address> named = Address.parseList(line.group(2));
     if (canServeWithout(named, cluster.coordinators())) {
@@ -160,9 +175,6 @@ public final class RivalCoordinator {
   /** Returns whether these are other coordinators, and no successors of the known ones. */
   private synchronized boolean heard(int theirGeneration, List<Address> coordinators) {
     if (!Collections.disjoint(coordinators, book.coordinators())) {
-      if (!canServeWithout(book.coordinators(), coordinators)) {
-        generation = Math.max(generation, theirGeneration);
-      }
       return false;
     }
     foundOthers(theirGeneration, coordinators);

@@ -42,19 +42,46 @@ class RivalCoordinatorTest {
     assertBegins(empty);
   }
 
+  @Test
+  void aShardDoesNotRepeatTheGenerationThatAnOlderShardHasTakenUp() {
+    RivalCoordinator shard = server(FIRST, SHARD);
+    List<String> older = List.of(server(FIRST.nextGeneration(), at(8)).line());
+    shard.takeFrom(older);
+    shard.answered(at(8), Level.V0_7, older);
+
+    RivalCoordinator empty = server(TWO_NEW.nextGeneration(), at(3));
+    answer(shard, Level.CURRENT, empty);
+    assertBegins(empty);
+  }
+
+  @Test
+  void aShardWithAnOldFileVouchesForTheGenerationThatItsCoordinatorsHaveTold() {
+    RivalCoordinator shard = server(FIRST, SHARD);
+    answer(at(3), server(FIRST.nextGeneration(), at(3)), Level.CURRENT, shard);
+
+    RivalCoordinator empty = server(TWO_NEW.nextGeneration(), at(3));
+    answer(shard, Level.CURRENT, empty);
+    assertThat(empty.past()).isEqualTo(Past.STARTED);
+  }
+
   private static RivalCoordinator afterTrades(ClusterFile own, ClusterFile shards) {
     RivalCoordinator empty = server(own, at(3));
     RivalCoordinator shard = server(shards, SHARD);
-    shard.takeFrom(List.of(empty.line()));
+    answer(at(3), empty, Level.CURRENT, shard);
     answer(shard, Level.CURRENT, empty);
     return empty;
   }
 
   private static void answer(RivalCoordinator shard, Level level, RivalCoordinator asker) {
-    List<String> lines = List.of(shard.line());
+    answer(SHARD, shard, level, asker);
+  }
+
+  private static void answer(
+      Address from, RivalCoordinator server, Level level, RivalCoordinator asker) {
+    List<String> lines = List.of(server.line());
     asker.takeFrom(lines);
-    asker.answered(SHARD, level, lines);
-    asker.tried(SHARD);
+    asker.answered(from, level, lines);
+    asker.tried(from);
   }
 
   private static void assertBegins(RivalCoordinator empty) {
