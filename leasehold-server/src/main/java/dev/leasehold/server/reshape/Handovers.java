@@ -48,6 +48,7 @@ public final class Handovers {
   private final Leadership leader;
   private final MapMemory memory;
   private final PeerGroups peers;
+  private final OrderCheck orderCheck;
   private final Message removedGroupsAnswer;
   private Map<Asker, Runnable> held = new LinkedHashMap<>();
   private long heldSinceNanos;
@@ -92,6 +93,7 @@ public final class Handovers {
     this.memory = memory;
     this.newest = holdings.map();
     this.peers = new PeerGroups(rpc, tier, listed);
+    this.orderCheck = new OrderCheck(rpc, tier);
     this.removedGroupsAnswer = removedGroupsAnswer;
     peers.retire(holdings.map(), removedGroupsAnswer);
   }
@@ -154,7 +156,11 @@ public final class Handovers {
           new Learn(survey.map()),
           () -> {
             heardMap = true;
-            start(survey.move());
+            if (survey.move() != null && canStart(survey.move())) {
+              orderCheck.ask(from, this::start);
+            } else {
+              orderCheck.cancel();
+            }
             env.send(from, new Reply(call, report()));
           });
     }
@@ -218,12 +224,15 @@ public final class Handovers {
     }
   }
 
-  private void start(@Nullable Move move) {
-    if (move != null
-        && export == null
+  private boolean canStart(Move move) {
+    return export == null
         && !holdings.isSealed()
         && move.from() == holdings.group()
-        && move.base() == holdings.map().version()) {
+        && move.base() == holdings.map().version();
+  }
+
+  private void start(Move move) {
+    if (canStart(move)) {
       export = export(move);
     }
   }
@@ -235,7 +244,7 @@ public final class Handovers {
   private Report report() {
     return new Report(
         holdings.map(),
-        export != null || holdings.isSealed(),
+        orderCheck.isAsking() || export != null || holdings.isSealed(),
         holdings.map().share(holdings.group()) > 0 || cargo.owesOutcomes(),
         export == null ? 0 : export.copied());
   }
@@ -275,6 +284,7 @@ public final class Handovers {
 
   /** Ends the term. */
   public void close() {
+    orderCheck.cancel();
     if (export != null) {
       export.end();
     }

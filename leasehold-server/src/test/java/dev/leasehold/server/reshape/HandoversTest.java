@@ -14,10 +14,12 @@ import dev.leasehold.server.FakeEnv;
 import dev.leasehold.server.reshape.MoveMessages.Begin;
 import dev.leasehold.server.reshape.MoveMessages.Seal;
 import dev.leasehold.server.reshape.MoveMessages.Step;
+import dev.leasehold.server.reshape.PlanMessages.Progress;
 import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.store.Key;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,7 @@ class HandoversTest implements Leadership {
   @Test
   void aMoveEndsWhenItsTargetHasBeenRemoved() {
     assertThat(survey(MOVE).moving()).isTrue();
+    confirm(MOVE);
     turn();
     assertThat(env.sent).anyMatch(m -> m instanceof Request call && call.body() instanceof Begin);
 
@@ -71,6 +74,12 @@ class HandoversTest implements Leadership {
   private Report survey(Move move) {
     handovers.serve(COORDINATOR, 1, new Survey(0, BASE, move));
     return (Report) ((Reply) env.sent.get(env.sent.size() - 1)).body();
+  }
+
+  private void confirm(Move move) {
+    Request question = (Request) env.sent.get(0);
+    Progress progress = new Progress(new Plan(BASE, new TreeMap<>(), move), 0, "");
+    rpc.receive(COORDINATOR, new Reply(question.call(), progress));
   }
 
   private void turn() {

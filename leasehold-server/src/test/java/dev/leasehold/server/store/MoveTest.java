@@ -3,18 +3,25 @@ package dev.leasehold.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.shard.ShardMessages.ReadKey;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.reshape.Move;
+import dev.leasehold.server.reshape.PlanMessages.Progress;
 import dev.leasehold.server.reshape.PlanMessages.Report;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.server.store.SpanMessages.Finish;
+import dev.leasehold.server.store.TestShards.Packet;
 import dev.leasehold.server.store.TestShards.Pending;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,8 +121,50 @@ class MoveTest {
     assertThat(cluster.shards.get(0).count(Records.KEYS, Records.END)).isZero();
   }
 
+  @Test
+  void aLateOrderOfTheCoordinatorBeforeARebuildLosesNoWrite() {
+    cluster.stop(body -> body instanceof Survey survey && survey.move() != null);
+    cluster.order(move).call.cancel();
+    cluster.planned = null;
+    assertThat(report(0).moving()).isFalse();
+
+    assertThatOneShardServesAfterTheNewCoordinatorsChange();
+  }
+
+  @Test
+  void itsLateConfirmationLosesNoneEither() {
+    cluster.stop(body -> body instanceof Progress);
+    startMove();
+    cluster.planned = null;
+    assertThat(report(0).moving()).isFalse();
+
+    assertThatOneShardServesAfterTheNewCoordinatorsChange();
+  }
+
+  /** The source is slow to hear its target, and hears first that a shard has been added. */
+  private void assertThatOneShardServesAfterTheNewCoordinatorsChange() {
+    List<Packet> late = List.copyOf(cluster.stopped);
+    assertThat(late).isNotEmpty();
+    cluster.stop(
+        body ->
+            isA("Session", body)
+                && cluster.delivered.stream().anyMatch(packet -> isA("Adopt", packet.body())));
+    late.forEach(cluster::deliver);
+    cluster.pass(100);
+    List<List<Address>> grown = new ArrayList<>(before.groups());
+    grown.add(List.of(new Address("added", 1)));
+    cluster.call(0, new Survey(0, before.with(1, grown), null)).join();
+
+    assertThat(cluster.commit(1, moving).join()).isTrue();
+    assertThat(cluster.call(1, new ReadKey(moving)).join()).isInstanceOf(MapIs.class);
+  }
+
+  private static boolean isA(String name, Message body) {
+    return body.getClass().getSimpleName().equals(name);
+  }
+
   private void startMove() {
-    cluster.call(0, new Survey(0, before, move)).join();
+    cluster.order(move).join();
   }
 
   private Report report(int shard) {

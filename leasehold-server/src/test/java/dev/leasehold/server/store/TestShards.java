@@ -23,6 +23,11 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.reshape.Move;
+import dev.leasehold.server.reshape.Plan;
+import dev.leasehold.server.reshape.PlanMessages.Progress;
+import dev.leasehold.server.reshape.PlanMessages.Reshape;
+import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -41,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -62,6 +68,9 @@ final class TestShards implements AutoCloseable {
   final List<Packet> delivered = new ArrayList<>();
   final Store store;
   long wallSkewMillis;
+
+  /** The move that the client, as the coordinator, says is its own. */
+  Move planned;
 
   /** How long the answer to a claim takes, as if its row were slow to read. */
   long nanosPerRow;
@@ -162,6 +171,12 @@ final class TestShards implements AutoCloseable {
     return start(reply -> groups.get(shard).call(body, reply));
   }
 
+  /** Orders a move of a shard's founding keys, as the coordinator. */
+  Pending<Message> order(Move move) {
+    planned = move;
+    return call(move.from(), new Survey(move.from(), map(), move));
+  }
+
   List<Long> versions(Key... keys) {
     return Stream.of(keys).map(key -> read(key).join().row().version()).toList();
   }
@@ -187,7 +202,10 @@ final class TestShards implements AutoCloseable {
         () -> {
           delivered.add(packet);
           Actor actor = actors.get(packet.to);
-          if (actor == null) {
+          if (packet.message instanceof Request request && request.body() instanceof Reshape) {
+            Progress progress = new Progress(new Plan(map(), new TreeMap<>(), planned), 0, "");
+            new TestEnv(packet.to).send(packet.from, new Reply(request.call(), progress));
+          } else if (actor == null) {
             rpc.receive(packet.from, packet.message);
           } else {
             actor.receive(packet.from, packet.message);

@@ -142,7 +142,7 @@ class WholeBackupTest {
   private void giveAllToShardOne() {
     RangeMap before = cluster.map();
     Move move = Move.of(before, 0, 1, before.share(0));
-    cluster.call(0, new Survey(0, before, move)).join();
+    cluster.order(move).join();
     cluster.pass(2000);
     cluster.call(2, new Survey(2, move.next(), null)).join();
   }
