@@ -56,6 +56,7 @@ public final class LeaseKeeper implements Actor {
   private final Address memberAddress;
   private final Membership membership;
   private final List<Address> givenCoordinators;
+  private final FormerCoordinators former;
   private ReplicaGroup coordinators;
   private String clusterId = "";
   private boolean hasShards;
@@ -90,6 +91,7 @@ public final class LeaseKeeper implements Actor {
     this.memberAddress = memberAddress;
     this.membership = membership;
     this.givenCoordinators = coordinators;
+    this.former = new FormerCoordinators(env, rpc.book());
     this.coordinators = groupAt(coordinators);
     rpc.book().sightings().keep();
   }
@@ -97,6 +99,7 @@ public final class LeaseKeeper implements Actor {
   private ReplicaGroup groupAt(List<Address> replicas) {
     ReplicaGroup group = rpc.group(GroupId.LEASES, replicas);
     group.tellSightingsWhileSearching();
+    group.whenSilent(former::ask);
     return group;
   }
 
@@ -117,7 +120,7 @@ public final class LeaseKeeper implements Actor {
 
   /** Returns a way for other threads to ask the coordinator what it remembers of the store. */
   public MemoryClient memory(Layout layout) {
-    MemoryClient client = new MemoryClient(env, rpc, layout);
+    MemoryClient client = new MemoryClient(env, rpc, layout, former);
     memory = client;
     return client;
   }
@@ -133,13 +136,9 @@ public final class LeaseKeeper implements Actor {
         held.lease.allowExpiry();
       }
     } else if (message instanceof RetentionIs retention) {
-      told(retention);
+      told(from, retention);
     } else if (message instanceof CoordinatorIs coordinator) {
-      lacksMark |= !coordinator.hasMark();
-      MemoryClient client = memory;
-      if (client != null) {
-        client.told(coordinator);
-      }
+      told(from, coordinator);
     } else if (message instanceof TimeBetween disputed) {
       times.put(from, disputed);
     } else {
@@ -149,13 +148,24 @@ public final class LeaseKeeper implements Actor {
     midStep = false;
   }
 
-  private void told(RetentionIs retention) {
-    if (held != null) {
+  private void told(Address from, CoordinatorIs coordinator) {
+    if (!former.accepts(from, coordinator)) {
+      return;
+    }
+    lacksMark |= !coordinator.hasMark();
+    MemoryClient client = memory;
+    if (client != null) {
+      client.follow(coordinator);
+    }
+  }
+
+  private void told(Address from, RetentionIs retention) {
+    if (held != null && !former.isFormer(from)) {
       held.lease.retainFor(retention.millis());
     }
     MemoryClient client = memory;
     if (client != null) {
-      client.told(retention);
+      client.told(from, retention);
     }
   }
 

@@ -49,6 +49,9 @@ public final class MemoryClient
   private final Layout layout;
 
   /** Used on the actor's thread only. */
+  private final FormerCoordinators former;
+
+  /** The same. */
   private final Map<GroupId, ReplicaGroup> groups = new HashMap<>();
 
   private volatile @Nullable Duration retention;
@@ -58,18 +61,31 @@ public final class MemoryClient
 
   /** Calls through {@code rpc}, which the actor of {@code env} drives. */
   public MemoryClient(Env env, Rpc rpc, Layout layout) {
+    this(env, rpc, layout, new FormerCoordinators(env, rpc.book()));
+  }
+
+  MemoryClient(Env env, Rpc rpc, Layout layout, FormerCoordinators former) {
+    this.former = former;
     this.env = env;
     this.rpc = rpc;
     this.layout = layout;
   }
 
   /** Takes what the coordinator has sent to the actor. */
-  public void told(RetentionIs news) {
-    retention = Duration.ofMillis(news.millis());
+  public void told(Address from, RetentionIs news) {
+    if (!former.isFormer(from)) {
+      retention = Duration.ofMillis(news.millis());
+    }
   }
 
   /** The same. */
-  public void told(CoordinatorIs news) {
+  public void told(Address from, CoordinatorIs news) {
+    if (former.accepts(from, news)) {
+      follow(news);
+    }
+  }
+
+  void follow(CoordinatorIs news) {
     List<String> servers = news.servers().stream().map(Address::toString).sorted().toList();
     coordinator = new Coordinator(news.generation(), news.history(), servers, news.hasMark());
   }
@@ -152,7 +168,7 @@ public final class MemoryClient
         () ->
             call.set(
                 groups
-                    .computeIfAbsent(group, id -> rpc.group(id, replicas))
+                    .computeIfAbsent(group, id -> groupAt(id, replicas))
                     .call(question, answer::complete)));
     try {
       return answer.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
@@ -164,6 +180,12 @@ public final class MemoryClient
       throw new UncheckedIOException(
           "The coordinator did not answer a question about the store.", new IOException(e));
     }
+  }
+
+  private ReplicaGroup groupAt(GroupId id, List<Address> replicas) {
+    ReplicaGroup group = rpc.group(id, replicas);
+    group.whenSilent(former::ask);
+    return group;
   }
 
   /** Makes every later question fail at once, since the actor has stopped. */

@@ -10,12 +10,14 @@ import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.wire.Wire;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a process has last heard that each group's servers are. A cluster file, a member's settings
@@ -25,13 +27,20 @@ import java.util.zip.CRC32C;
  * <p>Each group's leader keeps telling the coordinators who its replicas are. The lease group's
  * leader keeps telling every server who the coordinators are, and tells the rest to whoever asks.
  * An entry is only advice, since a server {@linkplain Question#refuseStray refuses} what is meant
- * for another group. So the last word counts, and a wrong one lasts until the next.
+ * for another group. So the last word counts, and a wrong one lasts until the next. That does not
+ * hold off another coordinator's group of the same name, for which see {@link #bind}.
  */
 public final class AddressBook {
+  private static final int MOST_REMEMBERED_COORDINATORS = 16;
+
   private final Map<GroupId, List<Address>> heard = new ConcurrentHashMap<>();
   private final List<Address> listedCoordinators;
   private final Sightings sightings = new Sightings();
   private volatile long stamp;
+  private volatile boolean bound;
+
+  /** Where coordinators have been. The first stay, since settings and cluster files name those. */
+  private final Set<Address> everCoordinators = new LinkedHashSet<>();
 
   /** Starts with no knowledge. */
   public AddressBook() {
@@ -47,6 +56,34 @@ public final class AddressBook {
   public List<Address> of(GroupId group, List<Address> listed) {
     List<Address> known = heard.get(group);
     return known == null || Set.copyOf(known).equals(Set.copyOf(listed)) ? listed : known;
+  }
+
+  /** Has calls to the coordinator's groups go only where they were last heard to be. */
+  public void bind() {
+    bound = true;
+  }
+
+  /** Returns the only replicas that a group's calls may start from, or null if any will do. */
+  @Nullable List<Address> binding(GroupId group) {
+    return bound && !group.isShard() ? heard.get(group) : null;
+  }
+
+  /** Notes addresses that coordinators have or had. */
+  synchronized void noteCoordinators(List<Address> addresses) {
+    for (Address address : addresses) {
+      if (everCoordinators.add(address) && everCoordinators.size() > MOST_REMEMBERED_COORDINATORS) {
+        everCoordinators.remove(
+            List.copyOf(everCoordinators).get(MOST_REMEMBERED_COORDINATORS / 2));
+      }
+    }
+  }
+
+  /** Returns the addresses that the coordinators are known to have left. */
+  public synchronized List<Address> formerCoordinators() {
+    List<Address> present = heard.get(GroupId.LEASES);
+    return present == null
+        ? List.of()
+        : everCoordinators.stream().filter(address -> !present.contains(address)).toList();
   }
 
   /** Returns what the process has seen of the groups' logs. */
@@ -88,6 +125,7 @@ public final class AddressBook {
         heard.put(servers.group(), List.copyOf(servers.replicas()));
       }
     }
+    noteCoordinators(of(GroupId.LEASES, List.of()));
     if (news.isAll()) {
       stamp = news.stamp();
     }

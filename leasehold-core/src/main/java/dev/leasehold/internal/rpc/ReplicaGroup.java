@@ -5,7 +5,6 @@ import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.WaitingCall.Kind;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +48,10 @@ public final class ReplicaGroup {
   private static final long TELL_ALL_GAP_NANOS = 200 * Timing.MILLISECOND_NANOS;
 
   private static final int MOST_DOUBLINGS = 5;
-  private static final int MOST_LEARNED_REPLICAS = 8;
 
   private final Rpc rpc;
   private final GroupId id;
-  private final List<Address> replicas;
-  private final int givenReplicas;
+  private final Replicas replicas;
   private final Probe probe;
   private final Window window;
   private final CallList active = new CallList();
@@ -93,14 +90,12 @@ public final class ReplicaGroup {
     }
     this.rpc = rpc;
     this.id = id;
-    this.replicas = new ArrayList<>(replicas);
-    this.givenReplicas = replicas.size();
+    this.replicas = new Replicas(rpc.book, id, replicas);
     this.window = new Window(rpc.leastWindow);
     this.probe = new Probe(rpc.nextId(), id);
     List<Address> present = rpc.book.of(id, replicas);
     this.leader = present.get(0);
     this.anyReplica = present.get(rpc.env.random().nextInt(present.size()));
-    alsoTry(present);
   }
 
   /** Calls the leader. */
@@ -127,7 +122,7 @@ public final class ReplicaGroup {
 
   /** Hears that a replica has just acted as the leader, which saves looking for it. */
   public void heardFromLeader(Address replica) {
-    if (!replica.equals(leader) && candidates().contains(replica)) {
+    if (!replica.equals(leader) && replicas.all().contains(replica)) {
       follow(replica, rpc.now());
     }
   }
@@ -143,7 +138,7 @@ public final class ReplicaGroup {
    * Tells the lease group's leader, or else all of its replicas, of a member's {@link Sightings}.
    */
   public void tellSightings() {
-    rpc.book.sightings().tell(rpc.env, leader == null ? candidates() : List.of(leader), true);
+    rpc.book.sightings().tell(rpc.env, leader == null ? replicas.all() : List.of(leader), true);
   }
 
   /** Has them told to every replica that is asked who leads, since all may have restarted. */
@@ -188,6 +183,7 @@ public final class ReplicaGroup {
 
   private Call start(Kind kind, CallList list, Message body, Consumer<Message> reply) {
     long now = rpc.now();
+    leaveReplacedLeader();
     if (!replyOwed && (kind == Kind.LEADER || (kind == Kind.PARKED && parked.size == 0))) {
       progressNanos = now;
       replyOwed = kind == Kind.LEADER;
@@ -224,6 +220,10 @@ public final class ReplicaGroup {
   private void send(WaitingCall call, long now) {
     if (finalAnswer != null || rpc.closed) {
       return;
+    }
+    if (call.kind == Kind.ANY && replicas.excludes(anyReplica)) {
+      List<Address> all = replicas.all();
+      anyReplica = all.get(rpc.env.random().nextInt(all.size()));
     }
     Address to = call.kind == Kind.ANY ? anyReplica : leader;
     call.sentTo = to;
@@ -311,7 +311,7 @@ public final class ReplicaGroup {
   }
 
   void probeAnswered(Address from, Answer answer) {
-    if (answer.call() != probe.call()) {
+    if (answer.call() != probe.call() || replicas.excludes(from)) {
       return;
     }
     long now = rpc.now();
@@ -319,7 +319,7 @@ public final class ReplicaGroup {
       Address hint = notLeader.leader();
       if (from.equals(leader)) {
         deposed(from, hint, now);
-      } else if (hint != null && learn(hint)) {
+      } else if (hint != null && replicas.learn(hint)) {
         rpc.env.send(hint, probe);
       }
     } else if (from.equals(leader)) {
@@ -331,6 +331,7 @@ public final class ReplicaGroup {
 
   private void follow(Address newLeader, long now) {
     leader = newLeader;
+    replicas.ledBy(newLeader);
     progressNanos = now;
     heardNanos = now;
     window.restart();
@@ -350,7 +351,7 @@ public final class ReplicaGroup {
   private void deposed(Address former, @Nullable Address hint, long now) {
     loseLeader();
     if (hint != null && !hint.equals(former)) {
-      learn(hint);
+      replicas.learn(hint);
       rpc.env.send(hint, probe);
     }
     probedNanos = now;
@@ -372,6 +373,12 @@ public final class ReplicaGroup {
         });
   }
 
+  private void leaveReplacedLeader() {
+    if (leader != null && replicas.excludes(leader)) {
+      loseLeader();
+    }
+  }
+
   private void loseLeader() {
     leader = null;
     forEachAtLeader(call -> call.sentTo = null);
@@ -384,30 +391,13 @@ public final class ReplicaGroup {
 
   private void leaveAnyReplica(WaitingCall failed) {
     if (anyReplica.equals(failed.sentTo)) {
-      List<Address> all = candidates();
+      List<Address> all = replicas.all();
       anyReplica = all.get((all.indexOf(anyReplica) + 1) % all.size());
     }
   }
 
-  /** Returns every address at which a replica may be. */
-  private List<Address> candidates() {
-    alsoTry(rpc.book.of(id, List.of()));
-    return replicas;
-  }
-
   void alsoTry(List<Address> addresses) {
-    addresses.forEach(this::learn);
-  }
-
-  /** Remembers an address outside the given list, and returns whether it was new. */
-  private boolean learn(Address replica) {
-    if (replicas.contains(replica)) {
-      return false;
-    }
-    if (replicas.size() == givenReplicas + MOST_LEARNED_REPLICAS) {
-      replicas.remove(givenReplicas);
-    }
-    return replicas.add(replica);
+    replicas.alsoTry(addresses);
   }
 
   /** Sends the probes and resends that are due, and asks for the next check. */
@@ -424,6 +414,7 @@ public final class ReplicaGroup {
     if (active.size + parked.size == 0) {
       return;
     }
+    leaveReplacedLeader();
     if (now >= probeNanos()) {
       // A parked call is no sign of trouble, so the others are asked only if the leader is mute.
       boolean leaderOnly =
@@ -431,12 +422,12 @@ public final class ReplicaGroup {
               || (elects
                   && now - heardNanos < ELECTION_NANOS
                   && (active.size == 0 || now - progressNanos < ELECTION_NANOS));
-      for (Address replica : leader != null && leaderOnly ? List.of(leader) : candidates()) {
+      for (Address replica : leader != null && leaderOnly ? List.of(leader) : replicas.all()) {
         rpc.env.send(replica, probe);
       }
       if ((leader == null || !leaderOnly) && now >= tellAllNanos) {
         tellAllNanos = now + TELL_ALL_GAP_NANOS;
-        rpc.book.sightings().tell(rpc.env, candidates(), true);
+        rpc.book.sightings().tell(rpc.env, replicas.all(), true);
       }
       if (leader == null || !leaderOnly || heardNanos < probedNanos) {
         whenSilent.run();

@@ -141,9 +141,9 @@ public final class GatewayRole implements Actor {
         env.send(from, new Leading(probe.call()));
       }
     } else if (message instanceof RetentionIs news && memory != null) {
-      memory.told(news);
+      memory.told(from, news);
     } else if (message instanceof CoordinatorIs news && memory != null) {
-      memory.told(news);
+      memory.told(from, news);
     } else {
       rpc.receive(from, message);
     }

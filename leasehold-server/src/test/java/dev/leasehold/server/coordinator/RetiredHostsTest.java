@@ -1,0 +1,233 @@
+package dev.leasehold.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.lease.DirectoryMessages.CountKeys;
+import dev.leasehold.internal.lease.Lease;
+import dev.leasehold.internal.lease.LeaseKeeper;
+import dev.leasehold.internal.lease.LeaseMessages.Join;
+import dev.leasehold.internal.lease.LeaseMessages.Joined;
+import dev.leasehold.internal.lease.LeaseMessages.Renew;
+import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
+import dev.leasehold.internal.lease.LeaseMessages.Standing;
+import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
+import dev.leasehold.internal.lease.MarkMessages.Mark;
+import dev.leasehold.internal.lease.MarkMessages.SwapMark;
+import dev.leasehold.internal.lease.Membership;
+import dev.leasehold.internal.lease.MemoryClient;
+import dev.leasehold.internal.protocol.Layout;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.NotLeader;
+import dev.leasehold.internal.rpc.Probe;
+import dev.leasehold.internal.rpc.ReplicaGroup;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.rpc.ServerMessages.AskServers;
+import dev.leasehold.internal.rpc.ServerMessages.Servers;
+import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.FakeEnv;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A member of a cluster without shards, all of whose coordinators have been replaced. */
+class RetiredHostsTest implements Membership {
+  private static final List<Address> FIRST = hosts("a", "b", "c");
+  private static final GroupId PARTITION = GroupId.partition(0);
+
+  private final Queue<Runnable> arriving = new ArrayDeque<>();
+  private final List<Coordinator> running = new ArrayList<>();
+  private final List<Long> leases = new ArrayList<>();
+  private final FakeEnv env = envOf(true);
+  private final FakeEnv engineEnv = envOf(false);
+  private final LeaseKeeper keeper = new LeaseKeeper(env, FIRST, Script.CLIENT, this);
+  private final Rpc engine = Rpc.yielding(engineEnv, keeper.book());
+  private final ReplicaGroup directory = engine.group(PARTITION, FIRST);
+  private final Coordinator real = new Coordinator(1, 100, FIRST);
+  private final MemoryClient memory = keeper.memory(real.layout());
+
+  /** Its first server leads all of its groups. Its one member's id is its history. */
+  private final class Coordinator {
+    final int generation;
+    final long history;
+    List<Address> servers;
+    int renewals;
+    int directoryCalls;
+
+    Coordinator(int generation, long history, List<Address> servers) {
+      this.generation = generation;
+      this.history = history;
+      this.servers = servers;
+      running.add(this);
+    }
+
+    Layout layout() {
+      RangeMap partitions = RangeMap.founding(List.of(servers));
+      return new Layout("test", servers, partitions, RangeMap.founding(List.of()), Duration.ZERO);
+    }
+
+    List<Message> answers(Address at, Message message) {
+      Address leader = servers.get(0);
+      if (message instanceof Probe probe) {
+        return List.of(probe.answer(at.equals(leader), leader));
+      } else if (message instanceof Request request) {
+        return at.equals(leader) ? serve(request) : List.of(new NotLeader(request.call(), leader));
+      } else if (message instanceof AskServers && at.equals(leader)) {
+        List<Servers> groups =
+            List.of(new Servers(GroupId.LEASES, servers), new Servers(PARTITION, servers));
+        return List.of(new ServersAre(1, groups));
+      }
+      return List.of();
+    }
+
+    private List<Message> serve(Request request) {
+      Message self = new CoordinatorIs(generation, history, servers, true);
+      if (request.body() instanceof Join) {
+        return List.of(self, new Reply(request.call(), new Joined(history, layout())));
+      } else if (request.body() instanceof SwapMark) {
+        return List.of(
+            new RetentionIs(history), self, new Reply(request.call(), new Mark(new byte[0])));
+      } else if (request.body() instanceof Renew renew) {
+        renewals++;
+        return List.of(
+            new Reply(request.call(), new Standing(renew.identity().member() == history)));
+      }
+      directoryCalls++;
+      return List.of(new Reply(request.call(), request.body()));
+    }
+  }
+
+  @BeforeEach
+  void replaceThemAll() {
+    run(3000);
+    for (String line : List.of("b c d", "c d e", "d e f")) {
+      real.servers = hosts(line.split(" "));
+      run(3000);
+    }
+    assertThat(leases).containsExactly(100L);
+  }
+
+  @Test
+  void theOldHostsGetNoCallHoweverLongTheRealOnesAreSilent() {
+    Coordinator rival = new Coordinator(1, 200, FIRST);
+    running.remove(real);
+    callDirectory();
+    directory.callAny(new CountKeys(), reply -> {});
+    run(60_000);
+    running.add(real);
+    real.renewals = 0;
+    run(1000);
+
+    assertThat(rival.renewals + rival.directoryCalls).isZero();
+    assertThat(leases).containsExactly(100L);
+    assertThat(real.renewals).isPositive();
+    assertThat(real.directoryCalls).isPositive();
+  }
+
+  @Test
+  void whatTheOldHostsSayOfThemselvesIsNotShownToTheStore() {
+    Coordinator unused = new Coordinator(1, 200, FIRST);
+    running.remove(real);
+    run(5000);
+
+    assertThat(memory.coordinator()).extracting("history").isEqualTo(100L);
+    assertThat(memory.retentionOr(Duration.ofDays(1))).isEqualTo(Duration.ofDays(1));
+  }
+
+  @Test
+  void aCoordinatorThatIsRebuiltOnTheFirstAddressesIsFollowed() {
+    running.remove(real);
+    Coordinator rebuilt = new Coordinator(2, 200, FIRST);
+    callDirectory();
+    run(5000);
+
+    assertThat(leases).containsExactly(100L, 200L);
+    assertThat(rebuilt.directoryCalls).isPositive();
+  }
+
+  @Test
+  void soIsOneThatWentBackToThemUnseen() {
+    real.servers = FIRST;
+    real.renewals = 0;
+    callDirectory();
+    run(5000);
+
+    assertThat(leases).containsExactly(100L);
+    assertThat(real.renewals).isPositive();
+    assertThat(real.directoryCalls).isPositive();
+  }
+
+  @Test
+  void soIsOneThatComesBackEmptyOnMostOfItsAddressesWithAFirstOneLeading() {
+    running.remove(real);
+    Coordinator empty = new Coordinator(1, 200, hosts("a", "e", "f"));
+    callDirectory();
+    run(5000);
+
+    assertThat(leases).containsExactly(100L, 200L);
+    assertThat(empty.directoryCalls).isPositive();
+    assertThat(memory.coordinator()).extracting("history").isEqualTo(200L);
+  }
+
+  private void callDirectory() {
+    directory.call(new CountKeys(), reply -> {});
+  }
+
+  private void run(int millis) {
+    for (int passed = 0; passed < millis; passed += 10) {
+      env.stall(10);
+      engineEnv.stall(10);
+      keeper.endTurn();
+      engine.endTurn();
+      while (!arriving.isEmpty()) {
+        arriving.remove().run();
+      }
+    }
+  }
+
+  private FakeEnv envOf(boolean isKeeper) {
+    return new FakeEnv(Script.CLIENT) {
+      @Override
+      public void send(Address to, Message message) {
+        running.stream()
+            .filter(coordinator -> coordinator.servers.contains(to))
+            .limit(1)
+            .flatMap(coordinator -> coordinator.answers(to, message).stream())
+            .forEach(
+                answer -> arriving.add(() -> (isKeeper ? keeper : engine).receive(to, answer)));
+      }
+    };
+  }
+
+  private static List<Address> hosts(String... names) {
+    return Arrays.stream(names).map(name -> new Address(name, 7400)).toList();
+  }
+
+  @Override
+  public void joined(Lease lease, Layout layout) {
+    leases.add(lease.member().id());
+  }
+
+  @Override
+  public void toldTime(long earliestMillis, long latestMillis, long ageNanos) {}
+
+  @Override
+  public void renewed(Lease lease) {}
+
+  @Override
+  public void expired(Lease lease) {}
+
+  @Override
+  public boolean working() {
+    return true;
+  }
+}
