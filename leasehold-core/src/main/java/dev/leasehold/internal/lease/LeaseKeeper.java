@@ -62,6 +62,7 @@ public final class LeaseKeeper implements Actor {
   private boolean hasShards;
   private @Nullable Held held;
   private @Nullable Call waiting;
+  private Call givingBack = () -> {};
   private long dueNanos;
   private long askedNanos;
   private boolean leaving;
@@ -278,10 +279,12 @@ public final class LeaseKeeper implements Actor {
     } else if (hasShards == layout.shards().isEmpty()) {
       LOG.error(
           "Refusing to join: the coordinator's cluster file names another store than the one that holds this cluster's keys");
+      giveBack(joined, nonce);
       return;
     } else if (lacksMark && needsMark()) {
       // These may be retired hosts, and only the database can tell.
       LOG.warn("Not joining {} until the database has accepted them", layout.coordinators());
+      giveBack(joined, nonce);
       return;
     }
     Lease lease =
@@ -292,6 +295,14 @@ public final class LeaseKeeper implements Actor {
     }
     held = new Held(lease, new Identity(clusterId, joined.member(), nonce));
     membership.joined(lease, layout);
+  }
+
+  /** Each try would otherwise count towards the limit of members until its lease ran out. */
+  private void giveBack(Joined declined, long nonce) {
+    givingBack.cancel();
+    givingBack =
+        coordinators.call(
+            new Leave(new Identity(clusterId, declined.member(), nonce)), reply -> {});
   }
 
   private boolean needsMark() {

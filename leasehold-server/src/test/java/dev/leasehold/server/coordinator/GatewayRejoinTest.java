@@ -7,6 +7,7 @@ import dev.leasehold.internal.lease.GatewayMessages.Gateways;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.LeaseMessages.Joined;
+import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.Membership;
@@ -61,6 +62,18 @@ class GatewayRejoinTest implements Membership {
     expire();
     admit(2, false);
     assertThat(leases).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aLeaseThatIsDeclinedIsGivenBack() {
+    admit(1, false);
+    keeper.memory(Script.LAYOUT).requireGateway();
+    expire();
+    admit(2, false);
+    assertThat(env.sent)
+        .filteredOn(sent -> sent instanceof Request request && request.body() instanceof Leave)
+        .extracting("body.identity.member")
+        .containsExactly(2L);
   }
 
   private void admit(long member, boolean hasMark) {
