@@ -7,6 +7,6 @@ file that listed no gateways. The member joined them and wrote 2, and a member o
 
 **Fix.** A member that uses gateways takes no lease from a coordinator that says it has no mark. Having every coordinator without shards wait would have shut out the members of stores that keep no mark.
 
-**Cost.** After a rebuild with a file that lists no gateways, such members ask twice a second until a gateway has its database. Each lease that they decline runs out, and counts as an expiry.
+**Cost.** After a rebuild with a file that lists no gateways, such members ask twice a second until a gateway has its database. They [give back](bug-declined-joins-hold-leases.md) each lease that they decline.
 
 **Test.** `GatewayRejoinTest`.
