@@ -22,3 +22,17 @@ in which one member sent about 60 forwards a second, and refused the rest for 7 
 ## Tests
 
 `BacklogTest` has one for each fixed cause. Both failed before. The program stays.
+
+## A quicker rise, built and not kept
+
+With five busy loops on the program's two cores, a trace confirmed `Ration`. The limit fell to 2 in rounds with no answer. In the first round after the outage over 1,000 held-up calls were answered, all slowly, so it stayed at 2 or 3 for another second.
+148 later transfers were refused, up to 1.5 s after the shard was back. Without the loops none was, on 14 cores or on one.
+
+The attempt took a cut that was made with no answer as blind. The first round with answers then raised the limit to their number, and each answer within an eighth of the timeout added one, until a cut with answers.
+
+| One run each | As it is | The attempt |
+|---|---|---|
+| Later transfers that failed in the program | 148 | 1, so it still showed |
+| Errors in `lab run tidewater --tuned --members 25 --keys 25000 --rate 20000`, on two cores | 0 | 10,086 |
+
+The fleet's runs shared their cores with other work and got unequal shares of them, so they prove no harm. But a collapse also has rounds with no answer, and nothing showed that the attempt is safe there.

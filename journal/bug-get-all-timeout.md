@@ -11,3 +11,16 @@ So a call on small values ends by its deadline, and one on large values takes at
 **Test.** `GetAllTimeoutTest`.
 
 **Still open in part.** All the reads of the first round are still asked at once. On a machine with a load of 400, `GetAllAfterSmallReads` failed in two runs of three, since too little arrived within one timeout.
+
+## How short of CPU it must be
+
+The program was run again beside busy loops, once for each row.
+
+| Cores for servers and member together | Calls that failed, of 4 | In the control |
+|---|---|---|
+| 14, or 1 | 0 | |
+| 2, with 10 loops | 0 | |
+| 1, with 9 loops | 4, each after 3 s | 1, after 26 s |
+
+So it shows where the control too is at its limit of 16 MiB in a timeout. The shard then spends that time on replies which its link drops. No fix was built. Few enough reads at once to help, about 32, would make a `getAll` of 10,000 small values
+take 300 round trips. A shard that put off replies until its link has room would need a queue for each caller.
