@@ -22,5 +22,5 @@ The program was run again beside busy loops, once for each row.
 | 2, with 10 loops | 0 | |
 | 1, with 9 loops | 4, each after 3 s | 1, after 26 s |
 
-So it shows where the control too is at its limit of 16 MiB in a timeout. The shard then spends that time on replies which its link drops. No fix was built. Few enough reads at once to help, about 32, would make a `getAll` of 10,000 small values
+So it shows where the control too is at its limit of 16 MiB in a timeout. By the code, the shard then spends that time on replies which its link drops. No fix was built. Few enough reads at once to help, about 32, would make a `getAll` of 10,000 small values
 take 300 round trips. A shard that put off replies until its link has room would need a queue for each caller.

@@ -248,6 +248,10 @@ public final class KeyState extends Timer {
       heir = new Heir(next, reason, queue.passed() + queue.size() + 1);
       make(Transition.BEQUEATH);
     }
+    if (reason == Reason.STUCK_STORE) {
+      // The queue would not pass.
+      heir = new Heir(next, reason, 0);
+    }
   }
 
   void rest() {

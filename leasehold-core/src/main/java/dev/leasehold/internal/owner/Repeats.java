@@ -84,7 +84,7 @@ final class Repeats {
     for (int i = 0; i < drafts.size(); i++) {
       if (drafts.get(i).ledger.needsLookup(stamp, wallMillis, context.retentionMillis())) {
         lookUps = lookUps == null ? new LookUps(job, stamp) : lookUps;
-        lookUps.start(drafts.get(i), state);
+        lookUps.start(drafts.get(i));
       }
     }
     if (lookUps != null && state != null) {
@@ -114,46 +114,54 @@ final class Repeats {
     private final Job job;
     private final Stamp stamp;
     private final List<Call> calls = new ArrayList<>(1);
-    private @Nullable Timer late;
-    private int answers;
+    private final List<Integer> owingShards = new ArrayList<>(1);
+    private final long sentNanos = context.now();
+    private final Timer late = Timer.of(this::areLate);
     private boolean tooLate;
 
     LookUps(Job job, Stamp stamp) {
       this.job = job;
       this.stamp = stamp;
-      job.onAnswer = this::cancel;
-    }
-
-    void start(Draft draft, @Nullable KeyState state) {
-      ArchiveCache archive = draft.ledger.archive();
-      long mark = archive.mark();
-      KeyState own = state != null && state.key.equals(draft.key) ? state : null;
-      if (own != null) {
-        long sentNanos = context.now();
-        late = Timer.of(nowNanos -> mover.lookUpIsLate(job, own, sentNanos, nowNanos));
+      job.onAnswer = this::giveUp;
+      // One that borrows all of its keys has none that could move.
+      if (!job.borrowsAll()) {
         context.timers.set(late, sentNanos + Tuning.SLOW_SERVER_NANOS);
       }
+    }
+
+    void start(Draft draft) {
+      ArchiveCache archive = draft.ledger.archive();
+      long mark = archive.mark();
+      int shard = context.shards.of(draft.key);
+      owingShards.add(shard);
       calls.add(
           context
               .store()
-              .findReceipt(draft.key, stamp.id(), found -> heard(found, archive, mark, own)));
+              .findReceipt(draft.key, stamp.id(), found -> heard(found, archive, mark, shard)));
     }
 
-    private void stopWatching() {
-      if (late != null) {
-        context.timers.cancel(late);
+    private void areLate(long nowNanos) {
+      mover.lookUpIsLate(job, owingShards.get(0), sentNanos, nowNanos);
+      // Copies of other jobs start look-ups of their own, but all wait behind this one.
+      if (job.looksUpInQueue && !job.isAnswered()) {
+        context.timers.set(late, nowNanos + Tuning.SLOW_SERVER_NANOS / 2);
       }
     }
 
-    private void heard(
-        Store.Lookup found, ArchiveCache archive, long mark, @Nullable KeyState own) {
+    /** A call with a short timeout ends before its look-up is late, and must count even so. */
+    private void giveUp() {
+      if (late.isSet() && context.now() >= job.expiresNanos) {
+        areLate(context.now());
+      }
+      cancel();
+    }
+
+    private void heard(Store.Lookup found, ArchiveCache archive, long mark, int shard) {
       if (context.isAbandoned()) {
         return;
       }
-      if (own != null) {
-        storePace.heard(own.shard);
-        stopWatching();
-      }
+      storePace.heard(shard);
+      owingShards.remove(Integer.valueOf(shard));
       long wallMillis = context.env.clock().wallMillis();
       job.archived = found.receipt();
       if (job.archived != null) {
@@ -166,9 +174,10 @@ final class Repeats {
       } else {
         archive.noteAbsent(stamp.id(), mark);
       }
-      if (++answers < calls.size()) {
+      if (!owingShards.isEmpty()) {
         return;
       }
+      context.timers.cancel(late);
       job.onAnswer = null;
       if (tooLate) {
         jobs.answer(job, Result.Plain.FORGOTTEN);
@@ -189,7 +198,7 @@ final class Repeats {
     private void cancel() {
       job.onAnswer = null;
       calls.forEach(Call::cancel);
-      stopWatching();
+      context.timers.cancel(late);
     }
   }
 }

@@ -313,14 +313,25 @@ public final class Mover {
   /**
    * Does as {@link #timeOut} for a job whose look-up of its receipt is late. It has no commit yet.
    */
-  public void lookUpIsLate(Job job, KeyState state, long sentNanos, long nowNanos) {
-    unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
-    long waitedNanos = ownership.storePace.late(state.shard, sentNanos, nowNanos);
-    if (waitedNanos > Tuning.STUCK_STORE_NANOS && state.phase() == Phase.SERVING) {
-      context.troubles.storeIsLate(state.key, nowNanos - waitedNanos, nowNanos);
-      if (job.forward.wantsKey()) {
-        bequeath(state.key, state.entry, job.caller(), Reason.STUCK_STORE);
-      }
+  public void lookUpIsLate(Job job, int shard, long sentNanos, long nowNanos) {
+    long waitedNanos = ownership.storePace.late(shard, sentNanos, nowNanos);
+    if (Math.max(waitedNanos, nowNanos - sentNanos) >= Tuning.SLOW_SERVER_NANOS) {
+      unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
+    }
+    Entry entry = job.entry();
+    if (waitedNanos <= Tuning.STUCK_STORE_NANOS || entry == null || !entry.loaded()) {
+      return;
+    }
+    context.troubles.storeIsLate(job.key(), nowNanos - waitedNanos, nowNanos);
+    KeyState state = entry.state();
+    Member heir = null;
+    if (job.forward.wantsKey() && nowNanos - sentNanos <= Tuning.RESEND_NANOS) {
+      heir = job.caller();
+    } else if (job.looksUpInQueue && state != null && state.queue.first() == job) {
+      heir = wanting(state, nowNanos);
+    }
+    if (heir != null) {
+      bequeath(job.key(), entry, heir, Reason.STUCK_STORE);
     }
   }
 
@@ -345,14 +356,22 @@ public final class Mover {
     agenda.lookBy(state, nowNanos + Tuning.SLOW_SERVER_NANOS / 2);
     if (waitedNanos > Tuning.STUCK_STORE_NANOS) {
       context.troubles.storeIsLate(state.key, nowNanos - waitedNanos, nowNanos);
-      for (Job job : state.jobs()) {
-        // A caller that finds the store as slow says so when it sends its call again.
-        boolean current = job.ask().borrows() || nowNanos - job.queuedNanos <= Tuning.RESEND_NANOS;
-        if (current && job.forward.wantsKey() && !context.isSelf(job.from)) {
-          ownership.handOver(state, job.caller(), Reason.STUCK_STORE);
-          return;
-        }
+      Member heir = wanting(state, nowNanos);
+      if (heir != null) {
+        ownership.handOver(state, heir, Reason.STUCK_STORE);
       }
     }
+  }
+
+  /** Returns a member that waits for a stuck key, and would take it. */
+  private @Nullable Member wanting(KeyState state, long nowNanos) {
+    for (Job job : state.jobs()) {
+      // A caller that finds the store as slow says so when it sends its call again.
+      boolean current = job.ask().borrows() || nowNanos - job.queuedNanos <= Tuning.RESEND_NANOS;
+      if (current && job.forward.wantsKey() && !context.isSelf(job.from)) {
+        return job.caller();
+      }
+    }
+    return null;
   }
 }

@@ -3,17 +3,25 @@ package dev.leasehold.sim;
 import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.Leasehold;
+import dev.leasehold.RefusedException;
+import dev.leasehold.RequestId;
 import dev.leasehold.internal.lease.DirectoryMessages;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
 import dev.leasehold.sim.game.Request;
 import dev.leasehold.sim.game.Request.Kind;
 import dev.leasehold.sim.game.Rules.Temper;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A member that keeps its lease, but has lost a link, keeps nothing from the others. */
@@ -25,16 +33,55 @@ class StrandedKeyTest extends Stage {
 
   @Test
   void aKeyWhoseLookUpsAreStuckLeavesItsOwner() {
-    cluster.await(a, purchase(), order("first"));
-    // The next tenure does not know what is in the archive.
-    for (int i = 0; i < 20; i++) {
-      cluster.await(a, purchase(), order("earlier" + i));
-    }
-    cluster.await(a, cluster.request(Kind.RELEASE, Temper.WILLING, 0), null);
-    cluster.await(a, cluster.request(Kind.PREFER, Temper.WILLING, 0), null);
+    needLookUps(a, 0);
     cutOff(a, cluster.servers.storeMachines, 60 * SECOND);
 
     assertThat(retry(b, purchase(), order("next")).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COMMAND, 100", "COMMAND, 500", "LAMBDA, 500", "LAMBDA, 3000", "LAMBDA, 20000"})
+  void itDoesSoWhateverTheCallsKindAndTimeout(Kind kind, int timeoutMillis) {
+    needLookUps(a, 0);
+    read(b);
+    cutOff(a, cluster.servers.storeMachines, 60 * SECOND);
+
+    leavesForB(cluster.request(kind, Temper.REFUSING, 0), timeoutMillis);
+  }
+
+  @Test
+  void soDoesItIfOnlyABorrowedKeyNeedsALookUp() {
+    needLookUps(b, 1);
+    read(b);
+    cutOff(a, cluster.servers.storeMachines, 60 * SECOND);
+
+    leavesForB(cluster.request(Kind.TRANSFER, Temper.REFUSING, 1, 0), 3000);
+  }
+
+  private void needLookUps(Service owner, int key) {
+    for (int i = 0; i <= 20; i++) {
+      cluster.await(
+          owner, cluster.request(Kind.COMMAND, Temper.WILLING, key), order("earlier" + i));
+    }
+    // The next tenure does not know what is in the archive.
+    cluster.await(owner, cluster.request(Kind.RELEASE, Temper.WILLING, key), null);
+    cluster.await(owner, cluster.request(Kind.PREFER, Temper.WILLING, key), null);
+  }
+
+  /** Repeats a request that commits a refusal, and so changes nothing that the history lacks. */
+  private void leavesForB(Request request, int timeoutMillis) {
+    Leasehold view = b.leasehold().withTimeout(Duration.ofMillis(timeoutMillis));
+    RequestId id = RequestId.of("next", Instant.ofEpochMilli(b.machine().wallMillis()));
+    long endNanos = world.now() + 4 * SECOND;
+    CompletableFuture<String> call = request.call(view, id);
+    while (world.now() < endNanos && cluster.ownerOf(0) != b) {
+      world.runFor(50 * MILLISECOND);
+      call = call.isDone() ? request.call(view, id) : call;
+    }
+
+    assertThat(cluster.ownerOf(0)).isSameAs(b);
+    assertThatThrownBy(finished(request.call(b.leasehold(), id))::join)
+        .hasCauseInstanceOf(RefusedException.class);
   }
 
   @Test
