@@ -12,7 +12,6 @@ import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.Ownership;
 import dev.leasehold.internal.key.Taking;
 import dev.leasehold.internal.key.Traffic;
-import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
