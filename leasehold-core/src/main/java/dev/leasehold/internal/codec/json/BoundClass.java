@@ -57,6 +57,12 @@ final class BoundClass {
   /** Whether it keeps further fields in a map, which {@code JsonAnyGetter} writes. */
   boolean holdsAnyName;
 
+  /** The field for its type id, if an annotation of the class or a parent names one. */
+  @Nullable String typeIdName;
+
+  /** Whether it is stored in an object or an array that has only it and its type id. */
+  boolean isWrappedWithId;
+
   /** The names of the fields that may hold a time, and are left out if a new object has it too. */
   final Map<Field, String> omittedIfInitial = new HashMap<>();
 
@@ -141,6 +147,13 @@ final class BoundClass {
         || shown.contains(name)
         || retired.contains(storedName)
         || unwrapped.stream().anyMatch(property -> property.name.equals(name));
+  }
+
+  /** Takes the name of some hierarchy's type id, which this class may use for a plain field. */
+  boolean mayBeTypeId(String name) {
+    return typeIdName != null
+        ? typeIdName.equals(name)
+        : !declares(name) && !written.contains(name);
   }
 
   private boolean isTaken(String name) {

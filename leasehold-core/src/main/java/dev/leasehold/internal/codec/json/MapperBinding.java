@@ -2,6 +2,7 @@ package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -110,6 +111,14 @@ final class MapperBinding extends Binding {
       }
     }
     DerivedGetters.secondNames(written).forEach((name, second) -> bound.copies.put(second, name));
+    JsonTypeInfo.Value typing =
+        config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, bean.getClassInfo());
+    if (typing != null) {
+      bound.typeIdName = TypeSurvey.idNameOf(typing);
+      bound.isWrappedWithId =
+          typing.getInclusionType() == JsonTypeInfo.As.WRAPPER_OBJECT
+              || typing.getInclusionType() == JsonTypeInfo.As.WRAPPER_ARRAY;
+    }
     if (!type.isRecord()) {
       noteTimes(written, bound);
     }

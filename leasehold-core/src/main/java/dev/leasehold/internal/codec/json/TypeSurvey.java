@@ -111,13 +111,17 @@ final class TypeSurvey {
         config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, annotated);
     if (typing != null) {
       refuseClassNames(typing.getIdType(), "the @JsonTypeInfo of " + annotated.getName());
-      String name = typing.getPropertyName();
-      name = name == null || name.isEmpty() ? typing.getIdType().getDefaultPropertyName() : name;
+      String name = idNameOf(typing);
       if (name != null) {
         found.typeIdNames.add(name);
       }
     }
     return typing != null;
+  }
+
+  static @Nullable String idNameOf(JsonTypeInfo.Value typing) {
+    String name = typing.getPropertyName();
+    return name == null || name.isEmpty() ? typing.getIdType().getDefaultPropertyName() : name;
   }
 
   /** A mapper may also give a type its ids by default typing, a mix-in or a module. */

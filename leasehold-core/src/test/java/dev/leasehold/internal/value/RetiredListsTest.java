@@ -1,0 +1,146 @@
+package dev.leasehold.internal.value;
+
+import static dev.leasehold.internal.value.Writes.assertRefused;
+import static dev.leasehold.internal.value.Writes.json;
+import static dev.leasehold.internal.value.Writes.stored;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeInfo.As;
+import com.fasterxml.jackson.annotation.JsonTypeInfo.Id;
+import dev.leasehold.Codecs;
+import dev.leasehold.Retired;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A class may rearrange a retired list, but must not lose a part of an element that stays. */
+class RetiredListsTest {
+  private static <V> Effect rewrite(Class<V> type, String stored) {
+    return Writes.update(Codecs.json(type), json("{'v':[" + stored + "]}"), value -> value);
+  }
+
+  private static <T> List<T> allButLast(List<T> all) {
+    return all.size() < 3 ? all : all.subList(0, 2);
+  }
+
+  record Gem(int size) {}
+
+  record Cork(int size, int level) {}
+
+  sealed interface Ware {}
+
+  record Blade(Gem top) implements Ware {}
+
+  record Potion(Cork top, int level) implements Ware {}
+
+  @Retired("v")
+  record Sealed(List<Ware> v) {
+    Sealed {
+      v = List.copyOf(allButLast(v));
+    }
+  }
+
+  @JsonTypeInfo(use = Id.NAME, include = As.EXISTING_PROPERTY, property = "kind", visible = true)
+  @JsonSubTypes({
+    @Type(
+        value = Cat.class,
+        names = {"cat", "kitten"}),
+    @Type(value = Dog.class, name = "dog")
+  })
+  abstract static class Pet {
+    public String kind;
+  }
+
+  static final class Cat extends Pet {}
+
+  static final class Dog extends Pet {
+    public int level;
+  }
+
+  @Retired("v")
+  record OwnId(List<Pet> v) {
+    OwnId {
+      v = List.copyOf(allButLast(v));
+    }
+  }
+
+  @JsonTypeInfo(use = Id.NAME, include = As.WRAPPER_OBJECT)
+  @JsonSubTypes({@Type(value = Hat.class, name = "hat"), @Type(value = Boot.class, name = "boot")})
+  interface Wear {}
+
+  record Hat(String kind) implements Wear {}
+
+  record Boot(String kind, int level) implements Wear {}
+
+  @Retired("v")
+  record Wrapped(List<Wear> v) {
+    Wrapped {
+      v = List.copyOf(allButLast(v));
+    }
+  }
+
+  static Stream<Arguments> siblings() {
+    String potion = "{'@type':'Potion','top':{'size':1,'level':2},'level':3}";
+    String dog = "{'kind':'dog','level':3}";
+    return Stream.of(
+        Arguments.of(Sealed.class, "{'@type':'Blade','top':{'size':1}%s}", potion),
+        Arguments.of(Sealed.class, "{'@type':'Blade','top':{'size':1%s}}", potion),
+        Arguments.of(OwnId.class, "{'kind':'cat'%s}", dog),
+        Arguments.of(OwnId.class, "{'kind':'kitten'%s}", dog),
+        Arguments.of(Paired.class, "['ring',{'kind':'a'%s}]", "['charm',{'kind':'a','level':3}]"),
+        Arguments.of(Wrapped.class, "{'hat':{'kind':'a'%s}}", "{'boot':{'kind':'a','level':3}}"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("siblings")
+  void aFieldIsUnknownAlthoughAnotherSubtypeHasIt(Class<?> type, String element, String sibling) {
+    String known = element.replace("%s", "");
+    String newer = element.replace("%s", ",'level':9");
+    for (String second : List.of(sibling, known)) {
+      assertThat(stored(rewrite(type, String.join(",", known, second, sibling))))
+          .containsExactly("{'v':[" + known + "," + second + "]}");
+      assertRefused(rewrite(type, String.join(",", newer, second, sibling)));
+    }
+  }
+
+  @JsonTypeInfo(use = Id.NAME, include = As.WRAPPER_ARRAY)
+  @JsonSubTypes({
+    @Type(value = Ring.class, name = "ring"),
+    @Type(value = Charm.class, name = "charm")
+  })
+  interface Jewel {}
+
+  record Ring(String kind) implements Jewel {}
+
+  record Charm(String kind, int level) implements Jewel {}
+
+  @Retired("v")
+  record Paired(List<Jewel> v) {
+    Paired {
+      v = List.copyOf(allButLast(v));
+    }
+  }
+
+  record Key(String kind, Gem gem) {}
+
+  @Retired("v")
+  record Plain(List<Key> v, Pet pet) {
+    Plain {
+      v = List.copyOf(allButLast(v));
+    }
+  }
+
+  @Test
+  void aPlainFieldIsNotTakenForAnotherHierarchysId() {
+    String keys = "{'kind':'iron','gem':null},{'kind':'gold','gem':{'size':2}}";
+    assertThat(stored(rewrite(Plain.class, keys + ",{'kind':'iron','gem':null}")))
+        .containsExactly("{'v':[" + keys + "],'pet':null}");
+    assertRefused(rewrite(Plain.class, keys.replace("2", "2,'cut':1") + ",{'kind':'iron'}"));
+  }
+}
