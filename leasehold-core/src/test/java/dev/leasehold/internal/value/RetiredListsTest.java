@@ -4,6 +4,7 @@ import static dev.leasehold.internal.value.Writes.assertRefused;
 import static dev.leasehold.internal.value.Writes.json;
 import static dev.leasehold.internal.value.Writes.stored;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
@@ -12,6 +13,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo.As;
 import com.fasterxml.jackson.annotation.JsonTypeInfo.Id;
 import dev.leasehold.Codecs;
 import dev.leasehold.Retired;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -142,5 +144,50 @@ class RetiredListsTest {
     assertThat(stored(rewrite(Plain.class, keys + ",{'kind':'iron','gem':null}")))
         .containsExactly("{'v':[" + keys + "],'pet':null}");
     assertRefused(rewrite(Plain.class, keys.replace("2", "2,'cut':1") + ",{'kind':'iron'}"));
+  }
+
+  record Item(String name, int price) {
+    Item {
+      price = Math.min(price, 50);
+    }
+  }
+
+  @Retired("v")
+  record ByPrice(List<Item> v) {
+    ByPrice {
+      v = v.stream().sorted(Comparator.comparing(Item::price)).toList();
+    }
+  }
+
+  @Retired("v")
+  record ByClass(List<Ware> v) {
+    ByClass {
+      v = v.stream().sorted(Comparator.comparing(Potion.class::isInstance)).toList();
+    }
+  }
+
+  record NotRetired(List<Item> v) {
+    NotRetired {
+      v = v.stream().sorted(Comparator.comparing(Item::price)).toList();
+    }
+  }
+
+  @Test
+  void aRetiredListMayBeSortedButItsElementsMustBeGivenBack() {
+    String axe = "{'name':'axe','price':5}";
+    String bow = "{'name':'bow','price':1}";
+    assertThat(stored(rewrite(ByPrice.class, axe + "," + bow)))
+        .containsExactly("{'v':[" + bow + "," + axe + "]}");
+    String potion = "{'@type':'Potion','top':null,'level':3}";
+    String blade = "{'@type':'Blade','top':{'size':1}}";
+    assertThat(stored(rewrite(ByClass.class, potion + "," + blade)))
+        .containsExactly("{'v':[" + blade + "," + potion + "]}");
+
+    assertRefused(rewrite(ByPrice.class, axe.replace("5", "5,'rune':1") + "," + bow));
+    assertRefused(rewrite(ByClass.class, potion + "," + blade.replace("}}", "},'level':9}")));
+    assertThatThrownBy(() -> stored(rewrite(ByPrice.class, axe.replace("5", "60") + "," + bow)))
+        .hasMessageContaining("would change what is stored");
+    assertThatThrownBy(() -> stored(rewrite(NotRetired.class, axe + "," + bow)))
+        .hasMessageContaining("would change what is stored");
   }
 }

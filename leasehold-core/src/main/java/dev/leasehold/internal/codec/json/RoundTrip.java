@@ -50,6 +50,9 @@ final class RoundTrip {
   private final List<String> excused;
   private final List<Holder> holders = new ArrayList<>();
 
+  /** Pairs of a stored and a seen field. Without it, each level of a tree would double the work. */
+  private final Set<List<Node>> notReordered = new HashSet<>();
+
   private final SetProbe sets;
   private final Growth growth;
 
@@ -239,6 +242,7 @@ final class RoundTrip {
         continue; // Jackson has made this id, and makes it anew at each write.
       }
       boolean mayRefer = property != null && mayBeObject(property.type());
+      Mark before = mark();
       // A class may leave out its empty fields.
       boolean back =
           counterpart == null
@@ -249,7 +253,7 @@ final class RoundTrip {
         back &= field.text.equals(counterpart.text);
       }
       if (bound.retired.contains(field.name)) {
-        if (!back && counterpart != null) {
+        if (counterpart != null && !isReordered(field, counterpart, before) && !back) {
           holders.addAll(UnpairedFields.in(codec, field, counterpart));
         }
         continue;
@@ -268,6 +272,25 @@ final class RoundTrip {
     if (!unknown.isEmpty()) {
       holders.add(new Holder(stored, seen.type(), unknown));
     }
+  }
+
+  /**
+   * Whether a retired field's elements, which have differed by position, are all given back in
+   * another order. If so, this takes back what was noted of them.
+   */
+  private boolean isReordered(Node stored, Node seen, Mark before) {
+    if (changed.size() == before.changed
+        || !Pools.isContainer(seen)
+        || notReordered.contains(List.of(stored, seen))) {
+      return false;
+    }
+    Mark after = mark();
+    if (!tries(() -> givesBack(stored, seen, false))) {
+      notReordered.add(List.of(stored, seen));
+      return false;
+    }
+    forget(before, after);
+    return true;
   }
 
   /** An empty field may stand for a missing one, and get a default that differs each time. */
@@ -388,8 +411,12 @@ final class RoundTrip {
   }
 
   private void forgetSince(Mark mark) {
-    changed.subList(mark.changed, changed.size()).clear();
-    holders.subList(mark.holders, holders.size()).clear();
-    leftOut.subList(mark.leftOut, leftOut.size()).clear();
+    forget(mark, mark());
+  }
+
+  private void forget(Mark from, Mark to) {
+    changed.subList(from.changed, to.changed).clear();
+    holders.subList(from.holders, to.holders).clear();
+    leftOut.subList(from.leftOut, to.leftOut).clear();
   }
 }
