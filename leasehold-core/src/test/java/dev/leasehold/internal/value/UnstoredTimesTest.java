@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import java.time.Instant;
@@ -72,6 +73,53 @@ class UnstoredTimesTest {
     assertThatThrownBy(() -> Value.encode(Codecs.json(Player.class), new Player()))
         .isInstanceOf(CodecException.class)
         .hasMessageContaining("Player.lastReward");
+  }
+
+  /** Jackson does not chain the prefixes of a final class. */
+  @JsonInclude(NON_DEFAULT)
+  static class Streak {
+    public long lastReward = NOW_SECONDS;
+  }
+
+  static final class Flat {
+    @JsonUnwrapped(prefix = "a_")
+    public Streak first = new Streak();
+
+    @JsonUnwrapped(suffix = "_b")
+    public Streak second = new Streak();
+  }
+
+  static final class Flatter {
+    @JsonUnwrapped public Ordinary ordinary = new Ordinary();
+    @JsonUnwrapped public Renamed renamed = new Renamed();
+
+    private Flat flat = new Flat();
+
+    @JsonUnwrapped(prefix = "c_")
+    public Flat getFlat() {
+      return flat;
+    }
+
+    public void setFlat(Flat flat) {
+      this.flat = flat;
+    }
+  }
+
+  static final class FlatPass {
+    @JsonUnwrapped public Pass pass = new Pass();
+  }
+
+  @Test
+  void soIsOneInAnUnwrappedObject() {
+    assertThatThrownBy(() -> Value.encode(Codecs.json(FlatPass.class), new FlatPass()))
+        .hasMessageContaining("Pass.bought");
+    Flatter value = new Flatter();
+    value.flat.first.lastReward++;
+    assertThatThrownBy(() -> Value.encode(Codecs.json(Flatter.class), value))
+        .hasMessageContaining("Streak.lastReward");
+    value.flat.second.lastReward++;
+    assertThat(text(Value.encode(Codecs.json(Flatter.class), value)))
+        .contains("'c_a_lastReward'", "'c_lastReward_b'");
   }
 
   static final class Buff {

@@ -48,6 +48,9 @@ final class BoundClass {
   /** The properties of its unwrapped objects, under the names that they are stored by. */
   private final List<Property> unwrapped = new ArrayList<>();
 
+  /** The fields that hold its unwrapped objects, and how each renames its object's properties. */
+  final Map<Field, UnaryOperator<String>> unwrappedFields = new HashMap<>();
+
   /** For each second name under which a field may be stored, its first. */
   final Map<String, String> copies = new HashMap<>();
 

@@ -108,6 +108,13 @@ final class MapperBinding extends Binding {
       } else if (bound.readable.containsKey(property.getName())
           && property.getRawPrimaryType() != type) {
         bound.addUnwrapped(bound(property.getRawPrimaryType()), unwrapping::transform);
+        for (Field field : bound.kept) {
+          if (property.hasField()
+              ? field.equals(property.getField().getAnnotated())
+              : field.getName().equals(property.getInternalName())) {
+            bound.unwrappedFields.put(field, unwrapping::transform);
+          }
+        }
       }
     }
     DerivedGetters.secondNames(written).forEach((name, second) -> bound.copies.put(second, name));

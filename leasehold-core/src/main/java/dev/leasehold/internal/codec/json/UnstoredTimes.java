@@ -13,8 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,17 +80,35 @@ public final class UnstoredTimes {
   private static @Nullable Field findIn(JsonCodec<?> codec, byte[] bytes) throws IOException {
     Object copy = Objects.requireNonNull(codec.binding.read(bytes).value());
     for (Node object : codec.trace(copy).tree().all().toList()) {
-      if (object.source == null || object.kind != Node.Kind.OBJECT) {
-        continue;
-      }
-      BoundClass bound = codec.bound(object.type());
-      for (Field field : doubtfulIn(codec, object.source)) {
-        String name = bound.omittedIfInitial.get(field);
-        if (name != null
-            ? object.field(name) == null
-            : isOnlyInitial(codec, copy, object.source, field)) {
-          return field;
+      if (object.source != null && object.kind == Node.Kind.OBJECT) {
+        Field lost = findIn(codec, copy, object.source, name -> object.field(name) != null);
+        if (lost != null) {
+          return lost;
         }
+      }
+    }
+    return null;
+  }
+
+  /** Searches one object of a copy, and those whose fields are stored among its own. */
+  private static @Nullable Field findIn(
+      JsonCodec<?> codec, Object copy, Object holder, Predicate<String> isStored)
+      throws IOException {
+    BoundClass bound = codec.bound(holder.getClass());
+    for (Field field : doubtfulIn(codec, holder)) {
+      String name = bound.omittedIfInitial.get(field);
+      if (name != null ? !isStored.test(name) : isOnlyInitial(codec, copy, holder, field)) {
+        return field;
+      }
+    }
+    for (Map.Entry<Field, UnaryOperator<String>> each : bound.unwrappedFields.entrySet()) {
+      Object inner = Structure.read(each.getKey(), holder);
+      Field lost =
+          inner == null
+              ? null
+              : findIn(codec, copy, inner, name -> isStored.test(each.getValue().apply(name)));
+      if (lost != null) {
+        return lost;
       }
     }
     return null;
