@@ -122,6 +122,26 @@ class UnstoredTimesTest {
         .contains("'c_a_lastReward'", "'c_lastReward_b'");
   }
 
+  static final class Ticket {
+    public final String kind;
+    final long bought = System.currentTimeMillis();
+
+    @JsonCreator
+    Ticket(@JsonProperty(value = "kind", required = true) String kind) {
+      this.kind = kind;
+    }
+  }
+
+  /** Without the check, a write passes whenever it takes less than the rest of a millisecond. */
+  @Test
+  void soAreMillisecondsInAClassThatDemandsItsArguments() {
+    for (int i = 0; i < 200; i++) {
+      assertThatThrownBy(() -> Value.encode(Codecs.json(Ticket.class), new Ticket("gold")))
+          .isInstanceOf(CodecException.class)
+          .hasMessageContaining("Ticket.bought");
+    }
+  }
+
   static final class Buff {
     public final Instant start;
     final Instant end;

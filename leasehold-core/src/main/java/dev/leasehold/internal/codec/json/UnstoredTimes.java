@@ -124,8 +124,26 @@ public final class UnstoredTimes {
     if (isOfOurEra(initial) && !isWritten(codec, copy, holder, field)) {
       return Objects.equals(initial, Structure.read(field, holder));
     }
+    if (blank == null && changesWithNextTick(codec, copy, holder, field)) {
+      return true;
+    }
     codec.bound(holder.getClass()).unnamed.remove(field);
     return false;
+  }
+
+  /** This shows only milliseconds and finer times, since a write cannot wait for a second. */
+  private static boolean changesWithNextTick(
+      JsonCodec<?> codec, Object copy, Object holder, Field field) throws IOException {
+    Object time = Structure.read(field, holder);
+    Predicate<Object> hasIt =
+        part ->
+            holder.getClass().isInstance(part) && Objects.equals(time, Structure.read(field, part));
+    if (Contents.find(copy, codec.keptFields, hasIt) == null) {
+      return false; // A getter has made the holder.
+    }
+    FreshDefaults.awaitClockTick();
+    Object later = codec.binding.read(codec.binding.write(copy)).value();
+    return Contents.find(later, codec.keptFields, hasIt) == null;
   }
 
   /** Accessors or a serializer may store it under any name, so this changes it in a copy to see. */
