@@ -1,5 +1,7 @@
 package dev.leasehold.internal.codec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -31,6 +33,7 @@ public final class Digest {
   private boolean unordered;
   private boolean skipsUnset;
   private boolean declared;
+  private boolean encodesMessages;
 
   private Digest(Function<Class<?>, Field[]> kept, int levels) {
     this.kept = kept;
@@ -55,7 +58,18 @@ public final class Digest {
    */
   public static OptionalLong ofFieldsInUse(
       @Nullable Object value, Function<Class<?>, Field[]> kept, boolean declared) {
+    // Stored receipts hold the digests of the messages that can be read by their fields.
+    OptionalLong byFields = ofFieldsInUse(value, kept, declared, false);
+    return byFields.isPresent() ? byFields : ofFieldsInUse(value, kept, declared, true);
+  }
+
+  private static OptionalLong ofFieldsInUse(
+      @Nullable Object value,
+      Function<Class<?>, Field[]> kept,
+      boolean declared,
+      boolean encodesMessages) {
     Digest digest = new Digest(kept, MAX_DEPTH);
+    digest.encodesMessages = encodesMessages;
     digest.skipsUnset = true;
     digest.declared = declared;
     long sum = digest.of(value, 0);
@@ -97,6 +111,10 @@ public final class Digest {
       }
       return mix(ofText(nameOf(value.getClass())), ofText(value.toString()));
     }
+    byte[] message = encodesMessages && structure.equalsIsComplete ? MessageBytes.of(value) : null;
+    if (message != null) {
+      return mix(ofText(value.getClass().getName()), ofText(new String(message, ISO_8859_1)));
+    }
     if (structure.kind == Structure.Kind.OBJECT) {
       whole &= structure.open && structure.serialized.length == 0;
       whole &= skipsUnset || Arrays.stream(structure.compared).noneMatch(Field::isSynthetic);
@@ -126,7 +144,8 @@ public final class Digest {
       return nanos == 0 ? date.getTime() : mix(date.getTime(), nanos);
     }
     if (skipsUnset) {
-      return ofSerialForm(value);
+      // A bare object, such as a lock, has no state.
+      return value.getClass() == Object.class ? 0 : ofSerialForm(value);
     }
     whole = false;
     return 0;
