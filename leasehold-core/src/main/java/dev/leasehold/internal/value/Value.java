@@ -11,6 +11,7 @@ import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
+import dev.leasehold.internal.codec.json.Restamps;
 import dev.leasehold.internal.codec.json.StoredEmpties;
 import dev.leasehold.internal.codec.json.UnstoredTimes;
 import dev.leasehold.internal.wire.Buffer;
@@ -103,6 +104,7 @@ public final class Value {
 
   private <V> void requireReadsBack(Codec<V> codec, V value) {
     List<UnknownFields> unknown = new ArrayList<>(0);
+    long second = Restamps.presentSecond();
     V read;
     try {
       read = decodeBytes(codec, unknown::add);
@@ -114,10 +116,12 @@ public final class Value {
     if (!unknown.isEmpty()) {
       throw unknown.get(0).refusal();
     }
-    if (codec instanceof JsonCodec<V> json
-        && UnstoredTimes.requireNoneIn(
-            json, Objects.requireNonNull(value), Objects.requireNonNull(bytes))) {
-      requireSame(codec, value, decodeBytes(codec, unknown::add));
+    if (codec instanceof JsonCodec<V> json) {
+      byte[] written = Objects.requireNonNull(bytes);
+      if (UnstoredTimes.requireNoneIn(json, Objects.requireNonNull(value), written)) {
+        requireSame(codec, value, decodeBytes(codec, unknown::add));
+      }
+      json.restamps.requireNone(written, second, Objects.requireNonNull(read));
     }
   }
 

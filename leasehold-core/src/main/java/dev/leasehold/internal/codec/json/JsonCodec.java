@@ -35,6 +35,8 @@ public final class JsonCodec<V> implements Schema<V> {
   /** Gives a class's fields that must read back: all but those that annotations leave out. */
   public final Function<Class<?>, Field[]> keptFields = of -> bound(of).kept;
 
+  public final Restamps restamps = new Restamps(this);
+
   private JsonCodec(@Nullable ObjectMapper given, Type type) {
     Version jackson = PackageVersion.VERSION;
     int minor = jackson.getMinorVersion();
