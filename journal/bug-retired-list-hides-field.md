@@ -7,7 +7,7 @@
 **Fix.** Where a retired field is not given back, `UnpairedFields` compares all stored objects of one path with the classes that decoding has put there. A dropped element may be of another subtype, so its siblings' fields count as known.
 Asking whether any class of the value knows a name would have been shorter, but would take an item's new `level` for the player's.
 
-**Left.** A new field that has the name of a sibling subtype's is not noticed there.
+That hid a new field with the name of a sibling's, until [a later fix](bug-retired-list-sibling-field.md).
 
 **Cost.** A retired field whose stored elements have fields that their class has lost must now list those too, as it already had to while its size stayed the same.
 

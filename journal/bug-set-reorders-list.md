@@ -6,6 +6,13 @@
 
 **Why it is not refused.** The same bytes are what a build with a `HashSet`, or with its constants in another order, has stored, and there the order means nothing. A refusal would stop the writes of each class that has made that ordinary change.
 
-**A way, not tried.** Keep the stored order of a set that a write leaves as it is. That would have every write of a class with a `HashSet` trace its value, and the order would still go when the set changes.
+**Tried, and not kept.** Both were built and run.
+
+| Attempt | Result |
+|---|---|
+| Note each stored order that a set changes, and write it back where the field has the same elements, as is done for a float's digits | The program passes. But the order still goes once the old build adds a spell. And of two heroes with the same spells, the second gets the first one's order, where today it keeps its own: a new wrong answer. A write cannot tell which copy came from which object. Two cases of `ReproductionTest.anotherSpellingIsTheSameValue` fail too |
+| Demand the stored order only of an `EnumSet` or a sorted set, whose order is the same in each process | The old build refuses the value. So does a build that has made a plain set a sorted one, for what is already stored: `SameBehaviourTest.whatWasStoredUnsortedIsSortedOnReading` fails. A `HashSet` would still lose the order |
+
+A fix needs the stored JSON to say whether an order is meant, and what is already stored does not.
 
 **Test.** The program `OldSetReordersNewList`, which is expected to fail.

@@ -16,7 +16,7 @@ Whether a field that is no property is stored under some other name is tried onc
 | **Refuse times of a fixed era** | Chosen |
 
 **Left.** This tells a time by its looks. A count of days, a date as text, a time inside another object that is not stored, and a setting of the process are not noticed.
-Nor is a field with no getter in a class that cannot be decoded from `{}`, since [a later fix](bug-cached-hash-taken-for-time.md). The program shows that case now, and is expected to fail.
+Nor is a field with no getter in a class that cannot be decoded from `{}`, since [a later fix](bug-cached-hash-taken-for-time.md). The program shows that case now, and is expected to fail: see [what was tried](bug-unstored-time-demanding-creator.md).
 
 **Cost.** A constant of that era in such a field is refused until it is static or stored. Writes of a class that has such fields walk the value once more.
 

@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeInfo.As;
-import com.fasterxml.jackson.annotation.JsonTypeInfo.Id;
 import dev.leasehold.Codecs;
 import dev.leasehold.Retired;
 import java.util.Comparator;
@@ -48,12 +46,16 @@ class RetiredListsTest {
     }
   }
 
-  @JsonTypeInfo(use = Id.NAME, include = As.EXISTING_PROPERTY, property = "kind", visible = true)
+  @JsonTypeInfo(
+      use = JsonTypeInfo.Id.NAME,
+      include = As.EXISTING_PROPERTY,
+      property = "kind",
+      visible = true)
   @JsonSubTypes({
-    @Type(
+    @JsonSubTypes.Type(
         value = Cat.class,
         names = {"cat", "kitten"}),
-    @Type(value = Dog.class, name = "dog")
+    @JsonSubTypes.Type(value = Dog.class, name = "dog")
   })
   abstract static class Pet {
     public String kind;
@@ -72,8 +74,11 @@ class RetiredListsTest {
     }
   }
 
-  @JsonTypeInfo(use = Id.NAME, include = As.WRAPPER_OBJECT)
-  @JsonSubTypes({@Type(value = Hat.class, name = "hat"), @Type(value = Boot.class, name = "boot")})
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = As.WRAPPER_OBJECT)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Hat.class, name = "hat"),
+    @JsonSubTypes.Type(value = Boot.class, name = "boot")
+  })
   interface Wear {}
 
   record Hat(String kind) implements Wear {}
@@ -111,10 +116,10 @@ class RetiredListsTest {
     }
   }
 
-  @JsonTypeInfo(use = Id.NAME, include = As.WRAPPER_ARRAY)
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = As.WRAPPER_ARRAY)
   @JsonSubTypes({
-    @Type(value = Ring.class, name = "ring"),
-    @Type(value = Charm.class, name = "charm")
+    @JsonSubTypes.Type(value = Ring.class, name = "ring"),
+    @JsonSubTypes.Type(value = Charm.class, name = "charm")
   })
   interface Jewel {}
 
