@@ -15,7 +15,7 @@ clock, or a sum of doubles on a map's order. Those bytes cannot be told from a n
 
 ## Why the getter stays open
 
-A second look found no sound fix. Take the class with `getPower()` as `level * 10`, and the stored `{"level":0,"power":500}`. A newer build may have stored a field, and the 500 must stay. Or last year's build had the formula `level * 10 + 500`, and
+`GetterOverwritesNewField` shows it. A second look found no sound fix. Take the class with `getPower()` as `level * 10`, and the stored `{"level":0,"power":500}`. A newer build may have stored a field, and the 500 must stay. Or last year's build had the formula `level * 10 + 500`, and
 the 500 must be replaced, as the manual promises. The code and the bytes are the same, so no rule of the reader's is right in both.
 
 | Option | Why it loses |

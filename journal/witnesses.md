@@ -42,6 +42,7 @@ Commands are no witnesses: a cluster file may list servers for a shard that was 
 
 ## Still open
 
+- With no witness at all, the rollback is served, as `UnwitnessedRollbackIsServed` shows. Every disk is then as it once truly was, and no process knows more, so nothing in the cluster can tell it from a pause.
 - A late witness finds the loss, and does not prevent it. Others are served the older data until it is heard.
 - A shard server's own commit marks have no random number, so they count only before an election. Coordinators that are rolled back while no member runs and no shard answers still go on.
 - A rollback of the coordinators to before a `trust-disk`, or to before they came back empty, is of another history, and members do not report it.
