@@ -8,15 +8,18 @@ import java.util.List;
 
 /** Turns replicas' addresses into JRaft's names for them, and back. */
 final class Peers {
+  /** Stands for a colon after a group's name, since JRaft takes only a bare address in brackets. */
+  private static final char COLON = '~';
+
   private Peers() {}
 
   static PeerId id(Address replica) {
-    String host = replica.host();
+    String host = replica.name().isEmpty() ? replica.host() : replica.host().replace(':', COLON);
     return new PeerId(host.contains(":") ? "[" + host + "]" : host, replica.port());
   }
 
   static Address address(Endpoint endpoint) {
-    String host = endpoint.getIp();
+    String host = endpoint.getIp().replace(COLON, ':');
     return new Address(
         host.startsWith("[") ? host.substring(1, host.length() - 1) : host, endpoint.getPort());
   }
