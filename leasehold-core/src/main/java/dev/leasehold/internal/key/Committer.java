@@ -163,6 +163,7 @@ public final class Committer {
     batch.leaveBudget();
     if (state != null) {
       state.batchLanded();
+      ownership.unowned.landed(state);
       agenda.wake(state);
       state.draft().ledger.committed();
       keys.publish(state, sent.get(0).row().version(), value);

@@ -245,6 +245,9 @@ public final class Ownership {
     if (late && handOverReleased(state)) {
       return;
     }
+    if (unanswered) {
+      unowned.giveUpLapsedEpoch(state);
+    }
     if (unanswered && taking.formerEpoch == 0 && taking.silentOwner == null) {
       taking.formerEpoch = unowned.takeVacantEpoch(state.key);
       if (taking.formerEpoch != 0) {

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.protocol.Until;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,12 @@ public final class Taking {
 
   /** An epoch that nobody serves any more, at which this member could stand in; or 0. */
   long formerEpoch;
+
+  /** The epoch at which the directory found the key vacant; or 0. */
+  long vacantEpoch;
+
+  /** Until when no later coordinator than the one that found it so can have granted the key. */
+  Until vacantUntil = Until.PAST;
 
   @Nullable Call acquire;
   long acquiredNanos;

@@ -2,6 +2,8 @@ package dev.leasehold.internal.key;
 
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.protocol.Until;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.util.LinkedHashMap;
@@ -19,6 +21,10 @@ import java.util.Objects;
  * either lands before that claim or is rejected. Other writers like this one are told apart by the
  * row's version.
  *
+ * <p>One exception: coordinators that come back empty, with their clock set back, grant lower
+ * epochs. The store makes an owner outbid only one that has been claimed. So an epoch that has not
+ * is given up after the length of a lease, for which those coordinators grant none.
+ *
  * <p>Such a key may be lent, and the borrower's commit then claims the epoch.
  */
 public final class UnownedWrites {
@@ -27,7 +33,7 @@ public final class UnownedWrites {
 
   private static final int REMEMBERED_KEYS = 4096;
 
-  /** The epochs at which keys were lately found vacant, the oldest first. */
+  /** The epochs at which keys were lately written while vacant, the oldest first. */
   private final Map<Key, Long> vacantEpochs = new LinkedHashMap<>();
 
   private final Context context;
@@ -48,6 +54,11 @@ public final class UnownedWrites {
     KeyState state = ownership.begin(key);
     Taking taking = Ownership.taking(state);
     taking.wantsGrant = false;
+    taking.vacantUntil =
+        Until.after(
+            context.now(),
+            context.env.clock().wallMillis(),
+            Timing.surelyWithin(Timing.LEASE_NANOS));
     ownership.asked(
         state,
         context
@@ -63,7 +74,7 @@ public final class UnownedWrites {
     Taking taking = Ownership.taking(state);
     taking.acquire = null;
     taking.formerEpoch = epoch;
-    remember(state.key, epoch);
+    taking.vacantEpoch = epoch;
     state.table.vacant.tried();
     state.table.vacant.succeeded();
     if (taking.read == null) {
@@ -72,20 +83,39 @@ public final class UnownedWrites {
     standInIfReady(state, taking);
   }
 
-  private void remember(Key key, long epoch) {
-    vacantEpochs.remove(key);
-    vacantEpochs.put(key, epoch);
+  /** Hears that a commit of a key has landed, and so that its epoch is claimed. */
+  public void landed(KeyState state) {
+    Taking taking = state.taking();
+    if (taking == null || taking.vacantEpoch != state.entry.epoch) {
+      return;
+    }
+    vacantEpochs.remove(state.key);
+    vacantEpochs.put(state.key, taking.vacantEpoch);
     if (vacantEpochs.size() > REMEMBERED_KEYS) {
       vacantEpochs.remove(vacantEpochs.keySet().iterator().next());
     }
   }
 
   /**
-   * Returns, once, an epoch at which a key was lately vacant; or 0. The directory's answer is safe
-   * at any age, so a key that has just been written can be written again while that is away.
+   * Returns, once, an epoch at which a key was lately written while vacant; or 0. It is safe at any
+   * age, so the key can be written again while the directory is away.
    */
   long takeVacantEpoch(Key key) {
     return Objects.requireNonNullElse(vacantEpochs.remove(key), 0L);
+  }
+
+  /** Gives up a vacant epoch that is yet to be used, if it is too old. Returns whether it did. */
+  boolean giveUpLapsedEpoch(KeyState state) {
+    Taking taking = Ownership.taking(state);
+    if (taking.vacantEpoch == 0
+        || taking.vacantEpoch != taking.formerEpoch
+        || taking.vacantUntil.isAhead(context.now(), context.env.clock().wallMillis())) {
+      return false;
+    }
+    taking.formerEpoch = 0;
+    taking.vacantEpoch = 0;
+    ownership.wantGrant(state);
+    return true;
   }
 
   void forgetAll() {
@@ -110,6 +140,9 @@ public final class UnownedWrites {
       return;
     }
     taking.reading = null;
+    if (giveUpLapsedEpoch(state)) {
+      return;
+    }
     // A receipt in the row answers a retry, which must not be while an owner shows the row before.
     if (!reading.claimable() || reading.waitNanos() > 0 || state.queue.borrowers() > 1) {
       ownership.wantGrant(state);

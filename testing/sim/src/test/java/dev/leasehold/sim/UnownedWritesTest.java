@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes to a key that its last owner has released. */
 class UnownedWritesTest extends Stage {
@@ -104,6 +106,35 @@ class UnownedWritesTest extends Stage {
     assertThat(sent)
         .contains(DirectoryMessages.Look.class, DirectoryMessages.Acquire.class)
         .doesNotContain(ShardMessages.CommitWrites.class);
+  }
+
+  /** Coordinators that have come back empty meanwhile may have granted a lower one. */
+  @ParameterizedTest
+  @ValueSource(ints = {3500, 6000})
+  void anEpochThatWasNeverClaimedIsNotUsedALeaseLater(int readMillis) {
+    delay(b, ShardMessages.ReadKey.class, readMillis * MILLISECOND, readMillis * MILLISECOND);
+    List<Answer> timedOut = start(b, purchase(), null);
+    world.runFor(2 * SECOND);
+    cutOff(b, cluster.servers.coordinatorMachines, 20 * SECOND);
+    world.runFor(3500 * MILLISECOND);
+    assertThat(timedOut).singleElement().matches(it -> it.outcome() != Answer.Outcome.APPLIED);
+
+    cluster.await(b, purchase(), null);
+
+    assertThat(stored()).containsExactly(first);
+    assertThat(sent).doesNotContain(ShardMessages.ClaimKey.class, ShardMessages.CommitWrites.class);
+  }
+
+  @Test
+  void oneThatWasClaimedIsUsedWhileTheCoordinatorIsAway() {
+    start(b, purchase(), null);
+    world.runUntil(() -> sent.contains(ShardMessages.CommitWrites.class), SECOND);
+    cutOff(b, cluster.servers.coordinatorMachines, 60 * SECOND);
+    world.runFor(30 * SECOND);
+
+    int written = write(b);
+
+    assertThat(stored()).hasSize(3).endsWith(written);
   }
 
   @Test
