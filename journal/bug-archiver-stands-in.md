@@ -12,3 +12,5 @@ The member passed that on, though a promotion of the standby would have lost it.
 **What is left.** For a user without `pg_read_all_stats`, an archiver with a name of its own looks like a new standby. To refuse every follower that cannot be asked would stop running processes after a failover, since the new standby may be in no URL.
 
 **Test.** `StandbysTest.anArchiverOfTheLogDoesNotStandInForTheStandby`, whose two cases failed without the fix. It speaks the archiver's protocol through the driver.
+
+That case was later shown to lose a write, and [a wildcard is now refused](bug-wildcard-acknowledges.md).

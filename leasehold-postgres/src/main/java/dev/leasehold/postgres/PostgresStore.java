@@ -43,6 +43,7 @@ public final class PostgresStore implements Store.Provider {
           "full_page_writes",
           Standbys.STANDBY_FSYNC,
           Standbys.EVERY_STANDBY,
+          Standbys.STANDBY_NAMES,
           Standbys.MINOR_RELEASE);
   private static final int MOST_CONNECTIONS = 32;
 
@@ -93,8 +94,9 @@ public final class PostgresStore implements Store.Provider {
    *
    * @param settings {@code fsync} or {@code full_page_writes}, which may then be off; {@code
    *     standby_fsync}, so that no standby is asked for that setting; {@code every_standby}, so
-   *     that a commit may wait for only some of the synchronous standbys; {@code minor_release}, so
-   *     that a server with a standby may be from before May 2025
+   *     that a commit may wait for only some of the synchronous standbys; {@code standby_names}, so
+   *     that a wildcard may stand for them; {@code minor_release}, so that a server with a standby
+   *     may be from before May 2025
    */
   public PostgresStore durableWithout(String... settings) {
     List<String> names =

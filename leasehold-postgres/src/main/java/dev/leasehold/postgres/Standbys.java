@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Standbys {
   static final String EVERY_STANDBY = "every_standby";
+  static final String STANDBY_NAMES = "standby_names";
   static final String STANDBY_FSYNC = "standby_fsync";
   static final String MINOR_RELEASE = "minor_release";
 
@@ -60,6 +61,7 @@ final class Standbys {
     Found found = asks ? connector.standbys() : Found.NONE;
     List<Follower> living = living(primary, found);
     checkSpares(primary, living);
+    checkNamed(primary);
     if (asks) {
       checkFsync(StandbyNames.of(primary), living, found, isStart);
     }
@@ -143,6 +145,22 @@ final class Standbys {
                   + " the standby that has the most.")
               .formatted(primary.standbyNames(), names.awaited(), candidates, EVERY_STANDBY),
           hasNamesakes ? Session.MAY_PASS : null);
+    }
+  }
+
+  /**
+   * A wildcard matches whatever takes the log, and a plain user cannot see what that is. It may
+   * pass, since Patroni sets one for as long as it has no standby to name.
+   */
+  private void checkNamed(Survey primary) throws SQLException {
+    if (StandbyNames.of(primary).hasWildcard() && !declared.contains(STANDBY_NAMES)) {
+      throw new SQLException(
+          ("With synchronous_standby_names = '%s', a base backup or an archiver of the log can"
+                  + " acknowledge a write that the standby lacks. Name the standby instead, by its"
+                  + " application_name in pg_stat_replication. Or declare durable-without=%s if"
+                  + " nothing but standbys ever takes the log.")
+              .formatted(primary.standbyNames(), STANDBY_NAMES),
+          Session.MAY_PASS);
     }
   }
 

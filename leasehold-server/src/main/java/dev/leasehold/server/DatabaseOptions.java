@@ -30,7 +30,7 @@ public final class DatabaseOptions {
       paramLabel = "SETTING",
       description =
           "What the database's service is durable without: fsync, full_page_writes, standby_fsync,"
-              + " every_standby or minor_release.")
+              + " every_standby, standby_names or minor_release.")
   List<String> durableWithout = new ArrayList<>();
 
   /** Whether the option or the environment names a database. */

@@ -73,7 +73,8 @@ public final class LocalPostgres implements AutoCloseable {
             "UTF8",
             "--no-locale",
             "--no-sync"));
-    String standby = hasStandby() ? "synchronous_standby_names = '*'\nwal_keep_size = 1GB\n" : "";
+    String standby =
+        hasStandby() ? "synchronous_standby_names = 'walreceiver'\nwal_keep_size = 1GB\n" : "";
     Files.writeString(
         primary().data.resolve("postgresql.conf"),
         SETTINGS + standby + String.join("\n", settings) + "\n",

@@ -35,12 +35,18 @@ class StandbyRulesTest {
           180000 | true  | "a, ""b""\"          | a   |               |
           180000 | true  | first 2(a,b)         | a b |               |
           180000 | true  | 2 (a, "b", c)        | a b |               | 2 of 3
-          180000 | true  | Any 2 (*)            | a b |               |
+          180000 | true  | Any 2 (*)            | a b | standby_names |
+          180000 | true  | Any 2 (*)            | a b |               | Name the standby
+          180000 | true  | *                    | a   |               | Name the standby
+          180000 | true  | "*"                  | a   |               | Name the standby
+          180000 | true  | ANY 1 (a, *)         | a   | every_standby | Name the standby
+          180000 | true  | *                    | a   | standby_names |
+          180000 | true  | *                    | a b | standby_names | 1 of 2
           180000 | true  | ANY 1 (a, b)         | a   |               | 1 of 2
           180000 | true  | ANY 1 (a, b)         | a b | every_standby |
           180000 | true  | *                    | sub |               | 1 of 2
           180000 | true  | ANY 2 (*)            | a sub |             | 2 of 3
-          180000 | true  | *                    | sub | every_standby |
+          180000 | true  | *                    | sub | every_standby,standby_names |
           180000 | true  | a                    | a sub |             |
           180000 | true  | 2 (a, SUB)           | a sub |             |
           """)

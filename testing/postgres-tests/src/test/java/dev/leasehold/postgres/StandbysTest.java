@@ -29,10 +29,30 @@ class StandbysTest {
   @RegisterExtension static final TestServer SERVER = new TestServer();
 
   private static final String NAMES = "synchronous_standby_names";
+  private static final String STANDBY = "walreceiver";
 
   @BeforeEach
   void awaitTheEndOfTheLastTestsSenders() throws Exception {
     awaitSenders(1);
+    configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "ANY 1 (*)"})
+  void aWildcardStopsNewAndRunningProcessesUntilTheStandbyIsNamed(String names) throws Exception {
+    TestMember running = SERVER.member("running");
+    running.create("ada", "1");
+
+    configure(SERVER.postgres.primaryPort(), NAMES, names);
+    assertThatThrownBy(() -> SERVER.member("new")).hasMessageContaining("Name the standby");
+    TestServer.await(() -> running.client().store().silentNanos() > 2_000_000_000L);
+    CompletableFuture<Boolean> commit = running.commit(write("ada", 1, 2, "2"));
+    new TestMember(SERVER.connect(store().durableWithout("standby_names"))).create("bo", "1");
+    assertThat(commit).isNotDone();
+
+    configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
+    assertThat(commit.get()).isTrue();
+    SERVER.member("new").create("cy", "1");
   }
 
   @ParameterizedTest
@@ -46,10 +66,14 @@ class StandbysTest {
       assertThatThrownBy(() -> SERVER.member("new")).hasMessageContainingAll(NAMES, "1 of 2");
       commit = running.commit(write("ada", 1, 2, "2"));
 
-      new TestMember(SERVER.connect(store().durableWithout("every_standby"))).create("bo", "1");
+      PostgresStore declared =
+          names.contains("*")
+              ? store().durableWithout("every_standby", "standby_names")
+              : store().durableWithout("every_standby");
+      new TestMember(SERVER.connect(declared)).create("bo", "1");
       assertThat(commit).isNotDone();
     } finally {
-      configure(SERVER.postgres.primaryPort(), NAMES, "*");
+      configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
     }
     assertThat(commit.get()).isTrue();
   }
@@ -57,7 +81,7 @@ class StandbysTest {
   @Test
   void aSecondFollowerUnderAWildcardIsSeenEvenByAPlainUser() throws Exception {
     SERVER.sql("create user plain; create schema leasehold authorization plain");
-    PostgresStore plain = PostgresStore.at(SERVER.postgres.url(), "plain", null);
+    PostgresStore plain = underAWildcard(PostgresStore.at(SERVER.postgres.url(), "plain", null));
     Connection backup = sender("database", "pg_basebackup");
     try (backup) {
       SERVER.connect(plain);
@@ -148,13 +172,13 @@ class StandbysTest {
       new TestMember(SERVER.connect(store)).create("ada", "1");
       assertThat(replica.isClosed()).isFalse();
     } finally {
-      configure(SERVER.postgres.primaryPort(), NAMES, "*");
+      configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
     }
   }
 
   @Test
   void noCommitIsAcknowledgedWhileASubscriberMayHaveStoodInForTheStandby() throws Exception {
-    TestMember running = new TestMember(SERVER.connect(storeOfNewUser("wary")));
+    TestMember running = new TestMember(SERVER.connect(underAWildcard(storeOfNewUser("wary"))));
     running.create("ada", "1");
     CompletableFuture<Boolean> commit;
 
@@ -174,7 +198,7 @@ class StandbysTest {
   @CsvSource({"pg_receivewal, false", "archive, true"})
   void anArchiverOfTheLogDoesNotStandInForTheStandby(String name, boolean isPrivileged)
       throws Exception {
-    PostgresStore store = isPrivileged ? store() : storeOfNewUser("thrifty");
+    PostgresStore store = underAWildcard(isPrivileged ? store() : storeOfNewUser("thrifty"));
     TestMember running = new TestMember(SERVER.connect(store));
     running.create("ada", "1");
     CompletableFuture<Boolean> commit;
@@ -226,7 +250,7 @@ class StandbysTest {
         assertThat(running.claim("ada", 1).get().row().version()).isEqualTo(version);
       }
     } finally {
-      configure(SERVER.postgres.primaryPort(), NAMES, "*");
+      configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
     }
   }
 
@@ -252,13 +276,18 @@ class StandbysTest {
       }
     } finally {
       signal("-CONT", lost);
-      configure(SERVER.postgres.primaryPort(), NAMES, "*");
+      configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
     }
   }
 
   private static void signal(String name, String pid) throws Exception {
     assertThat(new ProcessBuilder("sh", "-c", "kill " + name + " " + pid).start().waitFor())
         .isZero();
+  }
+
+  private static PostgresStore underAWildcard(PostgresStore store) throws Exception {
+    configure(SERVER.postgres.primaryPort(), NAMES, "*");
+    return store.durableWithout("standby_names");
   }
 
   private static PostgresStore storeOfNewUser(String name) throws SQLException {
