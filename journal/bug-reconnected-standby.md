@@ -12,3 +12,5 @@ The primary's `flush_lsn` would have served only a privileged user.
 **Cost.** None.
 
 **Test.** `StandbysTest.aStandbysLostConnectionIsNotASecondStandby` timed out without the fix. `StandbyRulesTest.aNamesakeIsExcusedOnlyIfTheStandbyHasLeftItsFormerConnection` keeps true namesakes out.
+
+**Still open.** In `StartWaitsForLostConnection` a gateway that starts beside the lost connection does not serve for 20 s, and does once that has ended. No fix was built, since counting the two as one would let a true namesake in.

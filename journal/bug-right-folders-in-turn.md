@@ -18,3 +18,5 @@ has been tried, and those that answer have none, they refuse until they are rest
 **What is left.** With no note the coordinator still begins, and its true folders then need `rebuild-coordinator`. No data is lost.
 
 **Test.** `LostGroupTest.theNoteBesideTheClusterFileRemembersWhenEveryFolderIsEmpty`. It used to wait for the empty coordinator to be ready, and now requires that it refuses.
+
+**Still open.** `EmptyStartDisownsTrueFolders` shows the case with no note. No fix was built: with every folder empty and no note, the servers [cannot tell](bug-empty-folders.md) that they are not a new cluster.

@@ -25,3 +25,6 @@ learns of gateways only from its coordinator.
 **What is left.** Processes and coordinators before 0.7.1 make no check. A file with no gateways needed [another fix](bug-cut-off-member-keeps-gateways.md).
 
 **Tests.** `OneCoordinatorTest`, and `LeaseRoleTest.behindGatewaysAMemberIsTakenBackOnlyOnceTheDatabaseHasAcceptedTheCoordinator`.
+
+**Still open.** In `OldMemberJoinsRetiredCoordinator` a direct member of 0.7.0 joins the retired hosts, and a member of the real ones reads a stale value. No fix was built: the old member tells the database nothing of its coordinator,
+and it must be served during an upgrade.

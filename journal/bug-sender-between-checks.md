@@ -15,3 +15,7 @@ My first version ended the process's admission when the standby had merely left.
 **What is left.** A sender that connects, acknowledges and leaves within one call. A backup under `*` beside a standby that is connected but stalled. Processes of 0.7.0 and earlier keep their own checks.
 
 **Test.** `StandbysTest.noCommitIsAcknowledgedWhileASubscriberMayHaveStoodInForTheStandby` failed without the fix. `sendersThatNoCommitWaitsForComeAndGoBetweenAnyCalls` covers the resend.
+
+**Still open.** `PassingSenderAcknowledges` shows the first of those, and the promoted standby lacks the write. It pauses the gateway's server processes while the sender passes; without that, the sender has only
+the moment between its word and the procedure's look. Now that [a wildcard is refused](bug-wildcard-acknowledges.md), the sender must also have the standby's name.
+No fix was built: PostgreSQL does not say whose word released a commit, and shows a plain user no standby's position.

@@ -10,3 +10,5 @@ Erasing in parts before the commit would change receipts for an erasure that is 
 **Cost.** The first try's time is wasted, and an operator must cancel an erasure twice. A direct member's other writes still wait while it runs, as they do with no timeout.
 
 **Test.** `TimeoutsTest.anErasureThatOutlastsTheStatementTimeoutEndsAndLetsOtherWritesThrough` timed out without the fix.
+
+**Still open.** In `LargeEraseHoldsOtherWrites` a key with 300,000 receipts took 4.2 s to erase, and a write to another key waited for all of it. When another member erased the key, the longest write took 81 ms. No fix was built.

@@ -21,3 +21,5 @@ Small calls under way can hold twice the bytes. Calls in a shard's own line were
 ## Test
 
 `DeadShardTest.smallWritesThatWaitForItHoldUpNoOthers`, which failed before.
+
+`KnownOverloadIssuesTest.aDeadShardsCallsFillMaxInFlight` shows what is left of `maxInFlight`, and is expected to fail.

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs of the README's known issues. Each says what should hold, and is expected to fail. */
 class KnownIssuesTest extends Stage {
-  private static void expectedToFail(String promise, boolean holds) {
+  static void expectedToFail(String promise, boolean holds) {
     assertThat(holds).as("This now holds, so take it off the known issues: " + promise).isFalse();
   }
 

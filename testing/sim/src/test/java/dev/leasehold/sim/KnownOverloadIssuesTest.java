@@ -1,0 +1,106 @@
+package dev.leasehold.sim;
+
+import static dev.leasehold.sim.KnownIssuesTest.expectedToFail;
+import static dev.leasehold.sim.world.World.MILLISECOND;
+import static dev.leasehold.sim.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.MovePolicy;
+import dev.leasehold.sim.game.Answer;
+import dev.leasehold.sim.game.Request;
+import dev.leasehold.sim.game.Request.Kind;
+import dev.leasehold.sim.game.Rules.Temper;
+import dev.leasehold.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs, like those of {@link KnownIssuesTest}, that take many calls. */
+class KnownOverloadIssuesTest {
+  private static final int MEMBERS = 3;
+  private static final int KEYS = 1500;
+
+  private final World world = new World(1, null);
+  private final Cluster cluster =
+      new Cluster(world, Mix.plain(MEMBERS, KEYS, MovePolicy.ADAPTIVE, true));
+  private final Service caller = cluster.services.get(0);
+
+  KnownOverloadIssuesTest() {
+    for (int key = 0; key < KEYS; key++) {
+      cluster.await(cluster.services.get(key % MEMBERS), put(key), null);
+    }
+    world.runFor(SECOND);
+  }
+
+  @AfterEach
+  void theHistoryIsSerializable() {
+    assertThat(cluster.history.check(KEYS)).isTrue();
+    cluster.close();
+  }
+
+  /** {@link SlowStoreTest} shows that none fails if the store turns as slow at once. */
+  @Test
+  void aStoreThatSlowsByDegrees() {
+    expectedToFail("no call fails", allSucceed(tenth -> Math.min(1200, 20 * tenth), false));
+  }
+
+  @Test
+  void aStoreThatSuddenlyTakesMostOfTheTimeout() {
+    expectedToFail("no call fails", allSucceed(tenth -> 2500, true));
+  }
+
+  @Test
+  void aDeadShardsCallsFillMaxInFlight() {
+    int[] dead = keysOfShard(0);
+    int healthy = keysOfShard(1)[0];
+    cluster.network.separate(
+        cluster.memberMachines(),
+        cluster.servers.storeMachines.stream()
+            .filter(each -> each.name().startsWith("s0."))
+            .toList(),
+        10 * SECOND);
+    assertThat(cluster.await(caller, put(healthy), null).settled()).isTrue();
+    for (int i = 0; i < cluster.maxInFlight; i++) {
+      caller.call(put(dead[i % dead.length]), null, answer -> {});
+      world.runFor(MILLISECOND);
+    }
+
+    boolean isWritten = cluster.await(caller, put(healthy), null).settled();
+
+    world.runFor(20 * SECOND);
+    expectedToFail("a healthy shard's key takes writes", isWritten);
+  }
+
+  /** Makes 250 calls a second for 10 s. The store's delay may change each tenth of a second. */
+  private boolean allSucceed(IntUnaryOperator delayMillis, boolean hasTransfers) {
+    List<Answer> answers = new ArrayList<>();
+    for (int call = 0; call < 2500; call++) {
+      if (call % 25 == 0) {
+        cluster.slowStore(delayMillis.applyAsInt(call / 25) * MILLISECOND, 100 * MILLISECOND);
+      }
+      int key = 2 * call % KEYS;
+      Request request =
+          hasTransfers && call % 5 == 0
+              ? cluster.request(Kind.TRANSFER, Temper.WILLING, key, key + 1)
+              : put(key);
+      caller.call(request, null, answers::add);
+      world.runFor(4 * MILLISECOND);
+    }
+    world.runFor(5 * SECOND);
+    assertThat(answers).hasSize(2500);
+    return answers.stream().allMatch(Answer::settled);
+  }
+
+  private int[] keysOfShard(int shard) {
+    return IntStream.range(0, KEYS)
+        .filter(key -> cluster.servers.layout.shardMap().groupOf(Request.key(key)) == shard)
+        .toArray();
+  }
+
+  private Request put(int key) {
+    return cluster.request(Kind.PUT, Temper.WILLING, key);
+  }
+}
