@@ -13,7 +13,8 @@ With the age of the answer, the same ones of eight seeds pass as before. That ca
 
 **Cost.** While the coordinator is away, a member cannot write a vacant key on which its last write committed nothing.
 
-**What is left, by reading.** A claim that is already on its way, or is sent again, can arrive at any age, under a vacant epoch or a granted one. So can that of a member which stands in for a handed-over or fenced epoch that was never claimed.
-It takes a member that is cut off from the store too, while the coordinators come back empty with an earlier clock. No member can call back what its socket holds. Closing that needs epochs that never go back, which only `rebuild-coordinator` gives.
+**What is left open.** A claim that is already on its way, or is sent again, can arrive at any age, under a vacant epoch or a granted one. So can that of a member which stands in for a handed-over or fenced epoch that was never claimed.
+It takes a member that is cut off from the store too, while the coordinators come back empty with an earlier clock. The program `LateClaimFencesNewOwner` shows it for a granted epoch, in three runs of three and not in its control. A member could decline to commit after so late a claim, which I did not build: a commit that claims would still be open.
+No member can call back what its socket holds. Closing that needs epochs that never go back, which only `rebuild-coordinator` gives.
 
 **Tests.** `UnownedWritesTest.anEpochThatWasNeverClaimedIsNotUsedALeaseLater`, and `oneThatWasClaimedIsUsedWhileTheCoordinatorIsAway` for what must go on working. The program read the stale value before, and not in three runs after.
