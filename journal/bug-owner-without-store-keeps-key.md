@@ -14,7 +14,7 @@ A call that has had to be sent again wants the key whether or not its process ha
 
 ## Cost
 
-If the shard itself is down, such a write can move the key, which then cannot be read until the shard is back. A write with no id always had that effect. A look-up is not noticed if its call's timeout is under about 560 ms.
+If the shard itself is down, such a write can move the key, which then cannot be read until the shard is back. A write with no id always had that effect. Three kinds of look-up were [still not noticed](bug-stuck-look-ups-keep-key.md).
 
 ## Tests
 
