@@ -22,9 +22,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs user code beside the engine, one run at a time: code on large values, whose decoding would
- * hold up every other call, and retries, whose first try may have hung the member that ran it. A
- * run that hangs is left behind with its thread, and the next gets a new one.
+ * Runs user code beside the engine: code on large values, whose decoding would hold up every other
+ * call, and retries, whose first try may have hung the member that ran it. Each kind has a lane,
+ * with one run at a time. A run that hangs is left behind with its thread, and the next gets a new
+ * one.
  */
 public final class SideThread {
   private static final Logger LOG = LoggerFactory.getLogger(SideThread.class);
@@ -49,8 +50,8 @@ public final class SideThread {
    * @param key the request's first key. An id names another request on each key
    * @param failsIfHung whether it fails while an earlier run of the request hangs. Otherwise it
    *     waits for that one, which may only be slow
-   * @param allowedNanos how long its code may take, if that is longer than a hang: on large values,
-   *     its call's time. No run fails before the earlier one has taken what either of them may
+   * @param allowedNanos how long its code may take on large values, which is its call's time; or 0
+   *     if they are small. No run fails before the earlier one has taken what either of them may
    * @param wanted whether the call still waits for it
    * @param then takes the effect, on the engine's thread
    */
@@ -72,17 +73,25 @@ public final class SideThread {
     Begun(Run run) {
       this.run = run;
     }
+
+    boolean isOf(Key key, RequestId id) {
+      return run.id.equals(id) && run.key.equals(key);
+    }
+  }
+
+  private static final class Lane {
+    /** The limits on calls and jobs bound these. */
+    final Queue<Run> urgent = new ArrayDeque<>();
+
+    final Queue<Run> others = new ArrayDeque<>();
+    @Nullable Begun running;
   }
 
   private final Context context;
   private final Timer watch = Timer.of(unused -> look());
-
-  /** The limits on calls and jobs bound these. */
-  private final Queue<Run> urgent = new ArrayDeque<>();
-
-  private final Queue<Run> others = new ArrayDeque<>();
+  private final Lane large = new Lane();
+  private final Lane small = new Lane();
   private final List<Begun> hung = new ArrayList<>();
-  private @Nullable Begun running;
   private volatile boolean exhausted;
 
   public SideThread(Context context) {
@@ -112,7 +121,7 @@ public final class SideThread {
 
   private @Nullable Begun leftBehind(Key key, RequestId id) {
     for (Begun begun : hung) {
-      if (begun.run.id.equals(id) && begun.run.key.equals(key)) {
+      if (begun.isOf(key, id)) {
         return begun;
       }
     }
@@ -121,6 +130,11 @@ public final class SideThread {
 
   /** A failure is the request's outcome for good, so a run that may only be slow causes none. */
   private boolean mustWait(Run run) {
+    // A value that has grown or shrunk puts a request's tries in different lanes.
+    Begun beside = large.running != null ? large.running : small.running;
+    if (beside != null && beside.isOf(run.key, run.id)) {
+      return true;
+    }
     Begun earlier = leftBehind(run.key, run.id);
     return earlier != null
         && (!run.failsIfHung
@@ -134,19 +148,25 @@ public final class SideThread {
    *     lent
    */
   public void run(Run run, boolean isUrgent) {
-    (isUrgent ? urgent : others).add(run);
+    Lane lane = run.allowedNanos > 0 ? large : small;
+    (isUrgent ? lane.urgent : lane.others).add(run);
     startNext();
   }
 
   private void startNext() {
-    dropUnwanted(urgent);
-    dropUnwanted(others);
-    Run run = running != null || exhausted ? null : takeNext();
+    startNext(large);
+    startNext(small);
+  }
+
+  private void startNext(Lane lane) {
+    dropUnwanted(lane.urgent);
+    dropUnwanted(lane.others);
+    Run run = lane.running != null || exhausted ? null : takeNext(lane);
     if (run != null) {
       Begun begun = new Begun(run);
-      running = begun;
+      lane.running = begun;
       if (hangs(run.key, run.id)) {
-        context.env.execute(() -> ended(begun, Effect.failed(describe(run), run.inputs)));
+        context.env.execute(() -> ended(lane, begun, Effect.failed(describe(run), run.inputs)));
         return;
       }
       lookLater();
@@ -156,13 +176,13 @@ public final class SideThread {
           .execute(
               () -> {
                 Effect effect = run.code.get();
-                context.env.execute(() -> ended(begun, effect));
+                context.env.execute(() -> ended(lane, begun, effect));
               });
     }
   }
 
-  private @Nullable Run takeNext() {
-    for (Queue<Run> waiting : List.of(urgent, others)) {
+  private @Nullable Run takeNext(Lane lane) {
+    for (Queue<Run> waiting : List.of(lane.urgent, lane.others)) {
       for (Iterator<Run> runs = waiting.iterator(); runs.hasNext(); ) {
         Run run = runs.next();
         if (!run.wanted.getAsBoolean()) {
@@ -182,15 +202,15 @@ public final class SideThread {
     }
   }
 
-  private void ended(Begun begun, Effect effect) {
+  private void ended(Lane lane, Begun begun, Effect effect) {
     if (context.isAbandoned()) {
       return;
     }
-    if (begun == running) {
-      running = null;
+    if (begun == lane.running) {
+      lane.running = null;
     }
     hung.remove(begun);
-    if (running == null && hung.isEmpty()) {
+    if (large.running == null && small.running == null && hung.isEmpty()) {
       context.timers.cancel(watch);
     }
     exhausted = hung.size() >= MOST_HUNG_THREADS;
@@ -206,17 +226,24 @@ public final class SideThread {
 
   private void look() {
     hung.forEach(begun -> begun.seenNanos += LOOK_NANOS);
-    if (running != null) {
-      running.seenNanos += LOOK_NANOS;
-      if (running.seenNanos >= Tuning.HUNG_NANOS) {
-        LOG.error("{}. Its thread is left behind", describe(running.run));
-        hung.add(running);
-        exhausted = hung.size() >= MOST_HUNG_THREADS;
-        running = null;
-      }
-    }
+    lookAt(large);
+    lookAt(small);
     lookLater();
     startNext();
+  }
+
+  private void lookAt(Lane lane) {
+    Begun begun = lane.running;
+    if (begun == null) {
+      return;
+    }
+    begun.seenNanos += LOOK_NANOS;
+    if (begun.seenNanos >= Tuning.HUNG_NANOS) {
+      LOG.error("{}. Its thread is left behind", describe(begun.run));
+      hung.add(begun);
+      exhausted = hung.size() >= MOST_HUNG_THREADS;
+      lane.running = null;
+    }
   }
 
   private static String describe(Run run) {

@@ -10,6 +10,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Rules;
 import dev.leasehold.store.Key;
 import java.time.Duration;
@@ -72,6 +73,21 @@ class SlowCodeTest extends Stage {
 
     world.runFor(20 * SECOND);
     assertThat(valueOf(guilds(a), "g")).containsExactly(3);
+  }
+
+  @Test
+  void aSmallWriteUnderAnOldIdDoesNotWaitForIt() {
+    world.runFor(2 * SECOND);
+    a.slowSideThread(3 * SECOND);
+    var slow = guilds(b).async().apply("g", Rules.COMMAND, APPEND_2);
+    world.runFor(100 * MILLISECOND);
+    a.slowSideThread(0);
+
+    Answer small = cluster.await(b, purchase(), order("placed earlier"));
+
+    assertThat(small.outcome()).isEqualTo(Answer.Outcome.APPLIED);
+    assertThat(slow).isNotDone();
+    assertThat(finished(slow)).isCompleted();
   }
 
   @Test
