@@ -35,6 +35,9 @@ public final class ReadCall extends PendingCall {
   private boolean answeredCaller;
   private @Nullable Call lookup;
 
+  /** The forward whose alarm rang before its answer came, or 0. */
+  long rungNumber;
+
   /** The store's value, and when no owner can still be showing the one before it. */
   private @Nullable Value stored;
 
@@ -63,6 +66,11 @@ public final class ReadCall extends PendingCall {
   /** Returns the name of the alarm that the owner's answer came with. */
   public long alarm() {
     return lastNumber();
+  }
+
+  /** Whether that alarm has rung already. */
+  public boolean hasRung() {
+    return foundByOwner && rungNumber == alarm();
   }
 
   boolean isForWatch() {

@@ -327,6 +327,13 @@ public final class Router {
     }
   }
 
+  /** Hears that an alarm has rung. That can pass the answer which set it, if the value is large. */
+  public void rang(long alarm) {
+    if (out.get(alarm) instanceof ReadCall read && read.number() == alarm) {
+      read.rungNumber = alarm;
+    }
+  }
+
   private void follow(PendingCall call, Result.Redirect redirect) {
     call.inDoubt |= redirect.inDoubt();
     call.redirects++;

@@ -50,7 +50,9 @@ public final class Watches {
     public boolean succeed(Value value) {
       ReadCall ended = Objects.requireNonNull(read);
       read = null;
-      if (ended.alarmOwner() != null) {
+      if (ended.hasRung()) {
+        context.timers.set(this, context.now());
+      } else if (ended.alarmOwner() != null) {
         stand(this, ended.alarmOwner(), ended.alarm());
       } else {
         // The store answered, so only another read can tell of a change.
@@ -175,6 +177,7 @@ public final class Watches {
   }
 
   public void rang(Address from, Ring ring) {
+    ring.alarms().forEach(router::rang);
     Owner owner = owners.get(from);
     if (owner == null) {
       return;
