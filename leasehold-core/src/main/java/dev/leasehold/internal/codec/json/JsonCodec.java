@@ -138,8 +138,7 @@ public final class JsonCodec<V> implements Schema<V> {
     RoundTrip found = new RoundTrip(this, stored, seen, List.of(), grown);
     if (!found.changed.isEmpty()) {
       // A field whose form differs each time, as an encrypted one does, cannot be compared.
-      List<String> varying =
-          new RoundTrip(this, seen, traceAnew(bytes).tree(), List.of(), null).changed;
+      List<String> varying = RoundTrip.varying(this, seen, traceAnew(bytes).tree());
       found = new RoundTrip(this, stored, seen, varying, grown);
       if (!found.changed.isEmpty()) {
         found = RoundTrip.renumbered(this, stored, seen, varying, grown);

@@ -164,11 +164,18 @@ final class Node {
     return digest;
   }
 
-  /** Returns a digest of all that it holds under some names, in any order. */
-  long look(Predicate<String> names) {
+  /**
+   * Returns a digest of all that it holds under some names, in any order.
+   *
+   * @param varying the names under which only a field's presence counts
+   */
+  long look(Predicate<String> names, Set<String> varying) {
     long sum = Digest.ofText(text);
     for (Node child : children) {
-      sum += names.test(child.name) ? Digest.mix(child.name.hashCode(), child.look(names)) : 0;
+      if (names.test(child.name)) {
+        long inside = varying.contains(child.name) ? 0 : child.look(names, varying);
+        sum += Digest.mix(child.name.hashCode(), inside);
+      }
     }
     return sum;
   }

@@ -74,7 +74,7 @@ final class ObjectIds {
   }
 
   private long look(Node object) {
-    return object.look(name -> common.contains(name) && !variesWithIds(name));
+    return object.look(name -> common.contains(name) && !variesWithIds(name), Set.of());
   }
 
   /** A wrapper that names a subtype has the object as its last part. */

@@ -5,6 +5,7 @@ import dev.leasehold.internal.codec.UnknownFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -39,6 +40,9 @@ final class RoundTrip {
   /** How much had been noted at some point. */
   private record Mark(int changed, int holders, int leftOut) {}
 
+  /** Pairing a set's elements by decrypting them takes the square of their number. */
+  private static final int MAX_OPENED_CANDIDATES = 32;
+
   /** The fields that decoding has changed, each as its class's name and its own. */
   final List<String> changed = new ArrayList<>();
 
@@ -62,10 +66,16 @@ final class RoundTrip {
   /** Null unless objects may have other ids, and be written whole in other places. */
   private final @Nullable ObjectIds ids;
 
+  /** Whether the changes will be excused, so that each must be as narrow as it can. */
+  private final boolean seeksVarying;
+
+  /** False while encrypted fields are not decrypted to be compared. */
+  private boolean opensSealed = true;
+
   /** Compares all but the excused fields. */
   RoundTrip(
       JsonCodec<?> codec, Node stored, Node seen, List<String> excused, @Nullable String grown) {
-    this(codec, stored, seen, excused, grown, null);
+    this(codec, stored, seen, excused, grown, null, false);
   }
 
   private RoundTrip(
@@ -74,7 +84,9 @@ final class RoundTrip {
       Node seen,
       List<String> excused,
       @Nullable String grown,
-      @Nullable ObjectIds ids) {
+      @Nullable ObjectIds ids,
+      boolean seeksVarying) {
+    this.seeksVarying = seeksVarying;
     this.grown = grown;
     this.codec = codec;
     this.seen = seen;
@@ -91,7 +103,19 @@ final class RoundTrip {
   static RoundTrip renumbered(
       JsonCodec<?> codec, Node stored, Node seen, List<String> excused, @Nullable String grown) {
     return new RoundTrip(
-        codec, stored, seen, excused, grown, new ObjectIds(stored, seen, codec.binding.idNames));
+        codec,
+        stored,
+        seen,
+        excused,
+        grown,
+        new ObjectIds(stored, seen, codec.binding.idNames),
+        false);
+  }
+
+  /** Returns the fields that differ between two decodings of the same bytes. */
+  static List<String> varying(JsonCodec<?> codec, Node one, Node other) {
+    return new RoundTrip(codec, one, other, List.of(), null, null, true)
+        .changed.stream().distinct().toList();
   }
 
   /** An excuse covers neither unknown fields that would be lost inside, nor added elements. */
@@ -295,7 +319,8 @@ final class RoundTrip {
 
   /** An empty field may stand for a missing one, and get a default that differs each time. */
   private boolean hidesChange(Node holder, Node field, @Nullable Node counterpart) {
-    return holder.source != null
+    return opensSealed
+        && holder.source != null
         && counterpart != null
         && field.isScalar()
         && !field.isEmpty()
@@ -366,23 +391,47 @@ final class RoundTrip {
     if (ids != null) {
       names.removeIf(ids::variesWithIds);
     }
+    Set<String> varying = new HashSet<>();
+    excused.forEach(place -> varying.add(place.substring(place.lastIndexOf('.') + 1)));
+    int holdersBefore = holders.size();
     Set<Node> left = new LinkedHashSet<>(seen.children);
     Map<Long, Set<Node>> alike = new HashMap<>();
     for (Node element : seen.children) {
       alike
-          .computeIfAbsent(element.look(names::contains), unused -> new LinkedHashSet<>())
+          .computeIfAbsent(element.look(names::contains, varying), unused -> new LinkedHashSet<>())
           .add(element);
     }
+    // Once an element is paired blindly, those that are left may not be each other's.
+    boolean opened = opensSealed;
+    opensSealed &= alike.values().stream().allMatch(all -> all.size() <= MAX_OPENED_CANDIDATES);
     List<Node> unlike = new ArrayList<>();
     for (Node element : stored.children) {
-      Set<Node> candidates = alike.getOrDefault(element.look(names::contains), Set.of());
+      Set<Node> candidates = alike.getOrDefault(element.look(names::contains, varying), Set.of());
       boolean reference = ids != null && mayRefer && element.isScalar();
       if (reference || !pair(element, candidates, left, mayRefer)) {
         unlike.add(element);
       }
     }
     unlike.sort(Comparator.comparingLong(element -> -element.all().count()));
-    return unlike.stream().allMatch(element -> pair(element, left, left, mayRefer));
+    opensSealed &= unlike.size() <= MAX_OPENED_CANDIDATES;
+    boolean paired = unlike.stream().allMatch(element -> pair(element, left, left, mayRefer));
+    opensSealed = opened;
+    if (!paired) {
+      return seeksVarying && notesVaryingFields(stored, seen);
+    }
+    // Elements that are paired without one of their fields are not read unless all else is known.
+    return holders.size() == holdersBefore || seen.all().noneMatch(this::hasExcusedField);
+  }
+
+  private boolean hasExcusedField(Node object) {
+    return object.children.stream()
+        .anyMatch(field -> excused.contains(object.type().getName() + "." + field.name));
+  }
+
+  /** Where objects have ids, the order of a set decides which field holds one whole. */
+  private boolean notesVaryingFields(Node one, Node other) {
+    return Collections.disjoint(one.names(), codec.binding.idNames)
+        && changed.addAll(VaryingFields.in(one, other));
   }
 
   private boolean pair(Node stored, Set<Node> candidates, Set<Node> left, boolean mayRefer) {

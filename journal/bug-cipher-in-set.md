@@ -1,0 +1,21 @@
+# An encrypted field in a set's elements hid every change in the set
+
+**Found by** a model-run test of the clients, with `CipherInSetHidesNewFields`. Each item of a set had one text that was encrypted with a new IV each time. An old build added gold.
+A new `level`, whose name a gem had already, was gone, and a new constant had become the old build's fallback.
+
+**Cause.** A field whose form differs between two decodings is excused. In a set no elements could be paired, so the field that differed was the whole set.
+
+**Fix.** `VaryingFields` sums each field's contents over all elements of both decodings, and only those whose sums differ are excused. The elements are then paired by the rest.
+
+| Option | Verdict |
+|---|---|
+| Pair the two decodings by position | A `HashSet` of beans with no `hashCode` has another order each time, so every field would be excused |
+| Never excuse a set of objects | What is stored could not be read |
+| Decrypt to tell all like elements apart | Built. Writing and reading 500 that differ in nothing else took 1.6 s in place of 0.1, and it grows with the square. So only up to 32 are compared that way |
+
+**Left.** The whole set is still excused if its objects have `@JsonIdentityInfo` or are written as arrays. Among more than 32 like elements, a change to the encrypted contents themselves is not noticed.
+
+**Cost.** An old build cannot read such a set once an element has an unknown field. That was already so unless the name occurred elsewhere in the set.
+A build that changes another field of the elements as it decodes them must now list it in `@Retired`, as for a list.
+
+**Test.** `SealedElementsTest.whatIsBesideItIsStillChecked`, which failed before.
