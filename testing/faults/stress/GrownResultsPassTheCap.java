@@ -30,7 +30,10 @@ public class GrownResultsPassTheCap {
           Rig.pump(300, 8, 30, i -> table.apply("k" + i % 50, REPORT, control ? 500_000L : 10L));
           long before = Rig.heapMb();
           callbacks.execute(() -> Rig.sleep(60_000));
+          // All the calls start before the first large result is seen.
+          Rig.sh("kill -STOP " + rig.p[1].pid());
           for (int i = 0; i < 1000; i++) table.apply("k" + i % 50, REPORT, 500_000L);
+          Rig.sh("kill -CONT " + rig.p[1].pid());
           Rig.sleep(5000);
           long held = Rig.heapMb() - before;
           Rig.say("the heap has grown by " + held + " MiB");
