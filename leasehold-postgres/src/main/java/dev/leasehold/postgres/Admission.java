@@ -4,6 +4,7 @@ import dev.leasehold.store.ClusterMemory;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ final class Admission {
   /** What the function {@code await_predecessor} waits. */
   private static final long PREDECESSOR_MILLIS = 300;
 
+  /** A process that is cut off renews its note within this, while others may renew the mark. */
+  private static final long NOTE_GAP_MILLIS = 5000;
+
   private static final String ACCEPT_RESTORE =
       " Check the URL. If this is a restore, and the later writes are to be given up, stop every"
           + " member and gateway, and CALL leasehold.after_restore().";
@@ -29,7 +33,13 @@ final class Admission {
   private final String clusterId;
   private final OneCoordinator coordinator;
 
+  /** Names this process in its note that it goes on without the coordinator. */
+  final long process = ThreadLocalRandom.current().nextLong();
+
   private volatile @Nullable Survey admitted;
+
+  /** Whether the last server waited for a standby, and so stops answering once that is promoted. */
+  private volatile boolean hadStandby;
 
   Admission(Database database, ClusterMemory memory, String clusterId) {
     this.database = database;
@@ -97,6 +107,7 @@ final class Admission {
       long markedLane = remembered == null ? 0 : remembered.call().lane();
       session.callIn(survey, Boolean.class, "forget_calls", System.currentTimeMillis(), markedLane);
     }
+    hadStandby = !survey.standbyNames().isEmpty();
     admitted = survey;
     return survey;
   }
@@ -153,8 +164,8 @@ final class Admission {
     boolean isMarked = last != null && last.hasPlaceOf(here.mark());
     if (last != null) {
       check(here, last, isMarked ? 0 : renewals);
-      if (!isMarked && database.lineage() == null && here.mark().lineage().equals(last.lineage())) {
-        checkUnmarkedUse(session, last);
+      if (!isMarked && !hadStandby && here.mark().lineage().equals(last.lineage())) {
+        checkUnmarkedUse(session, survey, last);
       }
     }
     if (isMarked) {
@@ -194,14 +205,30 @@ final class Admission {
   }
 
   /** A process that is cut off from the coordinator keeps its server, and renews no mark. */
-  private static void checkUnmarkedUse(Session session, Mark last) throws SQLException {
-    if (session.query(Boolean.class, "SELECT leasehold.is_used_elsewhere(?)", last.wallMillis())) {
+  private void checkUnmarkedUse(Session session, Survey survey, Mark last) throws SQLException {
+    if (!isUsedElsewhere(session, last)) {
+      return;
+    }
+    if (database.lineage() != null) {
+      // This one has just heard the coordinator, so its own note no longer holds.
+      session.callIn(survey, Boolean.class, "note_unmarked_use", process, false);
+    }
+    if (isUsedElsewhere(session, last)) {
       throw new SQLException(
           "A process that was cut off from the coordinator may still be using the server that this"
               + " one was copied from. Check the URL. If this one is to take its place, stop every"
               + " member and gateway, and CALL leasehold.after_restore().",
           Session.MAY_PASS);
     }
+  }
+
+  /** Notes from before the mark may be another server's, so they must not excuse later ones. */
+  private static boolean isUsedElsewhere(Session session, Mark last) throws SQLException {
+    return session.query(
+        Boolean.class,
+        "SELECT leasehold.is_used_elsewhere(?) OR leasehold.is_used_elsewhere(?)",
+        last.wallMillis(),
+        last.wallMillis() - NOTE_GAP_MILLIS);
   }
 
   private void awaitFirstMark() throws SQLException {

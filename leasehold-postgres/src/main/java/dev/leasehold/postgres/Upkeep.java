@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -42,9 +41,6 @@ final class Upkeep {
   private final Supplier<Duration> retention;
   private final Lane<Chore<?>> chores;
   private final Thread thread = new Thread(this::run, "leasehold-postgres-upkeep");
-
-  /** Names this process in its note that it goes on without the coordinator. */
-  private final long process = ThreadLocalRandom.current().nextLong();
 
   private volatile boolean hasNoted;
   private volatile boolean closed;
@@ -149,6 +145,8 @@ final class Upkeep {
     if (look == null && !closed) {
       hasNoted = true;
       await(session -> noteUnmarkedUse(session, !closed));
+    } else if (hasNoted && !closed) {
+      hasNoted = await(session -> noteUnmarkedUse(session, false)) == null;
     }
     Mark last = look == null ? null : look.mark();
     if (last != null) {
@@ -173,7 +171,6 @@ final class Upkeep {
       boolean replaced = admission.permit.replace(look, here);
       if (replaced) {
         witnesses.marked(unmarked);
-        hasNoted = false;
       }
       return replaced;
     } catch (UncheckedIOException e) {
@@ -182,9 +179,9 @@ final class Upkeep {
     }
   }
 
-  /** While the note is newer than the mark, no process starts on a copy that has it. */
+  /** Unless the mark is much newer than the note, a copy that has it is refused. */
   private boolean noteUnmarkedUse(Session session, boolean goesOn) throws SQLException {
-    return session.call(Boolean.class, "note_unmarked_use", process, goesOn);
+    return session.call(Boolean.class, "note_unmarked_use", admission.process, goesOn);
   }
 
   /** A standby can change its settings with no sign in the primary's calls. */
