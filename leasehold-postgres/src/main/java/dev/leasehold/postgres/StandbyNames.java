@@ -37,18 +37,20 @@ record StandbyNames(int awaited, Set<String> names) {
 
   /** Returns the followers whose word a commit may take. */
   List<Survey.Follower> among(List<Survey.Follower> followers) {
-    return followers.stream().filter(each -> hasWildcard() || isNamed(each)).toList();
+    return followers.stream().filter(each -> hasWildcard() || has(each.name())).toList();
   }
 
   /** Returns from how many, connected or not, a commit takes the first that answer. */
   long candidates(List<Survey.Follower> followers) {
     List<Survey.Follower> connected = among(followers);
     // A subscriber or archiver that only the wildcard matches stands in for an absent standby.
-    long standIns = connected.stream().filter(each -> each.isNoStandby() && !isNamed(each)).count();
+    long standIns =
+        connected.stream().filter(each -> each.isNoStandby() && !has(each.name())).count();
     return Math.max(Math.max(names.size(), connected.size()), awaited + standIns);
   }
 
-  private boolean isNamed(Survey.Follower follower) {
-    return names.contains(follower.name().toLowerCase(Locale.ROOT));
+  /** Whether the setting has this very name. */
+  boolean has(String name) {
+    return names.contains(name.toLowerCase(Locale.ROOT));
   }
 }

@@ -78,7 +78,12 @@ final class Standbys {
       return;
     }
     StandbyNames names = StandbyNames.of(primary);
-    if (names.candidates(primary.followers()) > names.awaited()) {
+    if (primary.backups().stream().anyMatch(names::has)) {
+      throw new SQLException(
+          "A base backup has the name of a synchronous standby, so it can acknowledge a write that"
+              + " the standby lacks. Wait until it has ended, or give it another application_name.",
+          Session.MAY_PASS);
+    } else if (names.candidates(primary.followers()) > names.awaited()) {
       check(primary, false);
     } else if (names.hasWildcard() && primary.followers().size() < names.awaited()) {
       // A backup's stream of the log could acknowledge in its place.

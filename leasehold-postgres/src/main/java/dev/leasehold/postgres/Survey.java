@@ -13,6 +13,8 @@ import java.util.stream.Stream;
  * @param senders changes whenever the followers do. A call that carries it gives no answer where it
  *     differs.
  * @param followers the standbys, subscribers and archivers that are connected
+ * @param backups the names of the base backups that are under way, which are not among the
+ *     followers
  * @param situation the server's name and its {@code synchronous_standby_names}. Each call carries
  *     it, and is refused where it differs.
  */
@@ -22,7 +24,17 @@ record Survey(
     boolean takesStandbys,
     String senders,
     List<Follower> followers,
+    List<String> backups,
     String situation) {
+
+  /** A backup's stream of the log may have a slot of any name, or outlast the copy of the files. */
+  private static final String BACKUPS =
+      """
+      SELECT coalesce(string_agg(application_name, chr(9)), '') FROM pg_stat_replication
+      WHERE pid IN (SELECT pid FROM pg_stat_progress_basebackup)
+        OR pid IN (SELECT active_pid FROM pg_replication_slots
+                   WHERE temporary AND starts_with(slot_name, 'pg_basebackup_'))
+      """;
 
   /**
    * One connection that takes the primary's log.
@@ -41,6 +53,8 @@ record Survey(
 
   static Survey of(Session session) throws SQLException {
     String[] lines = session.query(String.class, "SELECT leasehold.survey_2()").split("\n", 8);
+    // Read after the senders, so that no backup among them is missed.
+    String backups = session.query(String.class, BACKUPS);
     return new Survey(
         Boolean.parseBoolean(lines[2]),
         Integer.parseInt(lines[3]),
@@ -49,6 +63,7 @@ record Survey(
         lines[1].isEmpty()
             ? List.of()
             : Stream.of(lines[1].split("\t", -1)).map(Follower::parse).toList(),
+        backups.isEmpty() ? List.of() : List.of(backups.split("\t", -1)),
         lines[7]);
   }
 

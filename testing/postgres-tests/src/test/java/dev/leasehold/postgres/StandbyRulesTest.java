@@ -57,7 +57,7 @@ class StandbyRulesTest {
         Stream.of(followers.split(" ", -1))
             .map(name -> new Survey.Follower(1, name.equals("sub"), "", name))
             .toList();
-    Survey survey = new Survey(false, release, sends, "", connected, "server " + names);
+    Survey survey = new Survey(false, release, sends, "", connected, List.of(), "server " + names);
 
     Throwable refusal = catchThrowable(() -> standbys.check(survey, true));
 
@@ -100,7 +100,7 @@ class StandbyRulesTest {
       String name = parts[0].equals("?") ? null : parts[0];
       answers.add(new Standby("server" + answers.size(), 1, parts[1], name, true));
     }
-    Survey survey = new Survey(false, 180000, true, "", connected, "server " + names);
+    Survey survey = new Survey(false, 180000, true, "", connected, List.of(), "server " + names);
 
     Throwable refusal =
         catchThrowable(() -> new Standbys(hosts(answers), "every_standby").check(survey, true));
@@ -115,11 +115,12 @@ class StandbyRulesTest {
     List<Standby> answers = new ArrayList<>(List.of(new Standby("first", 1, "", null, true)));
     Standbys standbys = new Standbys(hosts(answers), "");
     Survey.Follower former = new Survey.Follower(1, false, "", "ha");
-    standbys.check(new Survey(false, 180000, true, "", List.of(former), "server ha"), true);
+    standbys.check(
+        new Survey(false, 180000, true, "", List.of(former), List.of(), "server ha"), true);
 
     answers.set(0, new Standby(server, receiver, "", null, true));
     List<Survey.Follower> both = List.of(former, new Survey.Follower(2, false, "", "ha"));
-    Survey survey = new Survey(false, 180000, true, "", both, "server ha");
+    Survey survey = new Survey(false, 180000, true, "", both, List.of(), "server ha");
 
     assertThat(catchThrowable(() -> standbys.checkSenders(survey)) == null).isEqualTo(passes);
   }

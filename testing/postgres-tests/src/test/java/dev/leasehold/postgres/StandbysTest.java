@@ -193,6 +193,44 @@ class StandbysTest {
     assertThat(commit.get()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"walreceiver, true", "WalReceiver, false", "nightly, true"})
+  void noCommitIsAcknowledgedBesideABackupWithTheStandbysName(String name, boolean copiesFiles)
+      throws Exception {
+    TestMember running =
+        new TestMember(
+            SERVER.connect(
+                storeOfNewUser(name.equals("nightly") ? name : "cloner_" + copiesFiles)));
+    running.create("ada", "1");
+    CompletableFuture<Boolean> commit;
+
+    try (Connection backup = sender("true", name)) {
+      if (copiesFiles) {
+        String slowly = "BASE_BACKUP (TARGET 'blackhole', MAX_RATE 32, CHECKPOINT 'fast')";
+        var unused = Session.HELPERS.submit(() -> backup.createStatement().execute(slowly));
+        TestServer.await(() -> !SERVER.sql("select 1 from pg_stat_progress_basebackup").isEmpty());
+      } else {
+        backup
+            .createStatement()
+            .execute("CREATE_REPLICATION_SLOT pg_basebackup_2 TEMPORARY PHYSICAL");
+      }
+      try {
+        commit = running.commit(write("ada", 1, 2, "2"));
+        if (name.equals("nightly")) {
+          assertThat(commit.get()).isTrue();
+        } else {
+          TestServer.await(
+              () -> commit.isDone() || running.client().store().silentNanos() > 2_000_000_000L);
+          assertThat(commit).isNotDone();
+        }
+      } finally {
+        SERVER.sql("select pg_terminate_backend(pid) from pg_stat_progress_basebackup");
+      }
+    }
+
+    assertThat(commit.get()).isTrue();
+  }
+
   /** A plain user knows an archiver by its name, and any other by its replaying nothing. */
   @ParameterizedTest
   @CsvSource({"pg_receivewal, false", "archive, true"})
