@@ -47,6 +47,7 @@ class AuctionController {
   @PostMapping
   void offer(@PathVariable String name, @RequestHeader(ID) String id, @RequestBody Lot lot) {
     Assert.hasText(lot.item(), "item is required");
+    Texts.requireStorable(lot.item());
     transact(rules.offer(), lot.seller(), name, lot, id);
   }
 

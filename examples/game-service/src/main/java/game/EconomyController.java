@@ -24,6 +24,7 @@ class EconomyController {
   record Purchase(String kind) {
     Purchase {
       Assert.hasText(kind, "kind is required");
+      Texts.requireStorable(kind);
     }
   }
 
@@ -39,10 +40,14 @@ class EconomyController {
       Assert.isTrue(
           seller != null && buyer != null && item != null, "seller, buyer and item are required");
       Assert.isTrue(price >= 0, "price must not be negative");
+      Texts.requireStorable(item);
     }
   }
 
   static final String ID = "Idempotency-Key";
+
+  /** Unless a mapping names it, Spring answers 406 only after the call has taken effect. */
+  private static final String JSON = "application/json";
 
   private final Leasehold leasehold;
   private final Rules rules;
@@ -71,7 +76,7 @@ class EconomyController {
     return ResponseEntity.ofNullable(guilds.get(name));
   }
 
-  @PostMapping("/players/{name}/purchases")
+  @PostMapping(path = "/players/{name}/purchases", produces = JSON)
   Bought buy(
       @PathVariable String name, @RequestHeader(ID) String id, @RequestBody Purchase purchase) {
     // A retry must carry the same argument, so the item's name comes from the id's, not from
@@ -81,7 +86,7 @@ class EconomyController {
     return players.apply(name, rules.buy(), order, request);
   }
 
-  @PostMapping("/players/{name}/deposits")
+  @PostMapping(path = "/players/{name}/deposits", produces = JSON)
   Guild deposit(
       @PathVariable String name, @RequestHeader(ID) String id, @RequestBody Deposit deposit) {
     return leasehold.transact(
@@ -92,7 +97,7 @@ class EconomyController {
         requestId(id));
   }
 
-  @PostMapping("/trades")
+  @PostMapping(path = "/trades", produces = JSON)
   Bought trade(@RequestHeader(ID) String id, @RequestBody Trade trade) {
     Offer offer = new Offer(trade.item(), trade.price());
     return leasehold.transact(

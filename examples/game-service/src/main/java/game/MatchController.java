@@ -31,6 +31,7 @@ class MatchController {
 
   @PutMapping("/matches/{name}")
   void checkpoint(@PathVariable String name, @RequestBody Checkpoint next) {
+    Texts.requireStorable(next.state());
     matches.update(
         name,
         saved -> {

@@ -120,6 +120,37 @@ class GameServiceTest {
   }
 
   @Test
+  void aCallWhoseAnswerTheClientCannotTakeChangesNothing() {
+    signUp("plain");
+    assertThat(
+            http.post()
+                .uri("/players/plain/purchases")
+                .header(EconomyController.ID, "plain@" + now)
+                .contentType(MediaType.APPLICATION_JSON)
+                .accept(MediaType.TEXT_PLAIN)
+                .content("{\"kind\":\"sword\"}"))
+        .hasStatus(406);
+    assertThat(http.get().uri("/players/plain"))
+        .bodyJson()
+        .extractingPath("$.items")
+        .asArray()
+        .isEmpty();
+  }
+
+  @Test
+  void textThatNoBuildCanStoreIsNotRepeated() {
+    signUp("halved");
+    String half = "\\ud800";
+    assertThat(post("/players/halved/purchases", "half", "{'kind':'%s'}".formatted(half)))
+        .hasStatus(400);
+    String trade = "{'seller':'halved','buyer':'lu','item':'%s','price':1}".formatted(half);
+    assertThat(post("/trades", "half", trade)).hasStatus(400);
+    assertThat(post("/auctions/half", "half", "{'seller':'halved','item':'%s'}".formatted(half)))
+        .hasStatus(400);
+    assertThat(checkpoint("{'tick':99,'state':'%s'}".formatted(half))).hasStatus(400);
+  }
+
+  @Test
   void aLateCheckpointIsRefused() {
     assertThat(checkpoint("{'tick':9,'state':'ahead'}")).hasStatus(200);
     assertThat(checkpoint("{'tick':9,'state':'ahead'}")).hasStatus(200);

@@ -93,6 +93,11 @@ final class LossOrder {
     } else {
       LostData.requireNoMembers(cluster, group);
     }
+    if (!led) {
+      // The coordinators, which have answered by now, may have been silent at first.
+      requireGone(dropped(answers));
+    }
+    // Nothing that waits may come between this look and the order.
     List<ReplicaStatus> now = settledAnswers();
     if (isLed(now) != led || !absent(now).equals(absent(answers))) {
       say("%s has changed meanwhile.".formatted(group.name()));
@@ -101,8 +106,6 @@ final class LossOrder {
     if (led) {
       client.acceptMissedMove(addresses(now));
     } else {
-      // The coordinators, which have answered by now, may have been silent at first.
-      requireGone(dropped(now));
       client.beginHistory(group.replicas(), now);
     }
     say("Waiting for %s to serve. If this lasts, see its servers' logs.".formatted(group.name()));

@@ -13,6 +13,7 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
 import dev.leasehold.internal.codec.json.Restamps;
 import dev.leasehold.internal.codec.json.StoredEmpties;
+import dev.leasehold.internal.codec.json.TimeChecks;
 import dev.leasehold.internal.codec.json.UnstoredTimes;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
@@ -105,9 +106,14 @@ public final class Value {
   private <V> void requireReadsBack(Codec<V> codec, V value) {
     List<UnknownFields> unknown = new ArrayList<>(0);
     long second = Restamps.presentSecond();
+    TimeChecks wrapped =
+        codec instanceof Schema<V> || !codec.keepsUnknownFields() ? null : new TimeChecks();
     V read;
     try {
-      read = decodeBytes(codec, unknown::add);
+      read =
+          wrapped == null
+              ? decodeBytes(codec, unknown::add)
+              : wrapped.during(() -> decodeBytes(codec, unknown::add));
     } catch (CodecException e) {
       throw new CodecException("The value could not be read back. " + e.getMessage(), e);
     }
@@ -122,6 +128,8 @@ public final class Value {
         requireSame(codec, value, decodeBytes(codec, unknown::add));
       }
       json.restamps.requireNone(written, second, Objects.requireNonNull(read));
+    } else if (wrapped != null && wrapped.isDoubtful()) {
+      requireSame(codec, value, decodeBytes(codec, unknown::add));
     }
   }
 

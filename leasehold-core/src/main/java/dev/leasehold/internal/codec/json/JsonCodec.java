@@ -92,6 +92,11 @@ public final class JsonCodec<V> implements Schema<V> {
     }
   }
 
+  @Override
+  public V decode(byte[] bytes) {
+    return TimeChecks.checked(this, bytes, () -> Schema.super.decode(bytes));
+  }
+
   @SuppressWarnings("unchecked") // The binding is of this type.
   private V present(Binding.Parsed parsed) {
     if (parsed.value() == null) {

@@ -94,12 +94,34 @@ record NamedDates(String pattern, Locale locale) {
     }
   }
 
+  /**
+   * The pattern of a {@code Date} counts years in its locale's calendar, and does not say which.
+   */
+  static void refuseLocalCalendar(JsonFormat.@Nullable Value format, JavaType type, String place) {
+    if (format == null || !format.hasPattern() || format.hasLocale() || !holdsOldDates(type)) {
+      return;
+    }
+    String calendar = Calendar.getInstance(Locale.getDefault()).getCalendarType();
+    if (!calendar.equals("gregory")) {
+      throw new IllegalArgumentException(
+          ("This process's locale counts years in the %s calendar, so the @JsonFormat of %s needs"
+                  + " a locale. Stored values still read if you name the locale that wrote them")
+              .formatted(calendar, place));
+    }
+  }
+
   private static boolean holdsDates(JavaType type) {
-    return type.isTypeOrSubTypeOf(TemporalAccessor.class)
-        || type.isTypeOrSubTypeOf(Date.class)
-        || type.isTypeOrSubTypeOf(Calendar.class)
-        || (type.isArrayType() && holdsDates(type.getContentType()))
-        || type.getBindings().getTypeParameters().stream().anyMatch(NamedDates::holdsDates);
+    return holds(type, TemporalAccessor.class) || holdsOldDates(type);
+  }
+
+  private static boolean holdsOldDates(JavaType type) {
+    return holds(type, Date.class) || holds(type, Calendar.class);
+  }
+
+  private static boolean holds(JavaType type, Class<?> kind) {
+    return type.isTypeOrSubTypeOf(kind)
+        || (type.isArrayType() && holds(type.getContentType(), kind))
+        || type.getBindings().getTypeParameters().stream().anyMatch(each -> holds(each, kind));
   }
 
   boolean areSame(Node stored, Node seen) {

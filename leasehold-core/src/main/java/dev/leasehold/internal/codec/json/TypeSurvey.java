@@ -190,8 +190,9 @@ final class TypeSurvey {
     addIdName(introspector.findObjectIdInfo(member));
     noteInclusion(member);
     if (ownMapper) {
-      NamedDates.refuseLocalWeeks(
-          introspector.findFormat(member), property.getPrimaryType(), member.getFullName());
+      JsonFormat.Value format = introspector.findFormat(member);
+      NamedDates.refuseLocalWeeks(format, property.getPrimaryType(), member.getFullName());
+      NamedDates.refuseLocalCalendar(format, property.getPrimaryType(), member.getFullName());
     }
     boolean typed = isTyped(config, member);
     custom |= isCustom(member);
