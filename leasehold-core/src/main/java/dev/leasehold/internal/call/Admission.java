@@ -260,8 +260,8 @@ final class Admission implements Lines.Line {
   }
 
   /**
-   * Hears that a call has its answer, of this size, and only holds it back. That wait shows no
-   * queue, and needs no room but for the answer.
+   * Hears that a call has its answer, and goes on with only this many bytes. That wait shows no
+   * queue, and needs no other room.
    */
   void holdsAnswer(PendingCall call, long answerBytes) {
     ended(call);

@@ -22,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  * store's value may not be shown yet, the other is asked as well, and the first answer wins.
  */
 public final class ReadCall extends PendingCall {
+  /** About the heap that a read takes, besides its value. */
+  private static final int CALL_BYTES = 512;
+
   private final OwnedTable table;
-  private final Completion<Value> completion;
+
+  /** Null once the caller has been answered, since it would keep the value in memory. */
+  private @Nullable Completion<Value> completion;
 
   /** When to ask whichever of the owner and the store has not been asked. */
   private long askOtherNanos = Long.MAX_VALUE;
@@ -32,7 +37,6 @@ public final class ReadCall extends PendingCall {
   private boolean foundByOwner;
   private boolean askedOwner;
   private boolean askedStore;
-  private boolean answeredCaller;
   private @Nullable Call lookup;
 
   /** The forward whose alarm rang before its answer came, or 0. */
@@ -118,7 +122,7 @@ public final class ReadCall extends PendingCall {
   void answered(Result result) {
     if (result instanceof Result.Found found) {
       table.saw(found.value());
-      foundByOwner = !answeredCaller;
+      foundByOwner = completion != null;
       succeed(found.value());
     } else if (result == Result.Plain.NO_LEASE) {
       // An owner that has lost touch with a coordinator that is up is about to lose the key.
@@ -169,7 +173,7 @@ public final class ReadCall extends PendingCall {
       // It goes on while the owner says nothing, or keys that are only read would never be taken.
       Peer peer = peer();
       if (step() == Step.SENT && peer != null && !peer.heardSince(sentNanos())) {
-        answerCaller(stored);
+        answerAndGoOn(stored);
       } else {
         succeed(stored);
       }
@@ -216,19 +220,31 @@ public final class ReadCall extends PendingCall {
     answerCaller(value);
   }
 
+  /**
+   * The call may now last as long as its owner's lease, so it lets go of the value and its room.
+   */
+  private void answerAndGoOn(Value value) {
+    stored = null;
+    if (admission != null) {
+      admission.holdsAnswer(this, Math.min(admittedBytes, CALL_BYTES));
+    }
+    answerCaller(value);
+  }
+
   private void answerCaller(Value value) {
-    if (answeredCaller) {
+    Completion<Value> caller = completion;
+    if (caller == null) {
       return;
     }
-    answeredCaller = true;
+    completion = null;
     Clock clock = router.context.env.clock();
     if (value.isDue(clock)) {
       // The removal rings the alarm before a watch knows of it.
       foundByOwner = false;
       long byMillis = Math.max(value.expiresMillis(), clock.expiryMillis());
-      ExpireCall.start(this, key, byMillis, completion, completion::succeed);
+      ExpireCall.start(this, key, byMillis, caller, caller::succeed);
     } else {
-      completion.succeed(value);
+      caller.succeed(value);
     }
   }
 
@@ -239,7 +255,7 @@ public final class ReadCall extends PendingCall {
 
   @Override
   void giveUp(String reason) {
-    if (!answeredCaller) {
+    if (completion != null) {
       completion.fail(new NotAppliedException(reason));
     }
   }

@@ -12,6 +12,7 @@ import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Quota;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
@@ -68,10 +69,14 @@ public final class Router {
   /** Watches repeat their reads for ever, and their line must not make the gate refuse callers. */
   private final Admission watches;
 
-  /** A few large calls take all room, so those of each shard have their own line and share. */
+  /**
+   * A few large calls take all room, so those of each shard have their own line and share. Reads
+   * have theirs apart from writes, which may wait out a dead owner's lease.
+   */
   private final Map<ByteBudget, Admission> large = new HashMap<>();
 
-  private final Budgets budgets;
+  private final Quota largeReadBytes;
+  private final Quota largeWriteBytes;
   private final Callers callers;
 
   /** The calls that wait for a response, by the numbers of their forwards. */
@@ -93,7 +98,8 @@ public final class Router {
     scans =
         new Admission(
             context, this::start, callers, new ByteBudget(context.settings.bytesUnderWay()));
-    budgets = new Budgets(context);
+    largeReadBytes = new Quota(context.shards, context.settings.bytesUnderWay());
+    largeWriteBytes = new Quota(context.shards, context.settings.bytesUnderWay());
     this.callers = callers;
   }
 
@@ -132,8 +138,9 @@ public final class Router {
     if (call instanceof ScanCall) {
       return scans;
     }
+    Quota bytes = call instanceof WriteCall ? largeWriteBytes : largeReadBytes;
     return large.computeIfAbsent(
-        budgets.of(context.shards.of(call.key), call.bytes()),
+        bytes.budgetOf(context.shards.of(call.key)),
         share -> new Admission(context, this::start, callers, share));
   }
 

@@ -40,7 +40,7 @@ public final class Jobs {
   public final Loans loans;
 
   /** The keys that large transactions keep in memory, whatever the cap says. */
-  private final ByteBudget roomForKeys;
+  private final Quota roomForKeys;
 
   private final Context context;
   private final Agenda agenda;
@@ -68,7 +68,7 @@ public final class Jobs {
     count = new Quota(context.shards, 2L * context.settings.maxInFlight());
     bytes = new Quota(context.shards, context.settings.bytesHeld());
     ownWriteBytes = new Quota(context.shards, 2 * context.settings.bytesHeld());
-    roomForKeys = new ByteBudget(context.settings.bytesHeld() / 2);
+    roomForKeys = new Quota(context.shards, context.settings.bytesHeld() / 2);
   }
 
   /** Whether there is no room for another member's call on a key. */
@@ -143,7 +143,8 @@ public final class Jobs {
     long lastStartNanos =
         Math.max(
             context.now() + Tuning.FIRST_PAUSE_NANOS, job.expiresNanos - Tuning.LONGEST_LOAN_NANOS);
-    roomForKeys.await(
+    ByteBudget room = roomForKeys.budgetOf(job.shard);
+    room.await(
         context.lines,
         () -> {
           if (context.now() > lastStartNanos) {
@@ -151,7 +152,7 @@ public final class Jobs {
           } else if (!job.isAnswered() && (job.waitsForEarlier() || isInOrder(job))) {
             // Its tables' sizes may have been learned while it waited.
             job.keysBytes = keysBytes.applyAsLong(job);
-            roomForKeys.take(job.keysBytes);
+            room.take(job.keysBytes);
             start.accept(job);
           }
         });
@@ -260,7 +261,7 @@ public final class Jobs {
   private void leaveWaiting(Job job, Stage next) {
     job.enter(next);
     // From here on its batch counts its keys, at their real size.
-    roomForKeys.giveBack(job.keysBytes);
+    roomForKeys.add(job.shard, -job.keysBytes);
     job.keysBytes = 0;
     job.forgetRun();
     stopWaitingOutside(job);

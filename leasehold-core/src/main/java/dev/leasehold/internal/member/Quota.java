@@ -1,6 +1,8 @@
 package dev.leasehold.internal.member;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A limit on work that may wait for the store. One shard's keys may take all of it, and keep it for
@@ -10,12 +12,21 @@ import java.util.Arrays;
 public final class Quota {
   private final Shards shards;
   private final long limit;
+  private final List<ByteBudget> budgets = new ArrayList<>();
   private long[] used = new long[1];
   private long total;
 
   public Quota(Shards shards, long limit) {
     this.shards = shards;
     this.limit = limit;
+  }
+
+  /** Returns a shard's part, which has a line of its own. */
+  public ByteBudget budgetOf(int shard) {
+    for (int next = budgets.size(); next <= shard; next++) {
+      budgets.add(new ByteBudget(this, next));
+    }
+    return budgets.get(shard);
   }
 
   /** Counts work for a shard, or with a negative amount its end. */

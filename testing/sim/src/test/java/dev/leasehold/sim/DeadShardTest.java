@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.AsyncTable;
 import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
 import dev.leasehold.MovePolicy;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Table;
+import dev.leasehold.Transfer;
 import dev.leasehold.sim.world.World;
 import dev.leasehold.store.Key;
 import java.util.List;
@@ -24,6 +26,16 @@ class DeadShardTest {
   private static final byte[] SMALL = {1};
   private static final byte[] LARGE = new byte[300 << 10];
   private static final long OUTAGE_NANOS = 60 * SECOND;
+  private static final Transfer<byte[], byte[], Long, Long> TRADE =
+      new Transfer<>(
+          "trade",
+          1,
+          Codecs.int64(),
+          Codecs.int64(),
+          (from, to, price) -> {
+            to.set(from.get());
+            return price;
+          });
 
   private final World world = new World(1, null);
   private final Cluster cluster = new Cluster(world, Mix.plain(2, 1, MovePolicy.NEVER_MOVE, true));
@@ -96,6 +108,23 @@ class DeadShardTest {
 
     world.runFor(100 * MILLISECOND);
     assertThat(read).isCompleted();
+  }
+
+  @Test
+  void largeTransactionsThatWaitForItHoldUpNoOthers() {
+    own(healthy.get(0), LARGE);
+    own(healthy.get(1), LARGE);
+    succeeds(trade(healthy.get(0), healthy.get(1)));
+    killShard();
+    for (int i = 0; i < 20; i += 2) {
+      var unused = trade(dead.get(i), dead.get(i + 1));
+    }
+    world.runFor(100 * MILLISECOND);
+
+    CompletableFuture<?> trade = trade(healthy.get(0), healthy.get(1));
+
+    world.runFor(200 * MILLISECOND);
+    assertThat(trade).isCompleted();
   }
 
   @Test
@@ -191,6 +220,12 @@ class DeadShardTest {
     Service saver = cluster.replace(cluster.services.get(1), false);
     assertThat(world.runUntil(saver::up, 5 * SECOND)).isTrue();
     return table(1);
+  }
+
+  private CompletableFuture<Long> trade(String from, String to) {
+    Leasehold member = cluster.services.get(0).leasehold();
+    Table<byte[]> blobs = member.table("blob", Codecs.bytes());
+    return member.transactAsync(TRADE, blobs.key(from), blobs.key(to), 0L);
   }
 
   private AsyncTable<byte[]> table(int member) {
