@@ -13,7 +13,7 @@ A new `level`, whose name a gem had already, was gone, and a new constant had be
 | Never excuse a set of objects | What is stored could not be read |
 | Decrypt to tell all like elements apart | Built. Writing and reading 500 that differ in nothing else took 1.6 s in place of 0.1, and it grows with the square. So only up to 32 are compared that way |
 
-**Left.** The whole set is still excused if its objects have `@JsonIdentityInfo` or are written as arrays. Among more than 32 like elements, a change to the encrypted contents themselves is not noticed.
+**Left.** The whole set is still excused if its objects have `@JsonIdentityInfo` or are written as arrays. In `CipherInSetHidesNewConstant` an old build replaces a new constant in both. Among more than 32 like elements, a change to the encrypted contents themselves is not noticed.
 
 **Cost.** An old build cannot read such a set once an element has an unknown field. That was already so unless the name occurred elsewhere in the set.
 A build that changes another field of the elements as it decodes them must now list it in `@Retired`, as for a list.

@@ -11,5 +11,6 @@ The finder's smallest fix was to require a connected standby. By reading, that m
 **Cost.** One more query when a sender comes or goes. A clone that is made under the name of a healthy standby stops the store until it ends, as it would once it started.
 
 **What is left.** Under `every_standby` senders are not checked. An archiver with the standby's name is still waited for as if it were the standby.
+In `NamesakeArchiverAcknowledges` it acknowledged a write, which the standby lacked when it was promoted.
 
 **Test.** `StandbysTest.noCommitIsAcknowledgedBesideABackupWithTheStandbysName`, whose two cases with that name failed without the fix.

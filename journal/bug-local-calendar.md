@@ -12,3 +12,4 @@ The patterns of `java.time` always count ISO years, and are not refused.
 **Test.** `LocalCalendarsTest`, which failed without the fix. The program now meets that refusal in three runs of three, and counts it as a fault, so the test takes its place.
 
 **Not changed.** The same tester saw on the codec alone that the letters `Y` and `e` follow the locale's weeks, and can make a value unreadable in another locale. Naming the locale avoids it.
+`WeekLettersDependOnLocale` shows both on separate processes.

@@ -13,7 +13,7 @@ But the upgraded shard took that generation from the line, repeated it, and was 
 
 **What is left.** A shard of 0.7.1 still repeats the line, so the hold remains while servers of both 0.7.0 and 0.7.1 run. To distrust 0.7.1 too would bring back the stale reads which that check ended.
 
-By reading, a shard that restarts with a file from before two `replace`s of coordinators, while those are down, names the former ones. If the present ones then come back empty, they wait for `rebuild-coordinator`, as their log says.
+As `OldFileHoldsEmptyCoordinators` shows, a shard that restarts with a file from before two `replace`s of coordinators, while those are down, names the former ones. If the present ones then come back empty, they wait for `rebuild-coordinator`, as their log says.
 That stays. The shard could name the list in its [`last-replicas`](bug-trust-disk-forgotten-majority.md), but it cannot tell whether that or its file is the newer. If it was down during the replacements
 and has the new file, it would then vouch for the retired hosts, which trades a wait for stale reads.
 

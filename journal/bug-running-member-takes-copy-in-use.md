@@ -11,7 +11,8 @@ It does so on a new server too, or a failover during an outage of the coordinato
 **Cost.** Without a synchronous standby, a failover or a crash that changes the server's address now also holds up running processes while one that was cut off has not come back. If that one was killed, it takes `after_restore`, as it did for a start.
 A failover with no note checks as before, with one more query for each look at the mark.
 
-**What is left, by reading.** If the original has a synchronous standby and a third server is promoted, a running process still goes over. It cannot tell that server from the standby, and to check every promotion would let one cut-off process stop a synchronous failover.
+**What is left.** If the original has a synchronous standby and a third server is promoted, a running process still goes over. It cannot tell that server from the standby, and to check every promotion would let one cut-off process stop a synchronous failover.
+`ThirdServerIsTakenForStandby` shows it: both databases acknowledged deposits to one key.
 
 **Tests.** `CopyInUseTest`: three cases fail without the fix, and two guard what must be accepted. The finder's program showed the fault before. It did not in three runs after, nor with the promotion at once, for a running or a restarted member.
 On separate processes, both members also followed an asynchronous failover, with the coordinator running and after it had been paused for 7 s.

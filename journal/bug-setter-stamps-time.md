@@ -17,6 +17,7 @@ A difference refuses the write. The codec remembers the outcome, so it waits onc
 
 **Left.** No write can wait for a day or a minute, so such stamps are not noticed. Nor is a second that is stored in another form or encrypted, or a stamp in a codec whose one wait has found a harmless time.
 Keys that were written so stay unreadable until the setter is changed. Nothing in them is lost.
+A getter or a constructor that reads the clock is not noticed either. `ClockInClassMakesKeyUnreadable` shows both.
 
 **Cost.** Each write through the mapper scans its JSON. One that holds the present second is decoded and encoded once more, which took up to four times as long for tiny beans on a busy machine.
 A class whose decoding brings the present back waits up to a second, once in each process.

@@ -12,25 +12,11 @@ public class CopyAtCutOffIsServed {
         f -> {
           f.new Postgres(f.dir.resolve("original"), 0).start(5432);
           f.upOnPostgres(null);
-          ProcessBuilder nobody = f.agent(null, Fleet.jdbc(5432));
-          nobody
-              .command()
-              .addAll(
-                  0,
-                  List.of(
-                      "setpriv",
-                      "--reuid=65534",
-                      "--regid=65534",
-                      "--clear-groups",
-                      "--inh-caps=+dac_read_search",
-                      "--ambient-caps=+dac_read_search"));
+          ProcessBuilder nobody = Fleet.as(65534, f.agent(null, Fleet.jdbc(5432)));
           Fleet.Member first = f.launch("first", nobody).joined();
           first.must("put ada 100");
           Rig.sleep(2000);
-          String said =
-              Rig.sh(
-                  "ip rule add pref 100 lookup local && ip rule del pref 0 && ip rule add pref 10 uidrange 65534-65534 dport 7400 blackhole");
-          Fleet.need(said.isEmpty(), said);
+          Fleet.cutOff(65534, "7400");
           if (f.control) Rig.sleep(8000);
           first.signal("STOP");
           f.new Postgres(f.dir.resolve("copy"), 5432).start(5433);

@@ -183,6 +183,44 @@ final class Fleet {
     need(Rig.sh(c).isEmpty(), c);
   }
 
+  /** Kills a server, replaces it, and leaves the others time to hear of it. */
+  void replace(int old, int added) throws Exception {
+    kill(old);
+    Process replace =
+        command("replace", "--old", at(old), "--new", at(added))
+            .redirectOutput(dir.resolve("replace.log").toFile())
+            .start();
+    need(within(60, () -> Files.readString(config).contains(at(added))), "edit");
+    start(added);
+    need(replace.waitFor() == 0, "replace");
+    Rig.sleep(3000);
+  }
+
+  /** Runs a process as another user, so that it can be cut off by itself. */
+  static ProcessBuilder as(int user, ProcessBuilder b) {
+    b.command()
+        .addAll(
+            0,
+            List.of(
+                "setpriv",
+                "--reuid=" + user,
+                "--regid=" + user,
+                "--clear-groups",
+                "--inh-caps=+dac_read_search",
+                "--ambient-caps=+dac_read_search"));
+    return b;
+  }
+
+  /** Drops a user's packets to a port, or a range of them, until "ip rule del pref 10". */
+  static void cutOff(int user, String ports) {
+    if (!Rig.sh("ip rule show pref 0").isEmpty())
+      Rig.sh("ip rule add pref 100 lookup local && ip rule del pref 0");
+    String said =
+        Rig.sh(
+            "ip rule add pref 10 uidrange " + user + "-" + user + " dport " + ports + " blackhole");
+    need(said.isEmpty(), said);
+  }
+
   int leaderOf(String group) throws Exception {
     Matcher m = Pattern.compile(group + " +\\S+:(\\d+) +leader").matcher(cli("status").text);
     return m.find() ? Integer.parseInt(m.group(1)) : 0;

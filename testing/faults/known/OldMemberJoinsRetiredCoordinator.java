@@ -16,18 +16,7 @@ public class OldMemberJoinsRetiredCoordinator {
           String url = Fleet.jdbc(5432), oldFile = Files.readString(f.config);
           f.start(first);
           Fleet.need(f.ready(120, first), "coordinators ready");
-          for (int port : first) {
-            f.kill(port);
-            String added = Fleet.at(port + 30);
-            Process replace =
-                f.command("replace", "--old", Fleet.at(port), "--new", added)
-                    .redirectOutput(f.dir.resolve("replace.log").toFile())
-                    .start();
-            Fleet.need(Fleet.within(60, () -> Files.readString(f.config).contains(added)), "edit");
-            f.start(port + 30);
-            Fleet.need(replace.waitFor() == 0, "replace");
-            Rig.sleep(3000);
-          }
+          for (int port : first) f.replace(port, port + 30);
           f.coordinators = Fleet.at(7430, 7440, 7450);
           Fleet.Member reader = f.member("reader", url);
           reader.must("put ada 1");
