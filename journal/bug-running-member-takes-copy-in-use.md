@@ -16,3 +16,13 @@ A failover with no note checks as before, with one more query for each look at t
 
 **Tests.** `CopyInUseTest`: three cases fail without the fix, and two guard what must be accepted. The finder's program showed the fault before. It did not in three runs after, nor with the promotion at once, for a running or a restarted member.
 On separate processes, both members also followed an asynchronous failover, with the coordinator running and after it had been paused for 7 s.
+
+## What a test of the fix found
+
+A model-run test showed two cases, and both are open.
+
+`IsolatedMemberReturnsToOriginal` loses a write, as it did before the fix. The member that is cut off is also paused for 12 s, so its note ages, the copy is admitted, and the member wakes on the original.
+It would take a rule that no process writes after such a gap until it has heard the coordinator. Then any pause during an outage of the coordinator would stop a member's writes. That was not built.
+
+`ClosedMemberBlocksFailover` is a price of the fix. A member that is closed while both the coordinator and the primary are away cannot take its note back, so an asynchronous standby is refused until `after_restore`.
+`close` could delete its note on a server that has not admitted it, but no other call writes to such a server, and that was not built. The fix stays, since two databases that acknowledge are worse.
