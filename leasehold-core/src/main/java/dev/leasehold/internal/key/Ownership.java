@@ -262,6 +262,9 @@ public final class Ownership {
     if (acquiring && cutOff) {
       // The others may well reach the directory, and get the key once this member has expired.
       sendOthersToDirectory(state);
+      if (returnToKnownOwner(state)) {
+        return;
+      }
     } else if (late && taking.silentOwner == null) {
       Job caller = firstThatWants(state);
       if (caller != null) {
@@ -273,6 +276,21 @@ public final class Ownership {
     } else {
       agenda.lookBy(state, nowNanos + Tuning.SLOW_SERVER_NANOS);
     }
+  }
+
+  /**
+   * Stops asking a directory that is away about a key whose owner is known, and returns whether it
+   * did. As long as the key has an entry, this member's calls would not try that owner.
+   */
+  private boolean returnToKnownOwner(KeyState state) {
+    Taking taking = taking(state);
+    Member owner =
+        taking.silentOwner == null && taking.formerEpoch == 0 ? hints.use(state.key) : null;
+    if (owner == null || context.isSelf(owner.address())) {
+      return false;
+    }
+    drop(state.key, state.entry, owner, false);
+    return true;
   }
 
   /**

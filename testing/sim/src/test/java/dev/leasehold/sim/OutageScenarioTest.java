@@ -66,6 +66,20 @@ class OutageScenarioTest extends Stage {
     }
   }
 
+  /** After a long silence, a caller checks with the directory that the owner is still there. */
+  @Test
+  void aWriteThatAsksTheDirectoryAsItGoesStillReachesTheKnownOwner() {
+    write(b);
+    world.runFor(70 * SECOND);
+    cutOffCoordinator(30 * SECOND);
+
+    for (int second = 0; second < 10; second++) {
+      assertThat(cluster.await(b, purchase(), null).outcome()).isEqualTo(Outcome.APPLIED);
+      world.runFor(SECOND);
+    }
+    assertThat(cluster.ownerOf(0)).isSameAs(a);
+  }
+
   /** An earlier loan of the same epoch could be in the borrower's commit too. */
   @Test
   void aMemberThatStandsInLendsNothing() {
