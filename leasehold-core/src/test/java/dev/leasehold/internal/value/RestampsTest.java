@@ -1,14 +1,22 @@
 package dev.leasehold.internal.value;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.Restamps;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -16,7 +24,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class RestampsTest {
   enum Unit {
     MILLIS,
-    SECONDS,
     TEXT
   }
 
@@ -35,9 +42,9 @@ class RestampsTest {
 
     public void setGold(long gold) {
       if (gold != this.gold && unit == Unit.TEXT) {
-        text = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        text = Instant.ofEpochMilli(System.currentTimeMillis());
       } else if (gold != this.gold) {
-        count = System.currentTimeMillis() / (unit == Unit.MILLIS ? 1 : 1000);
+        count = System.currentTimeMillis();
       }
       this.gold = gold;
     }
@@ -81,5 +88,49 @@ class RestampsTest {
       order.setId(System.currentTimeMillis() << 20);
       assertThat(Value.encode(codec, order).decode(codec).placed).isEqualTo(order.placed);
     }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  static final class Mailbox {
+    public long updatedAt;
+    private List<String> mail;
+
+    public List<String> getMail() {
+      if (mail == null) {
+        mail = new ArrayList<>();
+      }
+      return mail;
+    }
+  }
+
+  @Test
+  void aFieldThatAGetterFillsIsNoStamp() {
+    JsonCodec<Mailbox> codec = (JsonCodec<Mailbox>) Codecs.json(Mailbox.class);
+    Mailbox box = new Mailbox();
+    box.updatedAt = Restamps.presentSecond() - 5;
+    byte[] bytes = codec.encode(box);
+    assertThatCode(() -> codec.restamps.requireNone(bytes, box.updatedAt, codec.decode(bytes)))
+        .doesNotThrowAnyException();
+  }
+
+  static final class Shown {
+    public long gold;
+
+    @JsonProperty
+    public long getSavedAt() {
+      return System.currentTimeMillis();
+    }
+  }
+
+  /** A write that waited for the next second could never end in the one in which it began. */
+  @Test
+  @Timeout(60)
+  void aWriteDoesNotWaitForTheNextSecond() {
+    long second;
+    do {
+      Codec<Shown> fresh = Codecs.json(new ObjectMapper(), Shown.class);
+      second = Restamps.presentSecond();
+      assertThat(Value.encode(fresh, new Shown()).decode(fresh).gold).isZero();
+    } while (Restamps.presentSecond() != second && !Thread.currentThread().isInterrupted());
   }
 }

@@ -5,7 +5,9 @@ import static dev.leasehold.internal.value.Writes.stored;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.leasehold.Codecs;
@@ -13,8 +15,12 @@ import dev.leasehold.internal.value.ReproductionTest.Lenient;
 import dev.leasehold.internal.value.ReproductionTest.Open;
 import dev.leasehold.internal.value.ReproductionTest.Seal;
 import dev.leasehold.internal.value.ReproductionTest.Secret;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -84,5 +90,62 @@ class SealedElementsTest {
   @Test
   void aSetOfEncryptedTextsStillReads() {
     assertThat(json("{'all':['0:a','0:b']}").decode(Codecs.json(Secrets.class)).all).hasSize(2);
+  }
+
+  record Pack(
+      @JsonSerialize(using = Seal.class) @JsonDeserialize(using = Open.class) Long code,
+      @JsonSerialize(contentUsing = Seal.class) @JsonDeserialize(contentUsing = Open.class)
+          List<Long> more,
+      Set<Pack> inner) {
+    Pack {
+      List<Pack> shuffled = new ArrayList<>(inner);
+      Collections.shuffle(shuffled, new Random(inner.size()));
+      inner = new LinkedHashSet<>(shuffled);
+    }
+
+    /** If the stored JSON shows another number, no element looks like its decoding. */
+    @JsonProperty
+    public int getShown() {
+      return 0;
+    }
+  }
+
+  private static String pack(Random random, int shown, int depth) {
+    return "{'code':%s,'more':[%s],'inner':[%s],'shown':%d}"
+        .formatted(
+            random.nextInt(3) == 0 ? "null" : "'0:" + random.nextLong() + "'",
+            random
+                .longs(1 + random.nextInt(2))
+                .mapToObj(n -> "'0:" + n + "'")
+                .collect(Collectors.joining(",")),
+            IntStream.range(0, depth == 0 ? 0 : 2 + random.nextInt(7))
+                .mapToObj(i -> pack(random, shown, depth - 1))
+                .collect(Collectors.joining(",")),
+            shown);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void nullsAndListsOfOtherLengthsAmongThemAreWrittenAgain(int shown) {
+    Random random = new Random(1);
+    for (int i = 0; i < 100; i++) {
+      Value before = json(pack(random, shown, 1 + i % 2));
+      assertThat(stored(Writes.update(Codecs.json(Pack.class), before, v -> v))).hasSize(1);
+    }
+  }
+
+  record Renamed(
+      @JsonAlias("coins") @JsonSerialize(using = Seal.class) @JsonDeserialize(using = Open.class)
+          Long gold) {
+    Renamed {
+      gold = Math.min(gold, 50);
+    }
+  }
+
+  @Test
+  void oneThatIsRenamedReadsUnlessItsContentsWouldChange() {
+    assertThat(json("{'coins':'0:40'}").decode(Codecs.json(Renamed.class)).gold()).isEqualTo(40);
+    assertThatThrownBy(() -> json("{'coins':'0:60'}").decode(Codecs.json(Renamed.class)))
+        .hasMessageContaining("would change what is stored");
   }
 }

@@ -206,4 +206,32 @@ class UnstoredTimesTest {
     assertThat(text(Value.encode(Codecs.json(Renamed.class), new Renamed())))
         .contains("'at':1799386000000", "'day':'2027-01-08'");
   }
+
+  static final class LazyBuff {
+    public final Instant start;
+    private Instant cachedEnd;
+
+    @JsonCreator
+    LazyBuff(@JsonProperty(value = "start", required = true) Instant start) {
+      this.start = start;
+    }
+
+    @JsonProperty
+    public Instant getEnd() {
+      if (cachedEnd == null) {
+        cachedEnd = start.plusSeconds(3600);
+      }
+      return cachedEnd;
+    }
+  }
+
+  @Test
+  void aTimeThatAGetterWorksOutAndKeepsPasses() {
+    LazyBuff buff = new LazyBuff(Instant.ofEpochSecond(NOW_SECONDS));
+    assertThat(
+            Value.encode(Codecs.json(LazyBuff.class), buff)
+                .decode(Codecs.json(LazyBuff.class))
+                .getEnd())
+        .isEqualTo(buff.getEnd());
+  }
 }

@@ -167,15 +167,45 @@ final class Node {
   /**
    * Returns a digest of all that it holds under some names, in any order.
    *
-   * @param varying the names under which only a field's presence counts
+   * @param varying the paths at which only a field's shape counts
+   * @param path its own
    */
-  long look(Predicate<String> names, Set<String> varying) {
+  long look(Predicate<String> names, Set<Long> varying, long path) {
     long sum = Digest.ofText(text);
     for (Node child : children) {
       if (names.test(child.name)) {
-        long inside = varying.contains(child.name) ? 0 : child.look(names, varying);
+        long at = child.pathFrom(path);
+        long inside = varying.contains(at) ? child.shape(names) : child.look(names, varying, at);
         sum += Digest.mix(child.name.hashCode(), inside);
       }
+    }
+    return sum;
+  }
+
+  /** Like {@link #look}, but of nothing else than the shapes at those paths. */
+  long shapesAt(Predicate<String> names, Set<Long> varying, long path) {
+    long sum = 0;
+    for (Node child : children) {
+      if (names.test(child.name)) {
+        long at = child.pathFrom(path);
+        long inside =
+            varying.contains(at) ? child.shape(names) : child.shapesAt(names, varying, at);
+        sum += inside == 0 ? 0 : Digest.mix(child.name.hashCode(), inside);
+      }
+    }
+    return sum;
+  }
+
+  /** Returns a digest of the names that lead to it, given that of its parent. */
+  long pathFrom(long parent) {
+    return Digest.mix(parent + 1, name.hashCode());
+  }
+
+  /** Returns a digest of which parts it has under some names, and of which are empty. */
+  private long shape(Predicate<String> names) {
+    long sum = Digest.mix(kind.ordinal(), isEmpty() ? 1 : 2);
+    for (Node child : children) {
+      sum += names.test(child.name) ? Digest.mix(child.name.hashCode(), child.shape(names)) : 0;
     }
     return sum;
   }

@@ -74,7 +74,7 @@ final class ObjectIds {
   }
 
   private long look(Node object) {
-    return object.look(name -> common.contains(name) && !variesWithIds(name), Set.of());
+    return object.look(name -> common.contains(name) && !variesWithIds(name), Set.of(), 0);
   }
 
   /** A wrapper that names a subtype has the object as its last part. */

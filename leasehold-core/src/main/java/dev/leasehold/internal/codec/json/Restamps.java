@@ -14,11 +14,10 @@ import org.jspecify.annotations.Nullable;
  * value cannot be read. So JSON that holds the present second is also decoded with the one before.
  *
  * <p>If the present comes back, it may still have been worked out from another field. Only a tick
- * shows which, and each codec waits for one once.
+ * shows which, and each codec waits a millisecond for one, once. It must not wait for a second: the
+ * engine writes too, and the waits of several codecs would add up.
  */
 public final class Restamps {
-  private static final long MAX_WAIT_NANOS = 1_100_000_000;
-
   /** Every zone is a multiple of this from UTC. */
   private static final int ZONE_STEP_MINUTES = 15;
 
@@ -49,7 +48,7 @@ public final class Restamps {
     String difference = "";
     if (bringsBack(older, second)) {
       String known = shown;
-      difference = known != null ? known : afterNextTick(bytes, second, read);
+      difference = known != null ? known : afterNextTick(bytes, read);
       shown = difference;
     } else if (presentSecond() != second) {
       difference = differenceNow(bytes, read);
@@ -74,21 +73,15 @@ public final class Restamps {
     }
   }
 
-  private String afterNextTick(byte[] bytes, long second, Object read) {
-    long startNanos = System.nanoTime();
+  private String afterNextTick(byte[] bytes, Object read) {
     FreshDefaults.awaitClockTick();
-    String difference = differenceNow(bytes, read);
-    if (!difference.isEmpty()) {
-      return difference;
-    }
-    while (presentSecond() == second && System.nanoTime() - startNanos < MAX_WAIT_NANOS) {
-      FreshDefaults.awaitClockTick();
-    }
     return differenceNow(bytes, read);
   }
 
   private String differenceNow(byte[] bytes, Object read) {
     Object again = codec.read(bytes, true).value();
+    codec.writing(
+        () -> codec.binding.write(again)); // Getters may fill fields, as they have in read.
     return Objects.requireNonNullElse(Comparison.difference(read, again, codec.keptFields), "");
   }
 

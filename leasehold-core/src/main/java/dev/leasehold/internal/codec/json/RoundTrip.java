@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,8 +70,11 @@ final class RoundTrip {
   /** Whether the changes will be excused, so that each must be as narrow as it can. */
   private final boolean seeksVarying;
 
-  /** False while encrypted fields are not decrypted to be compared. */
-  private boolean opensSealed = true;
+  /**
+   * Among how many like elements encrypted fields are decrypted to be compared. A set divides it by
+   * its own number for the sets inside, and at 0 nothing is decrypted.
+   */
+  private int openable = MAX_OPENED_CANDIDATES;
 
   /** Compares all but the excused fields. */
   RoundTrip(
@@ -283,8 +287,9 @@ final class RoundTrip {
         continue;
       }
       if (!back) {
-        String place = seen.type().getName() + "." + field.name;
-        if (excused.contains(place) && hidesChange(seen, field, counterpart)) {
+        // An excuse comes from two decodings, so it has a renamed field's current name.
+        String place = placeOf(seen, excused.contains(placeOf(seen, name)) ? name : field.name);
+        if (excused.contains(place) && hidesChange(seen, field.named(name), counterpart)) {
           changed.add(place);
         } else {
           noteChange(place, field, counterpart);
@@ -319,7 +324,7 @@ final class RoundTrip {
 
   /** An empty field may stand for a missing one, and get a default that differs each time. */
   private boolean hidesChange(Node holder, Node field, @Nullable Node counterpart) {
-    return opensSealed
+    return openable > 0
         && holder.source != null
         && counterpart != null
         && field.isScalar()
@@ -391,31 +396,27 @@ final class RoundTrip {
     if (ids != null) {
       names.removeIf(ids::variesWithIds);
     }
-    Set<String> varying = new HashSet<>();
-    excused.forEach(place -> varying.add(place.substring(place.lastIndexOf('.') + 1)));
+    Set<Long> varying = new HashSet<>();
+    if (!excused.isEmpty()) {
+      seen.children.forEach(element -> addExcusedPaths(element, 0, varying));
+    }
+    ToLongFunction<Node> look = element -> element.look(names::contains, varying, 0);
     int holdersBefore = holders.size();
     Set<Node> left = new LinkedHashSet<>(seen.children);
-    Map<Long, Set<Node>> alike = new HashMap<>();
-    for (Node element : seen.children) {
-      alike
-          .computeIfAbsent(element.look(names::contains, varying), unused -> new LinkedHashSet<>())
-          .add(element);
-    }
+    Map<Long, Set<Node>> alike = grouped(left, look);
     // Once an element is paired blindly, those that are left may not be each other's.
-    boolean opened = opensSealed;
-    opensSealed &= alike.values().stream().allMatch(all -> all.size() <= MAX_OPENED_CANDIDATES);
-    List<Node> unlike = new ArrayList<>();
-    for (Node element : stored.children) {
-      Set<Node> candidates = alike.getOrDefault(element.look(names::contains, varying), Set.of());
-      boolean reference = ids != null && mayRefer && element.isScalar();
-      if (reference || !pair(element, candidates, left, mayRefer)) {
-        unlike.add(element);
-      }
-    }
+    int outside = openable;
+    openable /= alike.values().stream().mapToInt(Set::size).max().orElse(1);
+    List<Node> unlike = pairWithin(alike, look, stored.children, left, mayRefer);
     unlike.sort(Comparator.comparingLong(element -> -element.all().count()));
-    opensSealed &= unlike.size() <= MAX_OPENED_CANDIDATES;
+    openable = Math.min(openable, outside / Math.max(1, unlike.size()));
+    if (!varying.isEmpty()) {
+      // An excused field is also given back by one that is null or shorter, which another needs.
+      ToLongFunction<Node> shape = element -> element.shapesAt(names::contains, varying, 0);
+      unlike = pairWithin(grouped(left, shape), shape, unlike, left, mayRefer);
+    }
     boolean paired = unlike.stream().allMatch(element -> pair(element, left, left, mayRefer));
-    opensSealed = opened;
+    openable = outside;
     if (!paired) {
       return seeksVarying && notesVaryingFields(stored, seen);
     }
@@ -423,9 +424,51 @@ final class RoundTrip {
     return holders.size() == holdersBefore || seen.all().noneMatch(this::hasExcusedField);
   }
 
+  private static Map<Long, Set<Node>> grouped(Set<Node> elements, ToLongFunction<Node> digest) {
+    Map<Long, Set<Node>> groups = new HashMap<>();
+    for (Node element : elements) {
+      groups
+          .computeIfAbsent(digest.applyAsLong(element), unused -> new LinkedHashSet<>())
+          .add(element);
+    }
+    return groups;
+  }
+
+  /** Returns the stored elements that no seen one with the same digest gives back. */
+  private List<Node> pairWithin(
+      Map<Long, Set<Node>> groups,
+      ToLongFunction<Node> digest,
+      List<Node> stored,
+      Set<Node> left,
+      boolean mayRefer) {
+    List<Node> unpaired = new ArrayList<>();
+    for (Node element : stored) {
+      Set<Node> candidates = groups.getOrDefault(digest.applyAsLong(element), Set.of());
+      boolean reference = ids != null && mayRefer && element.isScalar();
+      if (reference || !pair(element, candidates, left, mayRefer)) {
+        unpaired.add(element);
+      }
+    }
+    return unpaired;
+  }
+
+  private void addExcusedPaths(Node object, long path, Set<Long> paths) {
+    for (Node field : object.children) {
+      if (excused.contains(placeOf(object, field.name))) {
+        paths.add(field.pathFrom(path));
+      } else {
+        addExcusedPaths(field, field.pathFrom(path), paths);
+      }
+    }
+  }
+
   private boolean hasExcusedField(Node object) {
     return object.children.stream()
-        .anyMatch(field -> excused.contains(object.type().getName() + "." + field.name));
+        .anyMatch(field -> excused.contains(placeOf(object, field.name)));
+  }
+
+  private static String placeOf(Node object, String field) {
+    return object.type().getName() + "." + field;
   }
 
   /** Where objects have ids, the order of a set decides which field holds one whole. */

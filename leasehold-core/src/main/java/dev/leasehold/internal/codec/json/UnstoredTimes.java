@@ -142,7 +142,8 @@ public final class UnstoredTimes {
       return false; // A getter has made the holder.
     }
     FreshDefaults.awaitClockTick();
-    Object later = codec.binding.read(codec.binding.write(copy)).value();
+    Object later = Objects.requireNonNull(codec.binding.read(codec.binding.write(copy)).value());
+    codec.binding.write(later); // A getter may fill the field, as it has in the copy.
     return Contents.find(later, codec.keptFields, hasIt) == null;
   }
 
