@@ -24,11 +24,9 @@ import dev.leasehold.server.replication.snapshot.SnapshotStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -63,9 +61,7 @@ final class RaftLink implements Actor {
   private final RestartRule rule;
   private final CatchUp catchUp;
   private final RoleWatch role;
-
-  /** The calls to install a snapshot that are not answered yet. The leader repeats them. */
-  private final Set<Long> installs = new HashSet<>();
+  private final Installs installs = new Installs();
 
   private @Nullable Pipeline pipeline;
   private long applyNanos;
@@ -185,7 +181,7 @@ final class RaftLink implements Actor {
       inBackground(done, () -> snapshots.answer(file));
     } else if (request instanceof InstallSnapshotRequest install
         && rule.mayFollow(install.getTerm())) {
-      if (installs.add(answerer.id)) {
+      if (installs.begin(answerer.id, install)) {
         inBackground(done, () -> raft.handleInstallSnapshot(install, done));
       }
     } else if (request instanceof TimeoutNowRequest succession
@@ -332,7 +328,7 @@ final class RaftLink implements Actor {
       Message result = new RaftMessages.Result(id, inFull, (com.google.protobuf.Message) answer);
       raftThread.execute(
           () -> {
-            installs.remove(id);
+            installs.answered(id);
             env.send(caller, result);
           });
     }

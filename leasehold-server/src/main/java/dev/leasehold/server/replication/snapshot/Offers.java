@@ -47,8 +47,13 @@ final class Offers {
     return id;
   }
 
-  void remove(long id) {
-    byId.remove(id);
+  /**
+   * JRaft gives an offer up at any lost connection, so one that is being copied stays for as long
+   * as its snapshot does. An offer never keeps a snapshot on the disk.
+   */
+  void release(long id) {
+    byId.computeIfPresent(id, (same, offer) -> offer.asked.get() ? offer : null);
+    byId.values().removeIf(offer -> offer.kept.isGone());
   }
 
   /** No answer is ever EIO, which a follower of an earlier release takes for its own disk's. */

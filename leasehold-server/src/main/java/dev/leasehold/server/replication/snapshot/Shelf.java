@@ -41,6 +41,10 @@ final class Shelf {
       return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
     }
 
+    boolean isGone() {
+      return users.get() == 0;
+    }
+
     @Override
     public void close() {
       if (users.decrementAndGet() == 0) {

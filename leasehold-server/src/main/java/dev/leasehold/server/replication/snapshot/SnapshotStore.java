@@ -239,7 +239,7 @@ public final class SnapshotStore implements SnapshotStorage {
     @Override
     public void close() {
       if (!closed.getAndSet(true)) {
-        offers.remove(offer);
+        offers.release(offer);
         kept.close();
       }
     }

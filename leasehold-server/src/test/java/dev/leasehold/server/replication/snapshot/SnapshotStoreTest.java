@@ -18,6 +18,7 @@ import com.google.protobuf.Message;
 import dev.leasehold.server.Damage;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.log.DamagedDiskException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -84,7 +85,12 @@ class SnapshotStoreTest {
     }
 
     SnapshotCopy copy(Function<GetFileRequest, Message> answers) throws Exception {
-      try (SnapshotReader offered = leader.store.open()) {
+      return copy(leader.store.open(), answers);
+    }
+
+    SnapshotCopy copy(SnapshotReader offered, Function<GetFileRequest, Message> answers)
+        throws Exception {
+      try (offered) {
         Source source =
             new Source(
                 offered.generateURIForCopy(),
@@ -247,6 +253,50 @@ class SnapshotStoreTest {
       assertThat(Path.of(offered.getPath()).resolve("state/small")).hasContent("as of 9");
     }
     assertThat(first).doesNotExist();
+  }
+
+  /** JRaft closes its reader when a connection is lost, or a new replica is silent for a moment. */
+  @Test
+  void aCopyGoesOnAfterTheLeaderHasClosedItsReader() throws Exception {
+    Path first = leader.take(9);
+    SnapshotReader offered = leader.store.open();
+    SnapshotCopy copy = follower.copy(offered, answersAndMidwayCloses(offered));
+
+    assertThat(copy.isOk()).as("%s", copy).isTrue();
+    assertThat(follower.folder.resolve("snapshot_9/state/table")).hasBinaryContent(TABLE);
+    follower.assertStillHolds(9);
+    leader.take(12);
+    assertThat(first).doesNotExist();
+  }
+
+  @Test
+  void aCopyWithoutAReaderEndsWithItsSnapshot() throws Exception {
+    Path first = leader.take(9);
+    SnapshotReader offered = leader.store.open();
+    Closeable replace =
+        () -> {
+          offered.close();
+          leader.take(12);
+        };
+
+    assertFollowerUnharmedBy(follower.copy(offered, answersAndMidwayCloses(replace)));
+    assertThat(first).doesNotExist();
+    assertThat(leader.damage).isEmpty();
+  }
+
+  /** Answers as the leader does, and closes something after the table's first piece. */
+  private Function<GetFileRequest, Message> answersAndMidwayCloses(Closeable closed) {
+    return request -> {
+      Message answer = leader.store.answer(request);
+      if (request.getFilename().equals("state/table") && request.getOffset() == 0) {
+        try {
+          closed.close();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      return answer;
+    };
   }
 
   /** A server may go back to an earlier release until its whole group has been upgraded. */
