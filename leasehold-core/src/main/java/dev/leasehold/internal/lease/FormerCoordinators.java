@@ -7,9 +7,13 @@ import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,7 @@ final class FormerCoordinators {
 
   private final Env env;
   private final AddressBook book;
+  private final Map<Address, Runnable> untilAccepted = new HashMap<>();
   private @Nullable CoordinatorIs followed;
   private long nextAskNanos = Long.MIN_VALUE;
 
@@ -46,8 +51,29 @@ final class FormerCoordinators {
     }
   }
 
+  /** If a follower was asked, has its leader asked too from now on. */
+  void referred(NotLeader answer) {
+    Address leader = answer.leader();
+    if (answer.call() == WHO.call() && leader != null) {
+      book.noteCoordinators(List.of(leader));
+    }
+  }
+
+  /**
+   * Acts on a coordinator's news. From a former address, which may have become an alias, the last
+   * news waits until the sender has said who it is.
+   */
+  void onceAccepted(Address from, Runnable action) {
+    if (isFormer(from)) {
+      untilAccepted.put(from, action);
+    } else {
+      action.run();
+    }
+  }
+
   /** Takes what a coordinator says of itself, and returns whether the process may go by it. */
   boolean accepts(Address from, CoordinatorIs news) {
+    Runnable waiting = untilAccepted.remove(from);
     if (isFormer(from)) {
       if (continuesFollowed(news)) {
         book.take(ServersAre.own(GroupId.LEASES, news.servers()));
@@ -57,6 +83,9 @@ final class FormerCoordinators {
     }
     book.bind();
     followed = news;
+    if (waiting != null) {
+      waiting.run();
+    }
     return true;
   }
 
@@ -67,7 +96,7 @@ final class FormerCoordinators {
                 && news.history() == followed.history()));
   }
 
-  boolean isFormer(Address address) {
+  private boolean isFormer(Address address) {
     return followed != null && book.formerCoordinators().contains(address);
   }
 }

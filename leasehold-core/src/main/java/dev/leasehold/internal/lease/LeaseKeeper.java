@@ -19,6 +19,7 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
@@ -137,12 +138,15 @@ public final class LeaseKeeper implements Actor {
         held.lease.allowExpiry();
       }
     } else if (message instanceof RetentionIs retention) {
-      told(from, retention);
+      former.onceAccepted(from, () -> told(retention));
     } else if (message instanceof CoordinatorIs coordinator) {
       told(from, coordinator);
     } else if (message instanceof TimeBetween disputed) {
       times.put(from, disputed);
     } else {
+      if (message instanceof NotLeader answer) {
+        former.referred(answer);
+      }
       sendersTime = times.get(from);
       rpc.receive(from, message);
     }
@@ -160,13 +164,13 @@ public final class LeaseKeeper implements Actor {
     }
   }
 
-  private void told(Address from, RetentionIs retention) {
-    if (held != null && !former.isFormer(from)) {
+  private void told(RetentionIs retention) {
+    if (held != null) {
       held.lease.retainFor(retention.millis());
     }
     MemoryClient client = memory;
     if (client != null) {
-      client.told(from, retention);
+      client.follow(retention);
     }
   }
 
@@ -268,6 +272,7 @@ public final class LeaseKeeper implements Actor {
     if (clusterId.isEmpty()) {
       clusterId = layout.clusterId();
       hasShards = !layout.shards().isEmpty();
+      rpc.book().noteCoordinators(layout.coordinators());
       // The given list may name only one replica, which must not become the only way in.
       if (!givenCoordinators.containsAll(layout.coordinators())) {
         coordinators = groupAt(layout.coordinators());

@@ -18,6 +18,7 @@ import dev.leasehold.internal.protocol.ToldRetention;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.MapMessages.AskMap;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
@@ -69,13 +70,12 @@ public final class MemoryClient
     this.env = env;
     this.rpc = rpc;
     this.layout = layout;
+    rpc.book().noteCoordinators(layout.coordinators());
   }
 
   /** Takes what the coordinator has sent to the actor. */
   public void told(Address from, RetentionIs news) {
-    if (!former.isFormer(from)) {
-      retention = Duration.ofMillis(news.millis());
-    }
+    former.onceAccepted(from, () -> follow(news));
   }
 
   /** The same. */
@@ -83,6 +83,15 @@ public final class MemoryClient
     if (former.accepts(from, news)) {
       follow(news);
     }
+  }
+
+  /** The same. */
+  public void told(NotLeader answer) {
+    former.referred(answer);
+  }
+
+  void follow(RetentionIs news) {
+    retention = Duration.ofMillis(news.millis());
   }
 
   void follow(CoordinatorIs news) {

@@ -68,14 +68,18 @@ public final class AddressBook {
     return bound && !group.isShard() ? heard.get(group) : null;
   }
 
-  /** Notes addresses that coordinators have or had. */
-  synchronized void noteCoordinators(List<Address> addresses) {
+  /** Notes addresses that coordinators have given as their own. Settings may hold other names. */
+  public synchronized void noteCoordinators(List<Address> addresses) {
     for (Address address : addresses) {
       if (everCoordinators.add(address) && everCoordinators.size() > MOST_REMEMBERED_COORDINATORS) {
         everCoordinators.remove(
             List.copyOf(everCoordinators).get(MOST_REMEMBERED_COORDINATORS / 2));
       }
     }
+  }
+
+  synchronized boolean hasListed(Address address) {
+    return everCoordinators.contains(address);
   }
 
   /** Returns the addresses that the coordinators are known to have left. */

@@ -311,7 +311,7 @@ public final class ReplicaGroup {
   }
 
   void probeAnswered(Address from, Answer answer) {
-    if (answer.call() != probe.call() || replicas.excludes(from)) {
+    if (answer.call() != probe.call()) {
       return;
     }
     long now = rpc.now();

@@ -4,12 +4,13 @@ import dev.leasehold.internal.actor.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The addresses at which a {@link ReplicaGroup} looks for its replicas: all that it was given or
  * has heard of. Where the book is {@linkplain AddressBook#bind binding}, they are only the book's,
- * and the leaders that those name.
+ * the leaders that those name, and given names that no coordinator has had, which may be aliases.
  */
 final class Replicas {
   private static final int MOST_LEARNED = 8;
@@ -22,14 +23,15 @@ final class Replicas {
   /** The binding entry that the addresses begin with. Without one they begin with those given. */
   private @Nullable List<Address> entry;
 
+  /** The first of the addresses, which are kept until the entry changes. */
+  private List<Address> kept;
+
   Replicas(AddressBook book, GroupId id, List<Address> given) {
     this.book = book;
     this.id = id;
     this.given = List.copyOf(given);
     this.addresses = new ArrayList<>(given);
-    if (id.equals(GroupId.LEASES)) {
-      book.noteCoordinators(given);
-    }
+    this.kept = this.given;
     alsoTry(book.of(id, given));
   }
 
@@ -39,7 +41,7 @@ final class Replicas {
     return addresses;
   }
 
-  /** Whether whatever answers there must not be taken for a replica. */
+  /** Whether no call may go there. */
   boolean excludes(Address address) {
     return isBound() && !addresses.contains(address);
   }
@@ -51,22 +53,28 @@ final class Replicas {
     }
   }
 
-  /** Remembers a leader that a replica has named, and returns whether it was new. */
+  /** Remembers a possible leader, and returns whether it was new. */
   boolean learn(Address replica) {
-    int kept = isBound() && entry != null ? entry.size() : given.size();
+    isBound();
     if (addresses.contains(replica)) {
       return false;
     }
-    if (addresses.size() == kept + MOST_LEARNED) {
-      addresses.remove(kept);
+    if (addresses.size() == kept.size() + MOST_LEARNED) {
+      addresses.remove(kept.size());
     }
     return addresses.add(replica);
   }
 
   /** Hears who leads. A follower that lagged may have named a host that has been replaced. */
   void ledBy(Address leader) {
-    if (entry != null && entry.contains(leader)) {
-      addresses.retainAll(entry);
+    if (!isBound()) {
+      return;
+    }
+    if (kept.contains(leader)) {
+      addresses.retainAll(kept);
+    } else {
+      // A server answers on its newest connection, which may have been dialled by another name.
+      learn(leader);
     }
   }
 
@@ -75,9 +83,16 @@ final class Replicas {
     List<Address> newest = book.binding(id);
     if (!Objects.equals(newest, entry)) {
       entry = newest;
+      kept = newest == null ? given : withAliases(newest);
       addresses.clear();
-      addresses.addAll(newest == null ? given : newest);
+      addresses.addAll(kept);
     }
     return newest != null;
+  }
+
+  private List<Address> withAliases(List<Address> listed) {
+    Stream<Address> aliases =
+        given.stream().filter(name -> id.equals(GroupId.LEASES) && !book.hasListed(name));
+    return Stream.concat(listed.stream(), aliases).distinct().toList();
   }
 }

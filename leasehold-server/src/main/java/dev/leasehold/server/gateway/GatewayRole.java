@@ -145,6 +145,9 @@ public final class GatewayRole implements Actor {
     } else if (message instanceof CoordinatorIs news && memory != null) {
       memory.told(from, news);
     } else {
+      if (message instanceof NotLeader answer && memory != null) {
+        memory.told(answer);
+      }
       rpc.receive(from, message);
     }
   }

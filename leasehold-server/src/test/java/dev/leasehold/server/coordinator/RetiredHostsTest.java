@@ -34,10 +34,16 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member of a cluster without shards, all of whose coordinators have been replaced. */
 class RetiredHostsTest implements Membership {
@@ -49,11 +55,16 @@ class RetiredHostsTest implements Membership {
   private final List<Long> leases = new ArrayList<>();
   private final FakeEnv env = envOf(true);
   private final FakeEnv engineEnv = envOf(false);
-  private final LeaseKeeper keeper = new LeaseKeeper(env, FIRST, Script.CLIENT, this);
-  private final Rpc engine = Rpc.yielding(engineEnv, keeper.book());
-  private final ReplicaGroup directory = engine.group(PARTITION, FIRST);
   private final Coordinator real = new Coordinator(1, 100, FIRST);
-  private final MemoryClient memory = keeper.memory(real.layout());
+  private final Map<Address, Address> aliases = new HashMap<>();
+
+  /** The names that the keeper has dialled, the newest last. A server answers on its newest. */
+  private final Set<Address> links = new LinkedHashSet<>();
+
+  private LeaseKeeper keeper;
+  private Rpc engine;
+  private ReplicaGroup directory;
+  private MemoryClient memory;
 
   /** Its first server leads all of its groups. Its one member's id is its history. */
   private final class Coordinator {
@@ -108,6 +119,7 @@ class RetiredHostsTest implements Membership {
 
   @BeforeEach
   void replaceThemAll() {
+    startMember(FIRST);
     run(3000);
     for (String line : List.of("b c d", "c d e", "d e f")) {
       real.servers = hosts(line.split(" "));
@@ -178,6 +190,82 @@ class RetiredHostsTest implements Membership {
     assertThat(memory.coordinator()).extracting("history").isEqualTo(200L);
   }
 
+  @Test
+  void soIsOneThatIsRebuiltWithOnlyAFollowerOnAFirstAddress() {
+    running.remove(real);
+    Coordinator rebuilt = new Coordinator(2, 200, hosts("x", "y", "a"));
+    callDirectory();
+    run(8000);
+
+    assertThat(leases).containsExactly(100L, 200L);
+    assertThat(rebuilt.directoryCalls).isPositive();
+  }
+
+  @Test
+  void aRivalThatAFollowerOnAFirstAddressNamesGetsNoCall() {
+    running.remove(real);
+    Coordinator rival = new Coordinator(1, 200, hosts("x", "y", "a"));
+    callDirectory();
+    run(8000);
+
+    assertThat(rival.renewals + rival.directoryCalls).isZero();
+    assertThat(memory.coordinator()).extracting("history").isEqualTo(100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alias", "alias d e f", "d e f alias"})
+  void aMemberWithAnAliasFindsTheCoordinatorAfterARestart(String settings) {
+    aliases.put(hosts("alias").get(0), real.servers.get(0));
+    startMember(hosts(settings.split(" ")));
+    run(3000);
+    restartAndExpectRenewals();
+
+    keeper.receive(hosts("alias").get(0), new RetentionIs(7));
+    assertThat(memory.retentionOr(Duration.ZERO)).isEqualTo(Duration.ofMillis(7));
+  }
+
+  @Test
+  void soDoesOneWhoseFirstAddressHasBecomeAnAlias() {
+    aliases.put(FIRST.get(0), real.servers.get(0));
+    restartAndExpectRenewals();
+
+    assertThat(memory.retentionOr(Duration.ZERO)).isEqualTo(Duration.ofMillis(100));
+  }
+
+  private void restartAndExpectRenewals() {
+    running.remove(real);
+    real.servers.forEach(keeper::disconnected);
+    aliases.keySet().forEach(keeper::disconnected);
+    links.clear();
+    run(2000);
+    running.add(real);
+    run(3000);
+    real.renewals = 0;
+    run(2000);
+
+    assertThat(real.renewals).isGreaterThan(2);
+    assertThat(leases).containsExactly(100L);
+  }
+
+  private void startMember(List<Address> settings) {
+    leases.clear();
+    links.clear();
+    keeper = new LeaseKeeper(env, settings, Script.CLIENT, this);
+    engine = Rpc.yielding(engineEnv, keeper.book());
+    directory = engine.group(PARTITION, real.servers);
+    memory = keeper.memory(real.layout());
+  }
+
+  private Address serverAt(Address name) {
+    return aliases.getOrDefault(name, name);
+  }
+
+  private Address newestLinkTo(Address server) {
+    return links.stream()
+        .filter(name -> serverAt(name).equals(server))
+        .reduce(server, (older, newer) -> newer);
+  }
+
   private void callDirectory() {
     directory.call(new CountKeys(), reply -> {});
   }
@@ -198,12 +286,17 @@ class RetiredHostsTest implements Membership {
     return new FakeEnv(Script.CLIENT) {
       @Override
       public void send(Address to, Message message) {
+        Address at = serverAt(to);
+        if (isKeeper) {
+          links.add(to);
+        }
+        Address from = isKeeper ? newestLinkTo(at) : to;
         running.stream()
-            .filter(coordinator -> coordinator.servers.contains(to))
+            .filter(coordinator -> coordinator.servers.contains(at))
             .limit(1)
-            .flatMap(coordinator -> coordinator.answers(to, message).stream())
+            .flatMap(coordinator -> coordinator.answers(at, message).stream())
             .forEach(
-                answer -> arriving.add(() -> (isKeeper ? keeper : engine).receive(to, answer)));
+                answer -> arriving.add(() -> (isKeeper ? keeper : engine).receive(from, answer)));
       }
     };
   }
