@@ -10,6 +10,7 @@ import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,10 @@ final class FormerCoordinators {
   private final Env env;
   private final AddressBook book;
   private final Map<Address, Runnable> untilAccepted = new HashMap<>();
+
+  /** Those followed in this generation, in order. A later one may have been a rival's. */
+  private final List<Long> histories = new ArrayList<>();
+
   private @Nullable CoordinatorIs followed;
   private long nextAskNanos = Long.MIN_VALUE;
 
@@ -82,18 +87,28 @@ final class FormerCoordinators {
       }
     }
     book.bind();
-    followed = news;
+    follow(news);
     if (waiting != null) {
       waiting.run();
     }
     return true;
   }
 
+  private void follow(CoordinatorIs news) {
+    if (followed != null && followed.generation() != news.generation()) {
+      histories.clear();
+    }
+    if (!histories.contains(news.history())) {
+      histories.add(news.history());
+    }
+    histories.subList(histories.indexOf(news.history()) + 1, histories.size()).clear();
+    followed = news;
+  }
+
   private boolean continuesFollowed(CoordinatorIs news) {
     return followed != null
         && (news.generation() > followed.generation()
-            || (news.generation() == followed.generation()
-                && news.history() == followed.history()));
+            || (news.generation() == followed.generation() && histories.contains(news.history())));
   }
 
   private boolean isFormer(Address address) {

@@ -212,6 +212,25 @@ class RetiredHostsTest implements Membership {
     assertThat(memory.coordinator()).extracting("history").isEqualTo(100L);
   }
 
+  @Test
+  void aMemberThatWentOverToARivalComesBackForGoodOnceThatIsSilent() {
+    running.remove(real);
+    real.servers = hosts("e", "f", "g");
+    Coordinator rival = new Coordinator(1, 200, hosts("d", "b", "c"));
+    run(5000);
+    assertThat(leases).containsExactly(100L, 200L);
+
+    running.remove(rival);
+    running.add(real);
+    run(5000);
+    assertThat(leases).containsExactly(100L, 200L, 100L);
+
+    running.remove(real);
+    running.add(rival);
+    run(5000);
+    assertThat(leases).containsExactly(100L, 200L, 100L);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"alias", "alias d e f", "d e f alias"})
   void aMemberWithAnAliasFindsTheCoordinatorAfterARestart(String settings) {
