@@ -21,6 +21,6 @@ So a rebuild on the first addresses, or a `replace` back to them, is still found
 
 **What is left.** A process learns of a `replace` within three seconds. One that was paused or cut off through it still has a retired host in its book, and can go over if all of the old hosts run. It then
 [takes no lease](bug-cut-off-member-keeps-gateways.md) from them.
-`CutOffMemberStaysWithRetired` shows it. In some runs the member was still out of service 20 s after the old hosts had stopped. By reading, it had taken their address book, and then the real coordinator counts as a former one.
+`CutOffMemberStaysWithRetired` shows it. In some runs the member was still out of service 20 s after the old hosts had stopped. That, and two other regressions of this fix, [are mended](bug-alias-taken-for-retired-host.md).
 
 **Test.** `RetiredHostsTest`: two cases fail without the fix, and three guard the ways back. The program showed the fault before, and not in three runs after.
