@@ -19,3 +19,6 @@ A new `level`, whose name a gem had already, was gone, and a new constant had be
 A build that changes another field of the elements as it decodes them must now list it in `@Retired`, as for a list.
 
 **Test.** `SealedElementsTest.whatIsBesideItIsStillChecked`, which failed before.
+
+**A price of the fix,** which a second model-run test showed with `RotatedKeyMakesSetUnreadable`: if a field is stored as an object with its key's number beside the ciphertext, a new key makes the value unreadable.
+Lists and plain fields always had that, and sets escaped it only because they were not checked. The tester's idea is to count a serializer's own object as part of its field. It was not built.

@@ -21,3 +21,5 @@ A transaction counts for the shard of the key at whose owner it runs. By the cod
 ## Test
 
 `DeadShardTest.largeTransactionsThatWaitForItHoldUpNoOthers`, which failed before.
+
+A model-run test of the fix ran that case, as `MixedTradesStopHealthyShard`, which is open: with random trades, those on the healthy shard took 950 ms instead of 4. Charging a transaction to a shard of its keys that is known to be late was not tried.

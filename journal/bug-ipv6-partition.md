@@ -4,7 +4,7 @@
 
 **Cause.** A partition with no port of its own has a host such as `directory-2@::1`. That has a colon, so it went to JRaft in brackets, and JRaft's `Utils.parsePeerId` demands an IPv6 address there.
 
-**Fix.** `Peers` writes the colons of such a host as `~`, which no address may hold, and so needs no brackets. Every other name is as before. The old form could never be read back, so no working log holds it.
+**Fix.** `Peers` writes the colons of such a host as `~`, which no address may hold, and so needs no brackets. Every other name is as before. The old form could never be read back. A group of one asks for no votes and so did store it, as a test of the fix showed. It cannot start again on any release, and needs a rebuild.
 
 **Cost.** None.
 

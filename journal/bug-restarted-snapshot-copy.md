@@ -15,3 +15,6 @@ That alone would have brought a new fault, seen by reading JRaft. Each new call 
 **Tests.** `SnapshotStoreTest.aCopyGoesOnAfterTheLeaderHasClosedItsReader` fails without the fix. `aCopyWithoutAReaderEndsWithItsSnapshot` and `InstallsTest` guard the rest. Each program passed three times, and its control once. With a pause or a reset every 2 s, a refill and a `replace` each lost no copy, and the new server then led and served the same values.
 
 **Left.** By reading: if the leader has taken a newer snapshot since the copy began, such a fault still starts the copy again. It takes one every 30 minutes. The fix needs a leader of 0.7.2, and a follower of an earlier release still blocks a thread for each fault.
+
+A model-run test of the fix showed the follower's half, with `StallRestartsSnapshotCopy`, which is open. After 600 ms without a heartbeat JRaft forgets its leader, and the same leader's next one cancels the copy.
+The draft could be kept and continued if the next copy names the same leader, term and index. That was not built.

@@ -12,7 +12,7 @@ Each shard has a share of those bytes. A call whose shard has none left steps ou
 
 ## Cost
 
-Small calls under way can hold twice the bytes. Calls in a shard's own line were refused only when their time was nearly up, which was [mended later](bug-overload-waits-with-several-shards.md).
+Small calls under way can hold twice the bytes. Calls in a shard's own line are refused only when their time is nearly up, as large ones are. A [fix for that](bug-overload-waits-with-several-shards.md) was undone.
 
 ## What is left
 

@@ -8,7 +8,9 @@ And once a deploy had added a field with a random default, `compareAndSet(k, get
 **Fix.** While a write is read back through an application's codec, `TimeChecks` checks each JSON that is decoded inside it. That happens before the wrapper gets the object, which it may change.
 My first try refused nothing: the codec learns of a class's times only when something asks for its fields, which on the direct path the comparison had done. So the check now walks the value first.
 
-**Cost.** A write through such a codec walks its value once more. A wrapper that does not pass on `keepsUnknownFields` is not checked.
+It first ran `Restamps` there too. A model-run test showed, with `EnvelopeTimeStopsWrites`, that this refuses a wrapper's own envelope whose constructor takes the time, so that went again, and a stamping setter behind a wrapper stays unnoticed.
+
+**Cost.** A constant that looks like a time, such as 1,999,999,999, is now refused behind a wrapper too, until it is static. A write through such a codec walks its value once more. A wrapper that does not pass on `keepsUnknownFields` is not checked.
 
 **Test.** `WrappedTimesTest`, of which two cases failed without the fix. The program's put was then refused in three runs of three.
 

@@ -151,7 +151,6 @@ public final class Client implements Leasehold {
     return new PreparedCall<>(
         keys.get(0).table(),
         "outcomeOf",
-        keys.get(0),
         (router, done) -> new OutcomeCall(router, id, keys, done),
         Function.identity());
   }

@@ -39,7 +39,7 @@ public final class Gate {
     Router router();
 
     /** See {@link Router#room}. */
-    int room(boolean writes, @Nullable Key key);
+    int room(boolean writes);
 
     /** Returns the engine's side of the watches, on its thread. */
     Watches watches();
@@ -219,7 +219,7 @@ public final class Gate {
     if (!calls.listeners.isEmpty()) {
       future.onEnd = failure -> calls.report(call, clock.nanos() - startNanos, failure);
     }
-    int room = entrance.room(call.stamp() != null, call.key());
+    int room = entrance.room(call.stamp() != null);
     boolean limited = room != Router.UNLIMITED;
     String refusal =
         limited && calls.onTheirWay.get() >= room ? Router.OVERLOADED : calls.enter(future, inBulk);

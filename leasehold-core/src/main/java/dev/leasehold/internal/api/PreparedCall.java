@@ -5,7 +5,6 @@ import dev.leasehold.internal.call.Completion;
 import dev.leasehold.internal.call.PendingCall;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.peer.Stamp;
-import dev.leasehold.store.Key;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * form.
  *
  * @param name with the table and the procedure, what a {@link dev.leasehold.CallListener} is told
- * @param key its first key, or null if it needs every shard
  * @param pending makes what the engine keeps of it
  * @param bytes what it carries, counted against the in-flight limit
  * @param stamp null unless it is a write
@@ -24,7 +22,6 @@ record PreparedCall<A, T>(
     String table,
     String name,
     String procedure,
-    @Nullable Key key,
     BiFunction<Router, Completion<A>, PendingCall> pending,
     Function<A, T> decode,
     int bytes,
@@ -34,10 +31,9 @@ record PreparedCall<A, T>(
   PreparedCall(
       String table,
       String name,
-      @Nullable Key key,
       BiFunction<Router, Completion<A>, PendingCall> pending,
       Function<A, T> decode) {
-    this(table, name, "", key, pending, decode, 0, null);
+    this(table, name, "", pending, decode, 0, null);
   }
 
   /** Decodes the engine's answer. A write has committed by now, whatever its codec throws. */

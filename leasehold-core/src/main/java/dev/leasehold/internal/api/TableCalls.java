@@ -94,7 +94,6 @@ final class TableCalls<V> {
     return new PreparedCall<>(
         table.name,
         "get",
-        key,
         (router, done) -> new ReadCall(router, key, table, done),
         value -> gate.calls.decode(key, value, codec));
   }
@@ -236,7 +235,6 @@ final class TableCalls<V> {
     return new PreparedCall<>(
         table.name,
         values ? "scan" : "keys",
-        null,
         (router, done) -> new ScanCall(router, scan, holdsBack, done),
         page -> new Page<>(page.items().stream().map(shown).toList(), page.next()));
   }
@@ -282,7 +280,6 @@ final class TableCalls<V> {
     return new PreparedCall<>(
         table.name,
         here ? "prefer" : "release",
-        key,
         (router, done) -> new PlaceCall(router, key, here, done),
         unused -> null);
   }
@@ -292,7 +289,6 @@ final class TableCalls<V> {
     return new PreparedCall<>(
         table.name,
         "owner",
-        key,
         (router, done) -> new LocateCall(router, key, done),
         Function.identity());
   }
@@ -310,7 +306,6 @@ final class TableCalls<V> {
         table.name,
         name,
         procedure,
-        change.keys().get(0),
         (router, done) -> {
           WriteCall call = new WriteCall(router, change, thread, done);
           return gate.failsFast ? FailFast.guard(call) : call;

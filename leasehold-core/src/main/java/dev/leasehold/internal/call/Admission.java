@@ -6,12 +6,11 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
-import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +51,7 @@ final class Admission implements Lines.Line {
   private final Function<PendingCall, ByteBudget> budgetOf;
 
   /** The lines for shards that have used up their share of the bytes; null if this is for one. */
-  private final @Nullable Map<Integer, Admission> sidings;
+  private final @Nullable Map<ByteBudget, Admission> sidings;
 
   private final Ration ration;
   private final Queue<PendingCall> line = new ArrayDeque<>();
@@ -96,7 +95,7 @@ final class Admission implements Lines.Line {
 
   /** Makes one for the small calls of all shards, each of which has a share of the bytes. */
   Admission(Context context, Consumer<PendingCall> start, Callers callers) {
-    this(context, start, callers, sharesOfBytes(context), new ConcurrentHashMap<>());
+    this(context, start, callers, sharesOfBytes(context), new HashMap<>());
   }
 
   /** Makes one whose calls all have the same budget. */
@@ -109,7 +108,7 @@ final class Admission implements Lines.Line {
       Consumer<PendingCall> start,
       Callers callers,
       Function<PendingCall, ByteBudget> budgetOf,
-      @Nullable Map<Integer, Admission> sidings) {
+      @Nullable Map<ByteBudget, Admission> sidings) {
     this.context = context;
     this.start = start;
     this.callers = callers;
@@ -133,13 +132,6 @@ final class Admission implements Lines.Line {
     return room;
   }
 
-  /** As {@link #room()}, for calls on a key, whose shard's own line may have less. */
-  int room(Key key) {
-    Admission siding =
-        sidings == null || sidings.isEmpty() ? null : sidings.get(context.shards.lastKnownOf(key));
-    return siding == null ? room : Math.min(room, siding.room);
-  }
-
   /** Starts a call and returns true, or holds it. */
   boolean offer(PendingCall call) {
     long nowNanos = context.now();
@@ -151,15 +143,12 @@ final class Admission implements Lines.Line {
       held |= left <= 1;
     }
     ByteBudget bytes = budgetOf.apply(call);
-    if (line.isEmpty()) {
-      Admission siding = sidingFor(call, bytes);
-      if (siding != null) {
-        call.admission = siding;
-        return siding.offer(call);
-      } else if (hasRoom(bytes) && nowNanos < lastStartNanos(call)) {
-        start(call, bytes, nowNanos);
-        return true;
-      }
+    if (line.isEmpty()
+        && sidingFor(bytes) == null
+        && hasRoom(bytes)
+        && nowNanos < lastStartNanos(call)) {
+      start(call, bytes, nowNanos);
+      return true;
     }
     hold(call);
     return false;
@@ -173,18 +162,16 @@ final class Admission implements Lines.Line {
 
   /**
    * Returns where a shard's calls must wait for its bytes, or null if they need not. In this line
-   * they would hold up those of other shards, for as long as theirs is down. While it limits the
-   * gate it takes all of its shard's calls, since it learns from them how many to let in.
+   * they would hold up those of other shards, for as long as theirs is down.
    */
-  private @Nullable Admission sidingFor(PendingCall call, ByteBudget bytes) {
+  private @Nullable Admission sidingFor(ByteBudget bytes) {
     if (sidings == null || context.shards.count() == 1) {
       return null;
     } else if (!bytes.hasRoom()) {
-      return sidings.computeIfAbsent(
-          context.shards.of(call.key), shard -> new Admission(context, start, callers, bytes));
+      return sidings.computeIfAbsent(bytes, share -> new Admission(context, start, callers, share));
     }
-    Admission siding = sidings.isEmpty() ? null : sidings.get(context.shards.of(call.key));
-    return siding == null || siding.isEmpty() ? null : siding;
+    Admission siding = sidings.get(bytes);
+    return siding == null || siding.line.isEmpty() ? null : siding;
   }
 
   @Override
@@ -202,7 +189,7 @@ final class Admission implements Lines.Line {
       boolean wanted = !call.hasEnded() && nowNanos < lastStartNanos(call);
       boolean shed = wanted && ration.hasWaitedTooLong(call, nowNanos);
       ByteBudget bytes = budgetOf.apply(call);
-      Admission siding = wanted && !shed ? sidingFor(call, bytes) : null;
+      Admission siding = wanted && !shed ? sidingFor(bytes) : null;
       if (wanted && !shed && siding == null && !hasRoom(bytes)) {
         break;
       }
@@ -211,7 +198,6 @@ final class Admission implements Lines.Line {
         any = true;
         call.router.giveUp(call, Router.OVERLOADED);
       } else if (siding != null) {
-        any = true;
         siding.hold(call);
       } else if (wanted) {
         any = true;

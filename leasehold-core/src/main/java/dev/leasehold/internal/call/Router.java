@@ -105,12 +105,9 @@ public final class Router {
 
   /**
    * Returns how many more writes, or reads, may come; or {@link #UNLIMITED}. Any thread may ask.
-   *
-   * @param key the call's first key, or null if it needs every shard
    */
-  public int room(boolean write, @Nullable Key key) {
-    Admission admission = write ? writes : reads;
-    return key == null ? admission.room() : admission.room(key);
+  public int room(boolean write) {
+    return (write ? writes : reads).room();
   }
 
   /** Takes a call of this process's, and starts it when there is room. */

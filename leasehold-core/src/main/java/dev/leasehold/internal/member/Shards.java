@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The parts of the store that can fail alone. Any store but the bundled one is a single shard. */
 public final class Shards {
   private @Nullable Supplier<RangeMap> source;
-  private volatile @Nullable RangeMap map;
+  private @Nullable RangeMap map;
   private int count = 1;
 
   /** Goes by the bundled store's map from now on. */
@@ -18,13 +18,7 @@ public final class Shards {
 
   /** Returns the number of the shard that is believed to have a key. */
   public int of(Key key) {
-    return count() == 1 ? 0 : lastKnownOf(key);
-  }
-
-  /** As {@link #of}, by the map that the engine has last used. Any thread may ask. */
-  public int lastKnownOf(Key key) {
-    RangeMap known = map;
-    return known == null ? 0 : known.groupOf(key);
+    return count() == 1 || map == null ? 0 : map.groupOf(key);
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal map is only counted again.

@@ -21,7 +21,6 @@ import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.watch.Watches;
-import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.time.Instant;
 import java.util.List;
@@ -182,8 +181,8 @@ public final class Assembly {
     }
 
     @Override
-    public int room(boolean writes, @Nullable Key key) {
-      return supervisor.room(writes, key);
+    public int room(boolean writes) {
+      return supervisor.room(writes);
     }
 
     @Override

@@ -16,7 +16,6 @@ import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.wire.Message;
-import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -125,9 +124,9 @@ final class Supervisor implements Actor {
   }
 
   /** Any thread may ask. */
-  int room(boolean writes, @Nullable Key key) {
+  int room(boolean writes) {
     Engine current = engine;
-    return current == null ? 0 : current.router.room(writes, key);
+    return current == null ? 0 : current.router.room(writes);
   }
 
   Store bundledStore(Layout layout) {

@@ -2,7 +2,6 @@ package dev.leasehold.internal.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Observer;
@@ -10,14 +9,12 @@ import dev.leasehold.internal.member.TestEnv;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
-import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdmissionTest {
   private static final long MILLISECOND = Timing.MILLISECOND_NANOS;
   private static final long TIMEOUT = 3 * Timing.SECOND_NANOS;
-  private static final Key KEY = new Key("t", "k");
 
   private static final Callers FEW_CALLERS =
       new Callers() {
@@ -63,12 +59,11 @@ class AdmissionTest {
     final boolean reachesServer;
 
     Sent(long size, boolean reachesServer) {
-      super(AdmissionTest.this.router, KEY);
+      super(AdmissionTest.this.router, new Key("t", "k"));
       this.size = size;
       this.reachesServer = reachesServer;
       startNanos = env.nanos;
       deadlineNanos = env.nanos + TIMEOUT;
-      admission = AdmissionTest.this.admission;
     }
 
     @Override
@@ -107,7 +102,7 @@ class AdmissionTest {
     for (int left = millis; left > 0; left--) {
       env.nanos += MILLISECOND;
       // Callers make a whole turn's calls before the engine sees any.
-      int room = admission.room(KEY);
+      int room = admission.room();
       for (int i = 0; i < offered + offeredInVain; i++) {
         if (i >= room) {
           refused++;
@@ -120,13 +115,12 @@ class AdmissionTest {
         answeredInTime += env.nanos < call.deadlineNanos ? 1 : 0;
         longestAtServerNanos = Math.max(longestAtServerNanos, env.nanos - call.admittedNanos);
         longestAnswerNanos = Math.max(longestAnswerNanos, env.nanos - call.startNanos);
-        Objects.requireNonNull(call.admission).ended(call);
+        admission.ended(call);
       }
       while (!lost.isEmpty() && Router.startByNanos(lost.get(0)) <= env.nanos) {
         admission.ended(lost.remove(0));
       }
       admission.startWaiting();
-      context.lines.startWaiting();
     }
     return answeredInTime / (double) millis;
   }
@@ -156,26 +150,6 @@ class AdmissionTest {
     run(15_000, 400, 0, 40);
     assertThat(run(5_000, 400, 0, 40)).isGreaterThan(36);
     assertThat(longestAnswerNanos).isLessThan(250 * MILLISECOND);
-  }
-
-  @Test
-  void soAreTheyIfThoseAreOneShardsOfSeveralAndLaterBurstsPass() {
-    List<Address> replicas = List.of(new Address("shard", 1));
-    RangeMap map =
-        new RangeMap(
-            1,
-            List.of(replicas, replicas),
-            List.of(new RangeMap.Range(0, 0), new RangeMap.Range(RangeMap.SPACE / 2, 1)));
-    context.shards.follow(() -> map);
-    soAreTheyIfTheirBytesAreWhatHoldsThem();
-    assertThat(refused).isPositive();
-
-    for (int i = 0; i < 30; i++) {
-      refused = 0;
-      run(1, 1000, 0, 40);
-      run(99, 0, 0, 40);
-    }
-    assertThat(refused).isZero();
   }
 
   @Test

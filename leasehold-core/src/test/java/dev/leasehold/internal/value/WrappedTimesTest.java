@@ -10,7 +10,7 @@ import java.time.Instant;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
 
-/** A codec that wraps {@code Codecs.json} has the same checks of times. */
+/** A codec that wraps {@code Codecs.json} has its check for times that are not stored. */
 class WrappedTimesTest {
   record Wrapped<V>(Codec<V> inner) implements Codec<V> {
     @Override

@@ -94,7 +94,9 @@ public final class JsonCodec<V> implements Schema<V> {
 
   @Override
   public V decode(byte[] bytes) {
-    return TimeChecks.checked(this, bytes, () -> Schema.super.decode(bytes));
+    V value = Schema.super.decode(bytes);
+    TimeChecks.check(this, bytes, value);
+    return value;
   }
 
   @SuppressWarnings("unchecked") // The binding is of this type.

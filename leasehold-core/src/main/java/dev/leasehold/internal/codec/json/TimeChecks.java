@@ -5,8 +5,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the times of the JSON that a write reads back. An application's codec may wrap that JSON,
- * so the checks are made where it is decoded.
+ * Looks for times that are not stored in the JSON that a write reads back. An application's codec
+ * may wrap that JSON, so the checks are made where it is decoded.
  */
 public final class TimeChecks {
   private static final ThreadLocal<TimeChecks> UNDER_WAY = new ThreadLocal<>();
@@ -31,17 +31,12 @@ public final class TimeChecks {
     return doubtful;
   }
 
-  static <V> V checked(JsonCodec<V> codec, byte[] bytes, Supplier<V> decoding) {
+  static void check(JsonCodec<?> codec, byte[] bytes, Object decoded) {
     TimeChecks checks = UNDER_WAY.get();
-    if (checks == null) {
-      return decoding.get();
+    if (checks != null) {
+      // The codec learns of a class's times only once something has asked for its fields.
+      Contents.find(decoded, codec.keptFields, part -> false);
+      checks.doubtful |= UnstoredTimes.requireNoneIn(codec, decoded, bytes);
     }
-    long second = Restamps.presentSecond();
-    V value = decoding.get();
-    // The codec learns of a class's times only once something has asked for its fields.
-    Contents.find(value, codec.keptFields, part -> false);
-    checks.doubtful |= UnstoredTimes.requireNoneIn(codec, value, bytes);
-    codec.restamps.requireNone(bytes, second, value);
-    return value;
   }
 }
