@@ -23,5 +23,8 @@ A build that changes another field of the elements as it decodes them must now l
 **A price of the fix,** which a second model-run test showed with `RotatedKeyMakesSetUnreadable`: if a field is stored as an object with its key's number beside the ciphertext, a new key makes the value unreadable.
 Lists and plain fields always had that, and sets escaped it only because they were not checked. The tester's idea is to count a serializer's own object as part of its field. It was not built.
 
-The same test showed `PaddedCipherListStopsWrites`, which 0.7.1 does not have: padding changes a list's shape, so the wrong elements are paired, and one seems to have grown. Leaving empty children out of the shape was not tried.
-The fix stays, since these are refusals and the old bug was a silent loss.
+The same test showed three more regressions, which are mended as the tester sketched. In `PaddedCipherListStopsWrites` and `OmittedCipherMakesSetUnreadable`, nulls that decoding adds changed an element's shape, so the wrong ones were paired.
+An empty part now counts as absent; `SealedElementsTest.listsThatDecodingPadsAreWrittenAgain` and `nullsThatAnotherBuildLeftOutStillRead` cover that. In `NestedCipherSetsStallWrites` a tree of 1,023 nodes took 3 s, since a wrong pairing
+still compared its whole subtree. A trial now ends at its first difference, which helps only if the encrypted field is stored before the set. That has no test, since it shows only as time.
+
+The fix stays with its price, since that is a refusal and the old bug was a silent loss.

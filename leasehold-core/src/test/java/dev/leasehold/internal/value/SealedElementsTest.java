@@ -134,6 +134,49 @@ class SealedElementsTest {
     }
   }
 
+  record Contact(
+      @JsonSerialize(using = Seal.class) @JsonDeserialize(using = Open.class) Long mail,
+      @JsonSerialize(using = Seal.class) @JsonDeserialize(using = Open.class) Long phone) {}
+
+  record Contacts(Set<Contact> all) {
+    Contacts {
+      all = reversed(all);
+    }
+  }
+
+  @Test
+  void nullsThatAnotherBuildLeftOutStillRead() {
+    Value before = json("{'all':[{'mail':'0:1'},{'phone':'0:2'},{'mail':'0:3'},{'mail':'0:4'}]}");
+    assertThat(stored(Writes.update(Codecs.json(Contacts.class), before, v -> v))).hasSize(1);
+  }
+
+  record Padded(
+      @JsonSerialize(contentUsing = Seal.class) @JsonDeserialize(contentUsing = Open.class)
+          List<Long> codes) {
+    Padded {
+      codes = new ArrayList<>(codes);
+      codes.addAll(Collections.nCopies(3 - codes.size(), null));
+    }
+  }
+
+  record Packs(Set<Padded> all) {
+    Packs {
+      all = reversed(all);
+    }
+  }
+
+  @Test
+  void listsThatDecodingPadsAreWrittenAgain() {
+    Value before = json("{'all':[{'codes':['0:1','0:2']},{'codes':['0:3']}]}");
+    assertThat(stored(Writes.update(Codecs.json(Packs.class), before, v -> v))).hasSize(1);
+  }
+
+  private static <E> Set<E> reversed(Set<E> elements) {
+    List<E> list = new ArrayList<>(elements);
+    Collections.reverse(list);
+    return new LinkedHashSet<>(list);
+  }
+
   record Renamed(
       @JsonAlias("coins") @JsonSerialize(using = Seal.class) @JsonDeserialize(using = Open.class)
           Long gold) {

@@ -189,7 +189,7 @@ final class Node {
       if (names.test(child.name)) {
         long at = child.pathFrom(path);
         long inside =
-            varying.contains(at) ? child.shape(names) : child.shapesAt(names, varying, at);
+            varying.contains(at) ? child.filledShape(names) : child.shapesAt(names, varying, at);
         sum += inside == 0 ? 0 : Digest.mix(child.name.hashCode(), inside);
       }
     }
@@ -199,6 +199,20 @@ final class Node {
   /** Returns a digest of the names that lead to it, given that of its parent. */
   long pathFrom(long parent) {
     return Digest.mix(parent + 1, name.hashCode());
+  }
+
+  /** Like {@link #shape}, but an empty part counts as absent: decoding may add nulls. */
+  private long filledShape(Predicate<String> names) {
+    if (isEmpty()) {
+      return 0;
+    }
+    long sum = Digest.mix(kind.ordinal(), 2);
+    for (Node child : children) {
+      if (names.test(child.name) && !child.isEmpty()) {
+        sum += Digest.mix(child.name.hashCode(), child.filledShape(names));
+      }
+    }
+    return sum;
   }
 
   /** Returns a digest of which parts it has under some names, and of which are empty. */

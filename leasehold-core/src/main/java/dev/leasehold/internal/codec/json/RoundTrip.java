@@ -58,6 +58,9 @@ final class RoundTrip {
   /** Pairs of a stored and a seen field. Without it, each level of a tree would double the work. */
   private final Set<List<Node>> notReordered = new HashSet<>();
 
+  /** How many comparisons are under way whose notes are forgotten at the first difference. */
+  private int trials;
+
   private final SetProbe sets;
   private final Growth growth;
 
@@ -246,7 +249,11 @@ final class RoundTrip {
   private void compareFields(Node stored, Node seen) {
     BoundClass bound = codec.bound(seen.type());
     List<Node> unknown = new ArrayList<>(0);
+    int changedBefore = changed.size();
     for (Node field : stored.children) {
+      if (trials > 0 && changed.size() > changedBefore) {
+        return;
+      }
       String name = bound.currentName(field.name);
       Node counterpart = seen.field(name);
       Function<Object, @Nullable Node> getter = bound.computed.get(name);
@@ -491,7 +498,10 @@ final class RoundTrip {
   /** Keeps what a comparison has noted only if it found no difference. */
   private boolean tries(BooleanSupplier comparison) {
     Mark before = mark();
-    if (comparison.getAsBoolean() && changed.size() == before.changed) {
+    trials++;
+    boolean same = comparison.getAsBoolean();
+    trials--;
+    if (same && changed.size() == before.changed) {
       return true;
     }
     forgetSince(before);
