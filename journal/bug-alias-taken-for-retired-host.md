@@ -16,3 +16,6 @@ A replaced host's name can also become an alias of a present one. So a retention
 
 **Test.** Six cases of `RetiredHostsTest` fail without the fixes. The finder's two programs and the two of the first fix each passed at least three times.
 `CutOffMemberStaysWithRetired` still shows while the old hosts run. In four runs of four, the member wrote within a second of their stop.
+
+A second model-run test, with aliases, TLS, gateways and load, found one more price. After a rebuild on other addresses, members write again 1.4 to 2 s later than those of 0.7.1, since the partitions' old addresses stay binding until the next
+`askForServers`. Asking at once in `LeaseKeeper.joined` was not tried.

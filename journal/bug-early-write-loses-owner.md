@@ -17,3 +17,5 @@ The first write waits until the outage is noticed.
 ## Test
 
 `OutageScenarioTest.aWriteThatAsksTheDirectoryAsItGoesStillReachesTheKnownOwner`, which failed before.
+
+A model-run test of the fix found its price. If the known owner has gone too, a write in the outage's first 1.2 s now ends as unknown, where it was not applied. Later writes always did.

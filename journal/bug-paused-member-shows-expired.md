@@ -7,3 +7,11 @@
 **Fix.** A member that has a time keeps it if the new one took 0.5 s or more. Only a first time is taken at any age.
 
 **Test.** `CheckedClockTest`.
+
+## After a suspension
+
+Of 50,000 fresh seeds with expiry on 0.7.2, seed 82041312 fails: a transaction saw a value 2 s after its time. Its runner had been suspended for 3.3 s, which stops the monotonic clock by which a member counts the coordinator's time on.
+So that time was behind until the next one came, and a key is due only by both clocks. That is the case of a clock that is behind in docs/promises.md. No call had found the key absent, so P10 held.
+
+The checker objects because the simulated machine sets its monotonic clock back only at the end of a suspension, and the call began before that. With the checker reading the stopped clock instead, the seed passes.
+That was an experiment, and the checker is unchanged, so the seed still fails.

@@ -18,3 +18,5 @@ That alone would have brought a new fault, seen by reading JRaft. Each new call 
 
 A model-run test of the fix showed the follower's half, with `StallRestartsSnapshotCopy`, which is open. After 600 ms without a heartbeat JRaft forgets its leader, and the same leader's next one cancels the copy.
 The draft could be kept and continued if the next copy names the same leader, term and index. That was not built.
+
+The same test ran a follower of 0.7.1 under a new leader. Each reset blocked one more of its threads, and after 256 within one copy it hung until it was restarted. The changelog says to upgrade a server before it is refilled.

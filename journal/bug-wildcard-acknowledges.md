@@ -21,3 +21,5 @@ With the declaration the former checks still apply.
 **What is left.** Earlier releases make no such check. A sender [with the standby's name](bug-sender-between-checks.md) can still pass unseen.
 
 **Tests.** `StandbysTest.aWildcardStopsNewAndRunningProcessesUntilTheStandbyIsNamed`, and four rows of `StandbyRulesTest`. The tests' own database now names its standby, and the cases that need a wildcard declare it.
+
+Two older programs, `StandbyWithoutFsyncIsAccepted` and `OldPostgresMinorIsAccepted`, set `*` themselves, and now meet this refusal. They need the standby's name, `walreceiver`, in its place.

@@ -1,4 +1,4 @@
-# What the fixes of 0.7.0 and 0.7.1 cost
+# What the fixes of 0.7.0 to 0.7.2 cost
 
 Several fixes touch the common path: a checksum and a copy for each log entry, a byte in each request that names its group, a second clock for expiry, and a flag for outdated types.
 
@@ -31,6 +31,19 @@ On a quiet host, with the same command and the fixes of 0.7.1 (1f6f98e2), that g
 
 No run had an error or a violation. At this rate the fixes cost no CPU that three runs can show, and about 12 MiB for each member. The output was cut too short to keep the new build's reads, or the writes of its
 first run, which was its worst. The highest rates were not measured again.
+
+The same command then ran with the fixes of 0.7.2 (b23a326c). The CPU is that of a whole run, with its loading, compiling and checking.
+
+| Build | CPU | Read p99 | Median write | Write p99 | Members' memory | Waited |
+|---|---|---|---|---|---|---|
+| 0.6.0 | 1,390 s | 1.48 ms | 2.32 ms | 6.56 ms | 4,966 MiB | 50 s |
+| b23a326c | 1,280 s | 1.16 ms | 2.11 ms | 5.66 ms | 5,069 MiB | 15 s |
+| 0.6.0 | 1,198 s | 1.01 ms | 2.10 ms | 4.77 ms | 4,893 MiB | 3 s |
+| b23a326c | 1,271 s | 0.98 ms | 2.06 ms | 4.51 ms | 5,105 MiB | 3 s |
+| 0.6.0 | 1,192 s | 0.94 ms | 2.01 ms | 4.03 ms | 4,902 MiB | 2 s |
+| b23a326c | 1,265 s | 0.97 ms | 2.04 ms | 4.38 ms | 5,052 MiB | 2 s |
+
+No run had an error or a violation. The first run on each machine was also its slowest. Without it the new build took 6% more CPU. An earlier set of six runs, whose latencies I did not keep, gave 1,401, 1,268 and 1,271 s against 1,335, 1,337 and 1,300.
 
 Not measured at all: the gateways' witnesses, a write under a caller's id, which encodes its argument once more, and the check on writing values with views or lazy fields.
 Two costs are by design: a page of a scan waits 52 ms, and PostgreSQL's calls wait 1.5 to 2.5 s after a restart or promotion.
