@@ -133,6 +133,10 @@ final class TestServer
     List<String> column = new ArrayList<>();
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
+      if (sql.matches("(?s)\\s*create (database|user) .*")) {
+        // A store that opens next asks the standby too, where it must exist by then.
+        statement.execute("set synchronous_commit = remote_apply");
+      }
       if (statement.execute(sql)) {
         ResultSet rows = statement.getResultSet();
         while (rows.next()) {
