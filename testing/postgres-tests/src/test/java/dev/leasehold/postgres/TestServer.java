@@ -133,7 +133,7 @@ final class TestServer
     List<String> column = new ArrayList<>();
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
-      if (sql.matches("(?s)\\s*create (database|user) .*")) {
+      if (sql.matches("(?s)\\s*(create database|create user|grant) .*")) {
         // A store that opens next asks the standby too, where it must exist by then.
         statement.execute("set synchronous_commit = remote_apply");
       }
