@@ -73,3 +73,15 @@ Runs of 0.6.0 and of 4501967e alternated on one 32-core virtual machine. The las
 | 4501967e | 40,090 | 0 | 0 | 182 s |
 
 No run had a violation. On a quiet host both builds carry the load, so these runs do not prove the fix. With a third of the machine withheld, the new build answered two calls in five and still lost leases; with an eighth withheld, 0.6.0 collapsed.
+
+## Faults at 400 members, and 1,000 members (open)
+
+These ran once each on 0.7.2, with members and servers on one 32-core machine that ran nothing else. No earlier release was run beside them.
+
+    ./leasehold lab run tidewater --tuned --members 400 --keys 2000000 --rate 20000 --warm-up 45 --seconds 100 --faults mixed --seed 9201
+
+It carried the load with no error until a whole shard was killed. From then on over four calls in five failed, until the lab gave up 130 s later. The load average was over 400 afterwards. The restarted shard took two minutes to elect a leader,
+the coordinators' threads counted as stuck 14 times, and 399 members lost their leases. The lab stopped at keys that took no write again, so the history was not checked.
+That looks like `FullMachineStarvesServers`, but I did not find out what kept the machine full.
+
+With `--members 1000` all members started, and then starved as they loaded their keys: 1,000,000 in one run, in which 988 lost their leases, and 50,000 in another. Neither got to its load.
