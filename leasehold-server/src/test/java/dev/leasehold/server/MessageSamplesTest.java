@@ -13,6 +13,7 @@ import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.store.Key;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,8 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A record with a {@link Tag} is written as it is declared, so an innocent edit could change the
- * wire or a log. Each has a line in {@code messages.txt}: its bytes, which never change, and how
- * they read.
+ * wire or a log. Each has a line in a file of {@code messages/}: its bytes, which never change, and
+ * how they read.
  */
 class MessageSamplesTest {
   @Test
@@ -34,7 +35,7 @@ class MessageSamplesTest {
         Envelopes.reader(
             ProductClasses.readers().values().stream().reduce(Message.Reader::or).orElseThrow());
     List<Class<?>> sampled = new ArrayList<>();
-    for (String line : Files.readAllLines(Path.of("src/test/resources/messages.txt"))) {
+    for (String line : samples()) {
       byte[] bytes = HexFormat.of().parseHex(line, 0, line.indexOf(' '));
       Message message = Messages.get(new Buffer(bytes), reader);
       String written = HexFormat.of().formatHex(Wire.toBytes(out -> Messages.put(out, message)));
@@ -45,6 +46,16 @@ class MessageSamplesTest {
     assertThat(ProductClasses.all())
         .filteredOn(type -> type.isAnnotationPresent(Tag.class))
         .containsExactlyInAnyOrderElementsOf(sampled);
+  }
+
+  private static List<String> samples() throws IOException {
+    List<String> lines = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(Path.of("src/test/resources/messages"))) {
+      for (Path file : files) {
+        lines.addAll(Files.readAllLines(file));
+      }
+    }
+    return lines;
   }
 
   @ParameterizedTest
