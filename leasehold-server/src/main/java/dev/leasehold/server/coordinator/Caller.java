@@ -7,12 +7,12 @@ import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.wire.Message;
 
 /** Whom to answer. */
-record Caller(Address address, long call) {
-  void reply(Env env, Message body) {
+public record Caller(Address address, long call) {
+  public void reply(Env env, Message body) {
     env.send(address, new Reply(call, body));
   }
 
-  void busy(Env env) {
+  public void busy(Env env) {
     env.send(address, new Busy(call));
   }
 }

@@ -145,7 +145,8 @@ final class LeaseLeader {
     return uncommitted + afterConfirm.size() >= MAX_WAITING;
   }
 
-  void join(Caller caller, Join join) {
+  /** Runs {@code welcome} just before the member is given its lease. */
+  void join(Caller caller, Join join, Runnable welcome) {
     Level level = env.level(caller.address());
     if (table.holders().size() >= MAX_MEMBERS
         || earlierLeasesMayHold()
@@ -172,6 +173,7 @@ final class LeaseLeader {
             if (layout.get().shards().isEmpty()) {
               tellCoordinator(caller);
             }
+            welcome.run();
             caller.reply(env, new Joined(holder.member.id(), layout.get()));
           }
         });

@@ -14,6 +14,7 @@ import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.MapMessages.AskMap;
@@ -35,15 +36,17 @@ import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.reshape.MoveMessages;
+import dev.leasehold.server.reshape.Plan;
 import dev.leasehold.server.reshape.PlanMessages;
 import dev.leasehold.server.reshape.PlanMessages.Reshape;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +71,7 @@ public final class LeaseRole implements Role<Runnable> {
   private final Audit audit;
   private final GroupClock groupClock;
   private final GatewayList gateways = new GatewayList();
+  private final List<LeasePart> parts = new ArrayList<>();
   private AddressBook book = new AddressBook();
   private BooleanSupplier vouchedFor = () -> true;
   private boolean awaitsMark;
@@ -102,6 +106,12 @@ public final class LeaseRole implements Role<Runnable> {
     this.audit = audit;
     this.groupClock = new GroupClock(env.clock());
     this.relay = new MarkRelay(env, this::layout);
+  }
+
+  /** Adds a part, before the replica starts. */
+  public LeaseRole with(Function<LeasePart.Context, LeasePart> part) {
+    parts.add(part.apply(new PartContext()));
+    return this;
   }
 
   /** Says whether a member that finds no gateway should wait for one. */
@@ -145,7 +155,7 @@ public final class LeaseRole implements Role<Runnable> {
               ? "a shard's server has answered, and has named no other coordinators"
               : "a gateway has its database");
     }
-    return waits;
+    return waits || !parts.stream().allMatch(part -> part.admits(join.address()));
   }
 
   /** Has the replica tell who the group's are, whenever that changes. */
@@ -168,6 +178,10 @@ public final class LeaseRole implements Role<Runnable> {
   @Override
   public void receive(Address from, Message message) {
     if (Question.refuseStray(env, from, message, GroupId.LEASES)) {
+      return;
+    }
+    if (!(message instanceof Request)
+        && parts.stream().anyMatch(part -> part.receive(from, message))) {
       return;
     }
     if (message instanceof Request request && request.body() instanceof AskMap ask) {
@@ -215,6 +229,9 @@ public final class LeaseRole implements Role<Runnable> {
   }
 
   private void serve(LeaseLeader leader, ShapeLeader shapeLeader, Caller caller, Message body) {
+    if (parts.stream().anyMatch(part -> part.serve(caller, body))) {
+      return;
+    }
     if (body instanceof ListMembers) {
       caller.reply(env, leader.members(renewals));
     } else if (body instanceof ListGateways) {
@@ -226,7 +243,7 @@ public final class LeaseRole implements Role<Runnable> {
       leader.renew(caller, renew.identity());
     } else if (body instanceof Join join
         && (join.clusterId().isEmpty() || ours(join.clusterId()))) {
-      leader.join(caller, join);
+      leader.join(caller, join, () -> parts.forEach(part -> part.welcome(caller.address())));
     } else if (body instanceof Reshape reshape) {
       shapeLeader.serve(caller, reshape);
     } else if (body instanceof Leave leave && ours(leave.identity().clusterId())) {
@@ -258,21 +275,25 @@ public final class LeaseRole implements Role<Runnable> {
       toldReplicas = log.replicas();
       onReplicas.accept(toldReplicas);
     }
+    long nextNanos = Long.MAX_VALUE;
+    for (LeasePart part : parts) {
+      nextNanos = Math.min(nextNanos, part.endTurn());
+    }
     if (leader == null || shapeLeader == null || serverNews == null) {
-      return Long.MAX_VALUE;
+      return nextNanos;
     }
     if (pushedRosterVersion != table.rosterVersion()) {
       pushedRosterVersion = table.rosterVersion();
       Roster roster = table.roster();
       layout().directories().forEach(group -> group.forEach(replica -> env.send(replica, roster)));
     }
-    long nextNanos = Math.min(leader.endTurn(), shapeLeader.endTurn());
+    nextNanos = Math.min(nextNanos, Math.min(leader.endTurn(), shapeLeader.endTurn()));
     return Math.min(nextNanos, Math.min(serverNews.endTurn(!mayBeRival()), relay.endTurn()));
   }
 
   @Override
   public void apply(long index, byte[] entry, @Nullable Runnable attachment) {
-    if (!shape.apply(entry)) {
+    if (!shape.apply(entry) && parts.stream().noneMatch(part -> part.apply(entry))) {
       table.apply(LeaseEntry.of(entry), audit);
     }
     if (attachment != null) {
@@ -282,6 +303,12 @@ public final class LeaseRole implements Role<Runnable> {
 
   @Override
   public List<Figure> figures() {
+    List<Figure> all = new ArrayList<>(ownFigures());
+    parts.forEach(part -> all.addAll(part.figures()));
+    return all;
+  }
+
+  private List<Figure> ownFigures() {
     return List.of(
         new Figure("members", "Members that hold a lease", table.holders().size()),
         new Figure("lease_renewals_total", "Renewals that this replica granted", renewals),
@@ -301,6 +328,9 @@ public final class LeaseRole implements Role<Runnable> {
         new LeaseLeader(env, log, this::layout, generation, table, groupClock, () -> renewals++);
     shapeLeader = new ShapeLeader(env, log, shape, book);
     serverNews = new ServerNews(env, log, book, this::layout);
+    for (LeasePart part : parts) {
+      part.startedLeading(shapeLeader.rpc);
+    }
   }
 
   @Override
@@ -308,19 +338,56 @@ public final class LeaseRole implements Role<Runnable> {
     leader = null;
     shapeLeader = null;
     serverNews = null;
+    parts.forEach(LeasePart::stoppedLeading);
   }
 
   @Override
   public Snapshot snapshot() {
-    return shape.addTo(table.snapshot());
+    List<Snapshot> all = new ArrayList<>(List.of(shape.addTo(table.snapshot())));
+    parts.forEach(part -> all.add(part.snapshot()));
+    return directory -> {
+      for (Snapshot each : all) {
+        each.writeTo(directory);
+      }
+    };
   }
 
   @Override
   public void restore(Path directory) throws IOException {
     table = LeaseTable.restore(directory);
     shape.restore(directory);
+    for (LeasePart part : parts) {
+      part.restore(directory);
+    }
   }
 
   @Override
   public void close() {}
+
+  private final class PartContext implements LeasePart.Context {
+    @Override
+    public Env env() {
+      return env;
+    }
+
+    @Override
+    public ReplicatedLog<Runnable> log() {
+      return log;
+    }
+
+    @Override
+    public Layout layout() {
+      return LeaseRole.this.layout();
+    }
+
+    @Override
+    public Plan plan(Tier tier) {
+      return shape.plan(tier);
+    }
+
+    @Override
+    public AddressBook book() {
+      return book;
+    }
+  }
 }
