@@ -51,9 +51,6 @@ public interface Table<V> {
    * do. Expired keys leave the store by themselves while some process that has made such a view is
    * running, so make one at start. It is cheap enough to make for one call too.
    *
-   * <p>Its writes throw {@link NotAppliedException} until every coordinator and member runs release
-   * 0.6.0 or later. From then on the cluster admits no older member.
-   *
    * @throws IllegalArgumentException unless the time is from 1 ms to 100 years
    */
   Table<V> expiringAfter(Duration timeToLive);

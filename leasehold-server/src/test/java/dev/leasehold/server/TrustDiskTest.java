@@ -12,7 +12,6 @@ import dev.leasehold.server.config.ListedServers;
 import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.process.Server;
-import dev.leasehold.server.replication.EarlierReplica;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
@@ -117,21 +116,6 @@ class TrustDiskTest {
     stop(a, b);
     assertThat(trust(c)).isOne();
     assertThat(output).contains("cannot go on without a majority");
-  }
-
-  @Test
-  void noOrderIsGivenUntilEveryReplicaThatAnswersIsUpgraded() throws IOException {
-    stop(a, b, c);
-    start(c);
-    var status = new ReplicaStatus("shard-0", b, ReplicaStatus.State.CATCHING_UP, 0, 0, shard);
-    try (var unused = new EarlierReplica(cluster.clusterId(), status)) {
-      assertThat(trust(c)).isOne();
-      assertThat(output).contains("[" + b + "] of shard-0 run a release before 0.7.0");
-    }
-
-    start(b);
-    assertThat(trust(c)).as(() -> output).isZero();
-    assertThat(get()).isEqualTo("old");
   }
 
   @Test

@@ -1,11 +1,9 @@
 package dev.leasehold.internal.copy;
 
 import dev.leasehold.internal.protocol.Member;
-import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -75,21 +73,7 @@ public sealed interface CopyMessage extends Message {
    */
   @Tag(27)
   record Renewed(@Fixed long number, long leaseMillis, boolean gathers, List<Grant> grants)
-      implements CopyMessage {
-    @Override
-    public Message at(Level level) {
-      if (level.has(Level.V0_6)) {
-        return this;
-      }
-      List<Grant> readable =
-          grants.stream()
-              .map(
-                  grant ->
-                      ExpiryHeader.isMisreadAt(level, grant.value.bytes()) ? Grant.NEVER : grant)
-              .toList();
-      return new Renewed(number, leaseMillis, gathers, readable);
-    }
-  }
+      implements CopyMessage {}
 
   /** Ends the reader's lease on a copy, and any that is on its way to it. */
   @Tag(28)

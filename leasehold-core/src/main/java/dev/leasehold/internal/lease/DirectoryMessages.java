@@ -4,7 +4,6 @@ import dev.leasehold.Limits;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.Directory.Terms;
 import dev.leasehold.internal.protocol.Member;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -39,12 +38,7 @@ public final class DirectoryMessages {
 
   /** See {@link Directory#look}. It is answered with {@link Vacant}, or as its acquire. */
   @Tag(75)
-  public record Look(Acquire acquire) implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_5) ? this : acquire;
-    }
-  }
+  public record Look(Acquire acquire) implements Message {}
 
   /** The key was free when this was the partition's last epoch. */
   @Tag(76)

@@ -1,10 +1,8 @@
 package dev.leasehold.internal.lease;
 
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
-import org.jspecify.annotations.Nullable;
 
 /** How a member learns from the lease group whether keys may expire, and who sweeps a table. */
 public final class ExpiryMessages {
@@ -14,12 +12,7 @@ public final class ExpiryMessages {
 
   /** Says that the sender gives a table's keys a time to live, and offers to sweep that table. */
   @Tag(166)
-  public record UseExpiry(String table) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_6) ? this : null;
-    }
-  }
+  public record UseExpiry(String table) implements Message {}
 
   /**
    * Every member honours expiry, and none that does not will be admitted.
@@ -30,7 +23,9 @@ public final class ExpiryMessages {
   @Tag(167)
   public record ExpiryAllowed(boolean sweeps, long nowMillis) implements Message {}
 
-  /** Names a process that has yet to be upgraded. */
+  /**
+   * From a coordinator of 0.7.2: names a process that it has admitted and is too old for expiry.
+   */
   @Tag(168)
   public record ExpiryRefused(String behind) implements Message {}
 }

@@ -6,7 +6,6 @@ import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -91,21 +90,11 @@ public final class LeaseMessages {
    * replica sends its own to the others.
    */
   @Tag(169)
-  public record TimeIs(long millis) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7) ? this : null;
-    }
-  }
+  public record TimeIs(long millis) implements Message {}
 
   /** Comes with each lease once the cluster allows expiry, so that no write needs to ask. */
   @Tag(171)
-  public record ExpiryInUse() implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7_1) ? this : null;
-    }
-  }
+  public record ExpiryInUse() implements Message {}
 
   /**
    * How long the cluster keeps receipts. It comes just before a store's mark, and before a renewal
@@ -118,19 +107,9 @@ public final class LeaseMessages {
         throw new MalformedException("a retention of " + millis + " ms");
       }
     }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7_1) ? this : null;
-    }
   }
 
   /** Sent in place of {@link TimeIs} while the leader knows only two clocks, and they differ. */
   @Tag(170)
-  public record TimeBetween(long earliestMillis, long latestMillis) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7_1) ? this : null;
-    }
-  }
+  public record TimeBetween(long earliestMillis, long latestMillis) implements Message {}
 }

@@ -1,14 +1,12 @@
 package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.store.ClusterMemory;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** How a store reads and replaces its {@linkplain ClusterMemory mark} at the lease group. */
 public final class MarkMessages {
@@ -34,12 +32,7 @@ public final class MarkMessages {
   /** Says who is answering. It comes just before a mark, and before a lease with no shards. */
   @Tag(173)
   public record CoordinatorIs(int generation, long history, List<Address> servers, boolean hasMark)
-      implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7_1) ? this : null;
-    }
-  }
+      implements Message {}
 
   /** The mark after a {@link SwapMark}. */
   @Tag(162)

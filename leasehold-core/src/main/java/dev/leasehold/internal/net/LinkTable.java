@@ -261,9 +261,9 @@ final class LinkTable {
     if (!other.refusal().isEmpty()) {
       return other.refusal();
     }
-    if (!other.level().has(Level.OLDEST)) {
-      return "release %s, at %s, cannot run beside %s; upgrade every server and member to 0.4.1 first"
-          .formatted(other.release(), other.sender(), Release.NAME);
+    if (other.isTooOld()) {
+      return "release %s, at %s, cannot run beside %s; upgrade every server and member to %s first, or stop them all"
+          .formatted(other.release(), other.sender(), Release.NAME, Release.OLDEST);
     }
     if (!other.level().has(leastLevel)) {
       return "the group of %s has been upgraded to %s, and cannot go back; run that or later at %s, not %s"

@@ -92,9 +92,7 @@ public final class Inspector {
               context
                   .store()
                   .findReceipt(
-                      find.key(),
-                      find.id(),
-                      found -> done.accept(ReceiptFound.answering(find, found))));
+                      find.key(), find.id(), found -> done.accept(new ReceiptFound(found))));
     }
   }
 

@@ -2,10 +2,8 @@ package dev.leasehold.internal.peer;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -102,16 +100,6 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
-    public @Nullable Message at(Level level) {
-      boolean misread =
-          !level.has(Level.V0_6)
-              && ask instanceof Ask.Run run
-              && run.loans().stream()
-                  .anyMatch(loan -> ExpiryHeader.isMisreadAt(level, loan.row().value()));
-      return misread ? null : this;
-    }
-
-    @Override
     public void write(Buffer out) {
       out.writeLong(call);
       Wire.putNumber(out, sequence);
@@ -141,11 +129,6 @@ public sealed interface PeerMessage extends Message {
     @Override
     public int tag() {
       return TAG;
-    }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return ExpiryHeader.isMisreadAt(level, result.carried()) ? null : this;
     }
 
     @Override
@@ -207,24 +190,14 @@ public sealed interface PeerMessage extends Message {
    * @param hangs whether the code may never return, and so must keep no write waiting
    */
   @Tag(30)
-  record ExtendLoan(Key key, @Fixed long loan, boolean hangs) implements PeerMessage {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7_1) ? this : null;
-    }
-  }
+  record ExtendLoan(Key key, @Fixed long loan, boolean hangs) implements PeerMessage {}
 
   /**
    * Asks a caller to look a key up, for a member that gets no answer from the directory. That may
    * have granted it the key even so.
    */
   @Tag(34)
-  record WhoIsListed(Key key) implements PeerMessage {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7_1) ? this : null;
-    }
-  }
+  record WhoIsListed(Key key) implements PeerMessage {}
 
   /**
    * Answers {@link WhoIsListed}.
@@ -233,12 +206,7 @@ public sealed interface PeerMessage extends Message {
    * @param sender the member that has asked it, and would take the key
    */
   @Tag(35)
-  record Listed(Key key, long owner, long epoch, long sender) implements PeerMessage {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7_1) ? this : null;
-    }
-  }
+  record Listed(Key key, long owner, long epoch, long sender) implements PeerMessage {}
 
   /** The caller has its answer and no other copy of the request exists, so its receipt can go. */
   record Settled(Key key, RequestId id) implements PeerMessage {

@@ -21,18 +21,6 @@ public sealed interface Result {
         || this instanceof ResultGone;
   }
 
-  /** Returns the bytes of the value or the result that it brings, if any. */
-  default byte @Nullable [] carried() {
-    if (this instanceof Found found) {
-      return found.value.bytes();
-    } else if (this instanceof Reserved reserved) {
-      return reserved.value.bytes();
-    } else if (this instanceof Lent lent) {
-      return lent.loan.row().value();
-    }
-    return this instanceof Done done ? done.result.bytes() : null;
-  }
-
   static Result get(Buffer in) {
     int kind = in.readUnsignedByte();
     return switch (kind) {

@@ -2,8 +2,6 @@ package dev.leasehold.internal.rpc;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
-import dev.leasehold.internal.wire.Message;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +30,5 @@ public record Probe(long call, GroupId group) implements Question {
   @Override
   public void write(Buffer out) {
     Envelopes.putName(out.writeLong(call), group);
-  }
-
-  @Override
-  public Message at(Level level) {
-    return level.has(Level.V0_7) ? this : new Probe(call);
   }
 }

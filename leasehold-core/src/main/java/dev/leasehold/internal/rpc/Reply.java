@@ -36,10 +36,6 @@ public record Reply(long call, Message body, @Nullable LogMark mark) implements 
   @SuppressWarnings("ReferenceEquality") // Saves a copy; equal bodies would be right too.
   public @Nullable Message at(Level level) {
     Message readable = body.at(level);
-    LogMark kept = level.has(Level.V0_7_1) ? mark : null;
-    if (readable == body && kept == mark) {
-      return this;
-    }
-    return readable == null ? null : new Reply(call, readable, kept);
+    return readable == body ? this : readable == null ? null : new Reply(call, readable, mark);
   }
 }

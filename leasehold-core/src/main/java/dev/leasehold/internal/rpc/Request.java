@@ -44,11 +44,8 @@ public record Request(long call, GroupId group, Message body, @Nullable LogMark 
   @SuppressWarnings("ReferenceEquality") // Saves a copy; equal bodies would be right too.
   public @Nullable Message at(Level level) {
     Message readable = body.at(level);
-    GroupId named = level.has(Level.V0_7) ? group : GroupId.UNNAMED;
-    LogMark mark = level.has(Level.V0_7_1) ? seen : null;
-    if (readable == body && named == group && mark == seen) {
-      return this;
-    }
-    return readable == null ? null : new Request(call, named, readable, mark);
+    return readable == body
+        ? this
+        : readable == null ? null : new Request(call, group, readable, seen);
   }
 }

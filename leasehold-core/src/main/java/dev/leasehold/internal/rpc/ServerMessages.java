@@ -2,7 +2,6 @@ package dev.leasehold.internal.rpc;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.rpc.ServerMessages.AskServers;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -32,11 +31,6 @@ public final class ServerMessages {
     public NotLeader referTo(@Nullable Address leader) {
       return new NotLeader(CALL, leader);
     }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7) ? this : null;
-    }
   }
 
   /**
@@ -54,32 +48,17 @@ public final class ServerMessages {
     public boolean isAll() {
       return stamp != 0;
     }
-
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7) ? this : null;
-    }
   }
 
   /** Tells a coordinator what a process has seen, or a group what the coordinator has been told. */
   @Tag(13)
-  public record HaveSeen(boolean byMember, List<Sighting> marks) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7_1) ? this : null;
-    }
-  }
+  public record HaveSeen(boolean byMember, List<Sighting> marks) implements Message {}
 
   /**
    * Answers a {@link HaveSeen}: the group has served without something, and logged so in a term.
    */
   @Tag(14)
-  public record Halted(GroupId group, long term) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_7_1) ? this : null;
-    }
-  }
+  public record Halted(GroupId group, long term) implements Message {}
 
   /** What has been seen of one group. */
   public record Sighting(GroupId group, LogMark mark) {}

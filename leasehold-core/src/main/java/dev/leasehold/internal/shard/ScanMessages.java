@@ -1,14 +1,11 @@
 package dev.leasehold.internal.shard;
 
 import dev.leasehold.internal.protocol.RangeMap;
-import dev.leasehold.internal.value.ExpiryHeader;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.store.Scan;
 import dev.leasehold.store.Store;
-import org.jspecify.annotations.Nullable;
 
 /** How a member asks one shard for its part of a {@link Store#scan}. */
 public final class ScanMessages {
@@ -18,22 +15,9 @@ public final class ScanMessages {
 
   /** Asks for a page of the keys that this map gives the shard. */
   @Tag(208)
-  public record ScanKeys(Scan scan, RangeMap map) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_5) || !scan.table().equals(Scan.TABLES) ? this : null;
-    }
-  }
+  public record ScanKeys(Scan scan, RangeMap map) implements Message {}
 
   /** Answers a {@link ScanKeys}. */
   @Tag(209)
-  public record KeysScanned(Scan.Page page) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return page.items().stream()
-              .anyMatch(item -> ExpiryHeader.isMisreadAt(level, item.row().value()))
-          ? null
-          : this;
-    }
-  }
+  public record KeysScanned(Scan.Page page) implements Message {}
 }

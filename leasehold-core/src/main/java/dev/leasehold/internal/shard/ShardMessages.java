@@ -2,10 +2,7 @@ package dev.leasehold.internal.shard;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
-import dev.leasehold.internal.protocol.IssueTimes;
-import dev.leasehold.internal.value.ExpiryHeader;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -14,7 +11,6 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
 import dev.leasehold.store.Store;
-import org.jspecify.annotations.Nullable;
 
 /** What members and the bundled store's shards say to each other. */
 public final class ShardMessages {
@@ -93,12 +89,6 @@ public final class ShardMessages {
     }
 
     @Override
-    public @Nullable Message at(Level level) {
-      Row row = claim.row();
-      return row != null && ExpiryHeader.isMisreadAt(level, row.value()) ? null : this;
-    }
-
-    @Override
     public void write(Buffer out) {
       Row row = claim.row();
       out.writeBoolean(row != null);
@@ -157,11 +147,6 @@ public final class ShardMessages {
     }
 
     @Override
-    public @Nullable Message at(Level level) {
-      return ExpiryHeader.isMisreadAt(level, reading.row().value()) ? null : this;
-    }
-
-    @Override
     public void write(Buffer out) {
       Encodings.putRow(out, reading.row());
       Wire.putNumber(out, reading.waitNanos());
@@ -185,34 +170,11 @@ public final class ShardMessages {
     }
   }
 
-  /**
-   * Answers a {@link FindReceipt}.
-   *
-   * @param otherTime whether the receipt is of another request under the same name. It is not sent.
-   */
-  public record ReceiptFound(Store.Lookup lookup, boolean otherTime) implements Message {
-    public ReceiptFound(Store.Lookup lookup) {
-      this(lookup, false);
-    }
-
-    public static ReceiptFound answering(FindReceipt find, Store.Lookup lookup) {
-      Receipt receipt = lookup.receipt();
-      return new ReceiptFound(
-          lookup, receipt != null && !IssueTimes.match(find.id(), receipt.id()));
-    }
-
+  /** Answers a {@link FindReceipt}. */
+  public record ReceiptFound(Store.Lookup lookup) implements Message {
     @Override
     public int tag() {
       return RECEIPT_FOUND;
-    }
-
-    @Override
-    public Message at(Level level) {
-      if (otherTime && !level.has(Level.V0_4_1)) {
-        // An earlier release compares no times, and would take the receipt for its own request's.
-        return new ReceiptFound(new Store.Lookup(null, lookup.horizonMillis()));
-      }
-      return this;
     }
 
     @Override

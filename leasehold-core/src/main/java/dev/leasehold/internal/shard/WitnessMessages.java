@@ -1,9 +1,7 @@
 package dev.leasehold.internal.shard;
 
-import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.protocol.Witnessed;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -20,21 +18,11 @@ public final class WitnessMessages {
    * @param gateway names the process, whose later witnesses stand for its earlier ones too
    */
   @Tag(220)
-  public record Landed(@Fixed long gateway, byte[] witness) implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_7) ? this : new ShardMessages.Verdict(true);
-    }
-  }
+  public record Landed(@Fixed long gateway, byte[] witness) implements Message {}
 
   /** Asks for {@link Witnessed#holdTo}. An older gateway is asked something that it can answer. */
   @Tag(221)
-  public record HoldTo(byte[] witness) implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_7) ? this : new ListGateways();
-    }
-  }
+  public record HoldTo(byte[] witness) implements Message {}
 
   /** Answers a {@link HoldTo}. */
   @Tag(222)

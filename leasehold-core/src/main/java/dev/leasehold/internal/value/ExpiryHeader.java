@@ -1,7 +1,6 @@
 package dev.leasehold.internal.value;
 
 import dev.leasehold.Limits;
-import dev.leasehold.internal.wire.Level;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -40,15 +39,6 @@ public final class ExpiryHeader {
     return stored != null && startsWithMark(stored)
         ? ByteBuffer.wrap(stored).getLong(MARK.length)
         : NEVER;
-  }
-
-  /**
-   * Whether a process would take a header in these bytes for part of the value. The coordinator
-   * keeps such a process out, but not one that was paused, or that came after it was rebuilt. So no
-   * message brings it the bytes, and its call times out.
-   */
-  public static boolean isMisreadAt(Level level, byte @Nullable [] stored) {
-    return !level.has(Level.V0_6) && millis(stored) != NEVER;
   }
 
   /** Returns the bytes that the codec made. */

@@ -2,10 +2,10 @@ package dev.leasehold.internal.wire;
 
 /**
  * What a process can read: messages, fields and log steps. Each level includes those before it, and
- * is named after the release that brought it. The ordinal is sent and stored.
+ * is named after the release that brought it. The ordinal is sent and stored, so the levels below
+ * {@link #OLDEST} remain for the logs and snapshots that name them.
  */
 public enum Level {
-  /** No process runs at this level, but a group that logged none is at it. */
   V0_3,
   V0_4,
   V0_4_1,
@@ -16,7 +16,7 @@ public enum Level {
   V0_8;
 
   /** What every process can read, and so what is assumed of one that has not said. */
-  public static final Level OLDEST = V0_4;
+  public static final Level OLDEST = V0_7_1;
 
   /** This build's level. */
   public static final Level CURRENT = V0_8;

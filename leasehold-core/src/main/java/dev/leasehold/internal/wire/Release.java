@@ -5,5 +5,8 @@ public final class Release {
   /** This build. A test keeps it equal to the version in the POM. */
   public static final String NAME = "0.8.0";
 
+  /** The oldest release that may run beside this one. */
+  public static final String OLDEST = "0.7.2";
+
   private Release() {}
 }

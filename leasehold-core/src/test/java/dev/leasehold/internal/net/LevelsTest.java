@@ -24,11 +24,12 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(120)
 class LevelsTest {
-  /** A message that 0.4.0 cannot read, and what it gets instead. */
+  /** A message that 0.7.2 cannot read, and what it gets instead. */
   private record Novel(Message older) implements Message {
     @Override
     public int tag() {
@@ -42,7 +43,7 @@ class LevelsTest {
 
     @Override
     public Message at(Level level) {
-      return level.has(Level.V0_5) ? this : older;
+      return level.has(Level.CURRENT) ? this : older;
     }
   }
 
@@ -53,7 +54,7 @@ class LevelsTest {
   }
 
   private static byte[] oldGreeting(Address sender) {
-    return Wire.toBytes(new Hello("one", sender, "", "0.4.0", Level.V0_4)::write);
+    return Wire.toBytes(new Hello("one", sender, "", "0.7.2", Level.OLDEST)::write);
   }
 
   /** It names no release and no level. */
@@ -103,14 +104,14 @@ class LevelsTest {
         assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
         a.send(old, messages);
         assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
-        assertThat(level(a, old)).isEqualTo(Level.V0_4);
-        assertThat(a.node.releaseOf(old)).contains("0.4.0");
+        assertThat(level(a, old)).isEqualTo(Level.OLDEST);
+        assertThat(a.node.releaseOf(old)).contains("0.7.2");
       }
     }
   }
 
   @Test
-  void aCallerOf030IsToldToGoThrough041AndIsNotHeard() throws Exception {
+  void aCallerOf030IsToldToGoThrough072AndIsNotHeard() throws Exception {
     try (Station a = new Station(Station.server());
         Socket socket = new Socket(a.address().host(), a.address().port())) {
       ByteArrayOutputStream sent = new ByteArrayOutputStream();
@@ -119,7 +120,32 @@ class LevelsTest {
       sent.writeTo(socket.getOutputStream());
 
       Hello answer = Hello.read(new Buffer(64).writeBytes(socket.getInputStream().readAllBytes()));
-      assertThat(answer.refusal()).contains("release 0.3.0, at old:7000", "to 0.4.1 first");
+      assertThat(answer.refusal()).contains("release 0.3.0, at old:7000", "to 0.7.2 first");
+      assertThat(a.arrivals).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.4.0,V0_4",
+    "0.4.1,V0_4_1",
+    "0.5.0,V0_5",
+    "0.6.0,V0_6",
+    "0.7.0,V0_7",
+    "0.7.1,V0_7_1"
+  })
+  void aCallerBefore072IsToldToGoThroughItAndIsNotHeard(String release, Level level)
+      throws Exception {
+    try (Station a = new Station(Station.server());
+        Socket socket = new Socket(a.address().host(), a.address().port())) {
+      ByteArrayOutputStream sent = new ByteArrayOutputStream();
+      sent.write(
+          Wire.toBytes(new Hello("one", new Address("old", 7000), "", release, level)::write));
+      sent.write(frames(new Note(1)));
+      sent.writeTo(socket.getOutputStream());
+
+      Hello answer = Hello.read(new Buffer(64).writeBytes(socket.getInputStream().readAllBytes()));
+      assertThat(answer.refusal()).contains("release " + release, "to 0.7.2 first");
       assertThat(a.arrivals).isEmpty();
     }
   }
@@ -137,21 +163,21 @@ class LevelsTest {
       }
       assertThat(Station.next(a.losses)).isEqualTo(old);
       assertThat(a.node.lastProblem().orElseThrow())
-          .contains("release 0.3.0, at " + old, "to 0.4.1 first");
+          .contains("release 0.3.0, at " + old, "to 0.7.2 first");
     }
   }
 
   @Test
   void whatWaitedForANewPeerIsLostIfItComesBackOlder() {
     Outbox outbox = new Outbox(new Buffers());
-    outbox.add(new Novel(null), Level.V0_5);
+    outbox.add(new Novel(null), Level.CURRENT);
 
-    assertThat(outbox.fitTo(Level.V0_4)).isFalse();
+    assertThat(outbox.fitTo(Level.OLDEST)).isFalse();
     assertThat(outbox.bytes()).isZero();
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "V0_3")
+  @EnumSource(names = {"V0_7_1", "V0_8"})
   void whatWaitedForAConnectionGoesAsItWasWhenSent(Level peer) {
     byte[] reused = {1, 2, 3};
     Outbox outbox = new Outbox(new Buffers());
@@ -164,7 +190,7 @@ class LevelsTest {
     byte[] sent = {1, 2, 3};
     assertThat(outbox.takeFrames().toArray())
         .isEqualTo(
-            frames(new Note(1, sent), peer.has(Level.V0_5) ? new Note(4) : new Note(2, sent)));
+            frames(new Note(1, sent), peer.has(Level.CURRENT) ? new Note(4) : new Note(2, sent)));
     assertThat(outbox.isEmpty()).isTrue();
   }
 

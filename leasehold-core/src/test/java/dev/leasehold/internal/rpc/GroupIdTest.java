@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.MapMessages.AskMap;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Wire;
@@ -25,11 +24,9 @@ class GroupIdTest {
   }
 
   @Test
-  void anEarlierReleaseIsSentTheFormThatItKnows() {
-    assertWrittenAs(REQUEST.at(Level.V0_6), "010000000000000009b000");
-    assertWrittenAs(PROBE.at(Level.V0_6), "050000000000000009");
-    assertThat(new AddressBook().question().at(Level.V0_6)).isNull();
-    assertThat(new AddressBook().all().at(Level.V0_6)).isNull();
+  void aCallForWhoeverHasTheAddressNamesNone() {
+    assertWrittenAs(new Request(9, BODY), "010000000000000009b000");
+    assertWrittenAs(new Probe(9), "050000000000000009");
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.leasehold.server.coordinator;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
-import dev.leasehold.internal.lease.ExpiryMessages.ExpiryRefused;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.LeaseMessages.ExpiryInUse;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
@@ -14,12 +13,10 @@ import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
-import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.StoreMarks;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.ServerMessages.Halted;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.LeaseEntry.Admit;
 import dev.leasehold.server.coordinator.LeaseEntry.Change;
@@ -38,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,8 +82,6 @@ final class LeaseLeader {
   private long nextScanNanos;
   private final SweepTurns sweepTurns = new SweepTurns();
   private final Set<Halted> halts = new HashSet<>();
-  private boolean proposedExpiry;
-  private long nextWarningNanos;
   private byte[] markBeforeRestore = {};
   private List<Long> membersBeforeRestore = List.of();
 
@@ -104,9 +98,6 @@ final class LeaseLeader {
     int silencesBeingTakenBack;
     boolean revoked;
     boolean ending;
-
-    /** What the member can read; null until this leader has heard from it. */
-    @Nullable Level level;
   }
 
   LeaseLeader(
@@ -147,11 +138,7 @@ final class LeaseLeader {
 
   /** Runs {@code welcome} just before the member is given its lease. */
   void join(Caller caller, Join join, Runnable welcome) {
-    Level level = env.level(caller.address());
-    if (table.holders().size() >= MAX_MEMBERS
-        || earlierLeasesMayHold()
-        || awaitsSecondClock()
-        || isTooOld(join, level)) {
+    if (table.holders().size() >= MAX_MEMBERS || earlierLeasesMayHold() || awaitsSecondClock()) {
       caller.busy(env);
       return;
     }
@@ -165,9 +152,7 @@ final class LeaseLeader {
         new Admit(lowestId, join.nonce(), join.address()),
         () -> {
           Holder holder = table.joinedWith(join.nonce());
-          // Expiry may have been allowed while this entry was on its way.
-          if (holder != null && !isTooOld(join, level)) {
-            count(holder).level = level;
+          if (holder != null) {
             count(holder).knowsRetention |= isFirstTry;
             tellNews(caller);
             if (layout.get().shards().isEmpty()) {
@@ -177,17 +162,6 @@ final class LeaseLeader {
             caller.reply(env, new Joined(holder.member.id(), layout.get()));
           }
         });
-  }
-
-  private boolean isTooOld(Join join, Level level) {
-    boolean tooOld = (proposedExpiry || table.allowsExpiry()) && !level.has(Level.V0_6);
-    if (tooOld && env.clock().nanos() >= nextWarningNanos) {
-      nextWarningNanos = env.clock().nanos() + Tuning.LOG_GAP_NANOS;
-      LOG.warn(
-          "Refusing the member at {}: keys expire in this cluster, so it must run 0.6.0 or later",
-          join.address());
-    }
-    return tooOld;
   }
 
   /**
@@ -208,9 +182,9 @@ final class LeaseLeader {
         && env.clock().nanos() - startedNanos < Timing.surelyAfter(Timing.LEASE_NANOS);
   }
 
-  /** A new member has only its own clock until it is told the time. Older replicas tell none. */
+  /** A new member has only its own clock until it is told the time. */
   private boolean awaitsSecondClock() {
-    return log.level().has(Level.V0_7) && groupClock.time(log.replicas()) == null;
+    return groupClock.time(log.replicas()) == null;
   }
 
   void renew(Caller caller, Identity identity) {
@@ -227,7 +201,6 @@ final class LeaseLeader {
       return;
     }
     count.heardNanos = clock.nanos();
-    count.level = env.level(caller.address());
     if (count.proposedSilenceNanos == 0 && count.silencesBeingTakenBack == 0) {
       afterConfirm.add(() -> grant(caller, count));
       return;
@@ -357,7 +330,7 @@ final class LeaseLeader {
     }
   }
 
-  /** Allows expiry, for good, the first time that it is wanted while every member honours it. */
+  /** Allows expiry, for good, the first time that it is wanted. */
   void useExpiry(Caller caller, String tableName) {
     Runnable allow =
         () -> {
@@ -368,21 +341,6 @@ final class LeaseLeader {
       allow.run();
       return;
     }
-    if (!log.level().has(Level.V0_6)) {
-      caller.reply(env, new ExpiryRefused("a coordinator, which may be down,"));
-      return;
-    }
-    for (Holder holder : table.holders()) {
-      Level level = count(holder).level;
-      if (level == null) {
-        caller.busy(env);
-        return;
-      } else if (!level.has(Level.V0_6)) {
-        caller.reply(env, new ExpiryRefused("the member at " + holder.member.address()));
-        return;
-      }
-    }
-    proposedExpiry = true;
     propose(new LeaseEntry.AllowExpiry(), allow);
   }
 

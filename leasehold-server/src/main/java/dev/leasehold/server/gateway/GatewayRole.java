@@ -213,7 +213,7 @@ public final class GatewayRole implements Actor {
       return open.claim(claim.key(), claim.epoch(), row -> reply(caller, new Claimed(row)));
     } else if (body instanceof FindReceipt find) {
       return open.findReceipt(
-          find.key(), find.id(), found -> reply(caller, ReceiptFound.answering(find, found)));
+          find.key(), find.id(), found -> reply(caller, new ReceiptFound(found)));
     } else if (body instanceof ScanKeys scan) {
       return open.scan(scan.scan(), page -> reply(caller, new KeysScanned(page)));
     }

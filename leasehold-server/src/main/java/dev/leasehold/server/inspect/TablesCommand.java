@@ -2,7 +2,6 @@ package dev.leasehold.server.inspect;
 
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
-import dev.leasehold.LeaseholdException;
 import dev.leasehold.Page;
 import dev.leasehold.Table;
 import dev.leasehold.store.Scan;
@@ -39,9 +38,6 @@ public final class TablesCommand extends MemberCommand {
       names.removeAll(List.of(Scan.TABLES, ImportLane.TABLE));
       return new Tables(
           names.stream().filter(name -> hasKeys(member.table(name, Codecs.bytes()))).toList());
-    } catch (LeaseholdException e) {
-      throw new IOException(
-          e.getMessage() + ". Servers before release 0.5.0 do not list their tables", e);
     }
   }
 }

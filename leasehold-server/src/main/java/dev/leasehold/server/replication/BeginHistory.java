@@ -1,12 +1,10 @@
 package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's order to go on from the newest log of some replicas, and to give up whatever only
@@ -19,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 @Tag(130)
 record BeginHistory(long term, List<Address> replicas, List<Address> present) implements Message {
   static final Message.Reader READER = Messages.declaredIn(BeginHistory.class);
-
-  @Override
-  public @Nullable Message at(Level level) {
-    return level.has(Level.V0_7) ? this : null;
-  }
 
   /** Whether a replica can obey it without electing a leader that a majority does not know of. */
   boolean isFor(Address replica) {

@@ -46,7 +46,7 @@ final class GroupLevel {
 
   /**
    * Every replica that this one talks to has the oldest level, so that needs no waiting. It goes
-   * into the log before any role's entry, for the replicas of 0.4, which would still admit 0.3.0.
+   * into the log before any role's entry, so that an older release refuses the folder.
    */
   void startedLeading(Consumer<byte[]> append) {
     if (!level.has(Level.OLDEST)) {

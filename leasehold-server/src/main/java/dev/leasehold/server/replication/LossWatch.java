@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.LogMark;
-import dev.leasehold.internal.wire.Level;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +63,8 @@ final class LossWatch {
     missing = null;
   }
 
-  /** Appends what is due, once every replica can read it. */
+  /** Appends what is due. */
   void lead() {
-    if (!log.level().has(Level.V0_7_1)) {
-      return;
-    }
     if (!reignProposed) {
       reignProposed = true;
       long unordered = founder ? Terms.history(term) : 0;

@@ -345,12 +345,8 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
 
   @Override
   public boolean holdsLease() {
-    // Until that level is logged, a replica of 0.4 may break its promise for a candidate of 0.3.0.
     return leading != null
-        && (replicas.size() == 1
-            || (level().has(Level.V0_4)
-                && leading.hasSteadyReplicas()
-                && lease.test(leading.term)));
+        && (replicas.size() == 1 || (leading.hasSteadyReplicas() && lease.test(leading.term)));
   }
 
   @Override

@@ -131,7 +131,7 @@ final class Attempts {
     }
     Attempt attempt = new Attempt(home, reign, ++lastNumber);
     List<Integer> others = List.copyOf(parts.keySet());
-    boolean staged = proposals.canStage() && pollable.containsAll(others);
+    boolean staged = pollable.containsAll(others);
     Open begun =
         add(
             new Open(

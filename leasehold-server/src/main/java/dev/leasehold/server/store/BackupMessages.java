@@ -1,8 +1,6 @@
 package dev.leasehold.server.store;
 
-import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Fixed;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
@@ -69,10 +67,5 @@ final class BackupMessages {
    * @param used whether a member has claimed a key there since
    */
   @Tag(207)
-  record Loaded(boolean used) implements Message {
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_7) ? this : new Verdict(!used);
-    }
-  }
+  record Loaded(boolean used) implements Message {}
 }

@@ -140,8 +140,8 @@ final class Leader implements Leadership {
           caller,
           find.key(),
           () ->
-              ReceiptFound.answering(
-                  find, state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis())));
+              new ReceiptFound(
+                  state.rows.findReceipt(find.key(), find.id(), upkeep.horizonMillis())));
     } else if (request instanceof ScanKeys scan) {
       queries.add(caller, () -> scans.add(caller, scan));
     } else if (proposals.isFull() || state.storage.congested()) {
@@ -161,9 +161,7 @@ final class Leader implements Leadership {
         turnAway(caller);
       }
     } else if (request instanceof Poll poll) {
-      if (!proposals.canStage()) {
-        caller.busy();
-      } else if (hasKnownHome(poll.attempt())) {
+      if (hasKnownHome(poll.attempt())) {
         proposals.propose(poll, outcome -> caller.verdict(outcome.accepted()));
       }
     } else if (request instanceof Prepare prepare) {
@@ -295,7 +293,6 @@ final class Leader implements Leadership {
             retryAfter(blocker, caller, request, bytes);
           } else if (outcome.accepted()
               && request instanceof Prepare prepare
-              && proposals.canStage()
               && !state.mayHaveBeenPolled(prepare.attempt())) {
             caller.reply(new FirmVote());
           } else {

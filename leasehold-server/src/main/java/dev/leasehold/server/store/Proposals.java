@@ -2,7 +2,6 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.replication.ReplicatedLog;
@@ -25,11 +24,6 @@ final class Proposals {
 
   Proposals(ReplicatedLog<ShardRole.Batch> log) {
     this.log = log;
-  }
-
-  /** Whether every replica of this shard, now and later, can apply a stage and a poll. */
-  boolean canStage() {
-    return log.level().has(Level.V0_5);
   }
 
   boolean isFull() {

@@ -1,14 +1,11 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.shard.CommitForm;
-import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.Buffer;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.internal.wire.Tag;
 import dev.leasehold.store.Commit;
-import org.jspecify.annotations.Nullable;
 
 /** What shards ask each other about a commit that spans them. Each is answered by a verdict. */
 final class SpanMessages {
@@ -56,11 +53,6 @@ final class SpanMessages {
 
     @Override
     public void write(Buffer out) {}
-
-    @Override
-    public Message at(Level level) {
-      return level.has(Level.V0_5) ? this : new Verdict(true);
-    }
   }
 
   /**
@@ -68,12 +60,7 @@ final class SpanMessages {
    * then on that leader, which may not know that it is deposed, gets no firm vote.
    */
   @Tag(202)
-  record Poll(Attempt attempt) implements Message {
-    @Override
-    public @Nullable Message at(Level level) {
-      return level.has(Level.V0_5) ? this : null;
-    }
-  }
+  record Poll(Attempt attempt) implements Message {}
 
   /** Gives a shard the outcome. In the home's own log, the first one decides a staged attempt. */
   record Finish(Attempt attempt, boolean committed) implements Message {

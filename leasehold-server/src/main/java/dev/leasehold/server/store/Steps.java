@@ -61,7 +61,10 @@ final class Steps {
     return Wire.getList(in, item -> Math.toIntExact(Wire.getNumber(item)));
   }
 
-  /** Commits an attempt that all other shards have prepared, if the home's own part fits. */
+  /**
+   * Commits an attempt that all other shards have prepared, if the home's own part fits. Only
+   * leaders before 0.8.0 log it.
+   */
   record Decide(Attempt attempt, Commit part, List<Integer> others) implements Message {
     @Override
     public int tag() {

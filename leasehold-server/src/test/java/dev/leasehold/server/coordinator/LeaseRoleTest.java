@@ -3,7 +3,6 @@ package dev.leasehold.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.lease.ExpiryMessages.ExpiryAllowed;
-import dev.leasehold.internal.lease.ExpiryMessages.ExpiryRefused;
 import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
@@ -12,7 +11,6 @@ import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages.Revoke;
 import java.util.ArrayList;
@@ -153,34 +151,11 @@ class LeaseRoleTest {
   }
 
   @Test
-  void expiryWaitsForEveryReplicaAndForWordFromEveryMember() {
-    script.groupLevel = Level.V0_5;
-    assertThat(script.call(new UseExpiry("t"))).singleElement().isInstanceOf(ExpiryRefused.class);
-
-    script.groupLevel = Level.CURRENT;
-    script.role.stoppedLeading();
-    script.role.startedLeading();
+  void expiryIsAllowedOnceAQuorumHasLoggedIt() {
     List<Message> answers = script.call(new UseExpiry("t"));
-    script.quorum();
-    assertThat(answers).noneMatch(ExpiryAllowed.class::isInstance);
-
-    script.call(renew);
-    answers = script.call(new UseExpiry("t"));
     assertThat(answers).isEmpty();
     script.quorum();
     assertThat(answers).singleElement().isInstanceOf(ExpiryAllowed.class);
-  }
-
-  @Test
-  void anOldMemberWhoseJoinWasInTheLogWhenExpiryWasAllowedIsNotAdmitted() {
-    script.clientLevel = Level.V0_5;
-    List<Message> joined = script.call(new Join("", 9, Script.CLIENT));
-    script.clientLevel = Level.CURRENT;
-    List<Message> allowed = script.call(new UseExpiry("t"));
-    script.quorum();
-
-    assertThat(allowed).singleElement().isInstanceOf(ExpiryAllowed.class);
-    assertThat(joined).isEmpty();
   }
 
   @Test

@@ -39,7 +39,7 @@ class GroupLevelTest {
       Address leader = group.leader();
 
       assertThat(group.role(leader).level()).isEqualTo(Level.CURRENT);
-      assertThat(answerToOldGreeting(absent, leader)).contains("cannot go back", "not 0.4.1");
+      assertThat(answerToOldGreeting(absent, leader)).contains("cannot go back", "not 0.7.2");
     }
   }
 
@@ -52,7 +52,7 @@ class GroupLevelTest {
     assertThat(level.apply(entries.get(0))).isTrue();
     level.startedLeading(entries::add);
 
-    assertThat(raised).containsExactly(Level.V0_4);
+    assertThat(raised).containsExactly(Level.OLDEST);
     assertThat(entries).hasSize(1);
   }
 
@@ -63,8 +63,8 @@ class GroupLevelTest {
               Wire.putString(out, "test/numbers/1");
               Address.put(out, Peers.raftAddress(from));
               Wire.putString(out, "");
-              Wire.putString(out, "0.4.1");
-              out.writeByte(Level.V0_4_1.ordinal());
+              Wire.putString(out, "0.7.2");
+              out.writeByte(Level.OLDEST.ordinal());
             });
     ByteBuffer greeting = ByteBuffer.allocate(7 + body.length);
     greeting.putInt(0x4C484C44).put((byte) 1).putShort((short) body.length).put(body);

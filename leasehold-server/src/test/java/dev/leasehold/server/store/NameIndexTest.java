@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.shard.ShardMessages.FindReceipt;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
-import dev.leasehold.internal.wire.Level;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import dev.leasehold.store.Row;
@@ -118,18 +117,12 @@ class NameIndexTest {
   }
 
   @Test
-  void anEarlierReleaseIsShownOnlyItsOwnRequestsReceipt() {
+  void aReceiptIsFoundUnderAnotherTimeOfTheSameSecond() {
     archive(List.of(id(1, NOW + 123)));
     for (long millis : new long[] {NOW, NOW + 456}) {
       ReceiptFound found =
           (ReceiptFound) cluster.call(0, new FindReceipt(key, id(1, millis))).join();
       assertThat(found.lookup().receipt()).isNotNull();
-      assertThat(
-              ReceiptFound.answering(new FindReceipt(key, id(1, millis)), found.lookup())
-                  .at(Level.V0_4))
-          .isInstanceOfSatisfying(
-              ReceiptFound.class,
-              old -> assertThat(old.lookup().receipt() != null).isEqualTo(millis == NOW));
     }
   }
 }

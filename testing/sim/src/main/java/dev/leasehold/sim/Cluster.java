@@ -42,7 +42,7 @@ final class Cluster implements AutoCloseable {
   final World world;
   final Mix mix;
 
-  /** The chance that a member starts on release 0.4.0. */
+  /** The chance that a member starts on the oldest level. */
   double oldReleases;
 
   /** The limit on calls of the members that start from now on, unless they are small. */
@@ -74,7 +74,7 @@ final class Cluster implements AutoCloseable {
     this.world = world;
     this.mix = mix;
     // Once keys expire, an old member could not join.
-    oldReleases = mix.expiring() ? 0 : mix.oldReleases();
+    oldReleases = mix.oldReleases();
     requests = mix.bulky() ? Trails.FIRST_BULKY_REQUEST : 0;
     readsBeforeCopies =
         !mix.calls().isEmpty() && world.chance(0.5)

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param roomy whether members have room for thousands of keys even so
  * @param drift whether clocks run as far apart as {@link Timing} allows
  * @param oldBuilds the share of members that lack the game's procedures
- * @param oldReleases the share of members that speak as release 0.4.0, drawn anew at each start,
- *     and of shards that start on 0.4.1
+ * @param oldReleases the share of members that speak at the oldest level, drawn anew at each start,
+ *     and of shards that start on it
  * @param smallMembers the share of members with room for about two keys and three calls
  * @param calls what sessions draw from; a kind that is listed twice is twice as likely
  * @param callerIds the share of writes that bring their own id
@@ -183,12 +183,11 @@ record Mix(
 
   /**
    * Whether tries of a request carry times that have nothing to do with each other. That is safe
-   * only within the retention, and with no owner of an earlier release.
+   * only within the retention.
    */
   boolean losesTimeOf(Request request) {
     return request.number() % 5 == 0
         && retention.equals(DAY)
-        && oldReleases == 0
         && !faults.contains(Faults.Kind.BREAK_WALL_CLOCK);
   }
 }

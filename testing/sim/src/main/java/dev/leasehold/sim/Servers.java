@@ -165,7 +165,7 @@ final class Servers implements AutoCloseable {
     storeMachines.addAll(machines);
     if (world.chance(mix.oldReleases())) {
       // Each is upgraded when a fault restarts it.
-      machines.forEach(machine -> machine.install(Level.V0_4_1));
+      machines.forEach(machine -> machine.install(Level.OLDEST));
     }
     shardGroups.put(
         shard,

@@ -104,9 +104,7 @@ public final class Simulation {
     world.trace(() -> "MIX " + mix);
     int gateways = seed % 6 == 3 ? world.random().nextInt(1, 4) : 0;
     try (Cluster cluster = new Cluster(world, mix, gateways)) {
-      // An earlier release neither names the group that it calls nor follows a replacement.
-      Simulation simulation =
-          new Simulation(cluster, seed % 5 == 1 && mix.oldReleases() == 0 && !mix.gentle());
+      Simulation simulation = new Simulation(cluster, seed % 5 == 1 && !mix.gentle());
       simulation.storm(seed % 3 == 2);
       simulation.recover();
       simulation.retryLongAfterwards();

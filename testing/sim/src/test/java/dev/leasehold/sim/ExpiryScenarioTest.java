@@ -297,41 +297,4 @@ class ExpiryScenarioTest extends Stage {
     assertThat(world.runUntil(next::isDone, 5100 * MILLISECOND)).isTrue();
     assertThat(next.join()).isNull();
   }
-
-  @Test
-  void expiryIsRefusedUntilTheLastMemberIsUpgradedAndThenNoOldOneJoins() {
-    c.crash();
-    cluster.oldReleases = 1;
-    Service old = cluster.replace(c, false);
-    assertThat(world.runUntil(old::up, 5 * SECOND)).isTrue();
-
-    Answer refusal = live(b, HOUR_MILLIS);
-    assertThat(refusal.outcome()).isEqualTo(Answer.Outcome.NOT_APPLIED);
-    assertThat(refusal.text()).contains("0.6.0", "the member at m2");
-    assertThat(read(old)).containsExactly(first);
-
-    old.crash();
-    world.runFor(6 * SECOND);
-    assertThat(live(b, HOUR_MILLIS).outcome()).isEqualTo(Answer.Outcome.APPLIED);
-
-    Service late = cluster.replace(old, false);
-    assertThat(world.runUntil(late::up, 10 * SECOND)).isFalse();
-  }
-
-  @Test
-  void anOldMemberThatWasPausedWhileExpiryWasAllowedIsSentNoValueThatExpires() {
-    c.crash();
-    cluster.oldReleases = 1;
-    Service old = cluster.replace(c, false);
-    assertThat(world.runUntil(old::up, 5 * SECOND)).isTrue();
-    assertThat(read(old)).containsExactly(first);
-    old.machine().pause(8 * SECOND);
-    world.runFor(6 * SECOND);
-    assertThat(live(a, HOUR_MILLIS).outcome()).isEqualTo(Answer.Outcome.APPLIED);
-    world.runFor(3 * SECOND);
-
-    Answer answer = cluster.await(old, cluster.request(Kind.GET, Temper.WILLING, 0), null);
-
-    assertThat(answer.outcome()).isEqualTo(Answer.Outcome.NOT_APPLIED);
-  }
 }

@@ -3,9 +3,6 @@ package dev.leasehold.sim.world;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
-import dev.leasehold.internal.shard.ScanMessages.KeysScanned;
-import dev.leasehold.internal.shard.ShardMessages.Claimed;
-import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
@@ -111,21 +108,12 @@ public final class Network {
     if (receiver != null && level.has(receiver.ownLevel())) {
       level = receiver.ownLevel();
     }
-    // An old shard sends rows as they are. Only the receiver's level can withhold one.
-    Message readable =
-        message.at(receiver != null && bringsRows(message) ? receiver.ownLevel() : level);
+    Message readable = message.at(level);
     if (readable == null) {
       world.trace(() -> sender.self() + " -x " + to + " (too new) " + Printer.print(message));
     } else {
       carry(sender, to, readable, level);
     }
-  }
-
-  private static boolean bringsRows(Message message) {
-    return message instanceof Reply reply
-        && (reply.body() instanceof KeyRead
-            || reply.body() instanceof Claimed
-            || reply.body() instanceof KeysScanned);
   }
 
   private void carry(Node sender, Address to, Message message, Level level) {
