@@ -89,7 +89,7 @@ A peer stayed "silent" for good after one reset, because only a pong cleared tha
 |---|---|
 | Writes that P9 must still order, which were handed to the next engine whole | Only their keys, threads and times are, stripped in place |
 | The stower's callback. Reading had missed it; `FullHeapTest` found it | It is cleared with the keys |
-| Letting go takes iterators, and a full heap has room for none | A reserve of a thousandth of the heap, from 2 to 32 MiB [for each member](bug-members-share-heap-reserve.md), is given up first. A smaller one might free no region of G1 |
+| Letting go takes iterators, and a full heap has room for none | A reserve of a thousandth of the heap, from 2 to 32 MiB [for each member](bugs/members-share-heap-reserve.md), is given up first. A smaller one might free no region of G1 |
 
 Letting go with no allocation at all would have needed a walk of its own over each map. The test also killed a node's thread, whose last resort after a failure was a log line that took memory.
 It runs on G1 and Serial. ZGC and Parallel each passed once by hand. On Shenandoah the test's own filling had not ended after 25 s, so nothing is known.

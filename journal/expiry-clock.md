@@ -1,6 +1,6 @@
 # Which clock ends a key
 
-[Expiry](expiry.md) let the finder's clock decide alone, so [one fast clock deleted data](bug-fast-clock-deletes-keys.md). The rule now is that no one wrong clock ends a key early.
+[Expiry](expiry.md) let the finder's clock decide alone, so [one fast clock deleted data](bugs/fast-clock-deletes-keys.md). The rule now is that no one wrong clock ends a key early.
 
 | Option | Verdict |
 |---|---|
@@ -11,7 +11,7 @@
 | Due by the earlier of the member's and the coordinator's time; a life counts from the later | Chosen. If either is right, no key ends early |
 
 Only the last was built. By itself it would let one wrong coordinator keep every key of the cluster alive too long, which it could not do before. So the leader tells the median of its own
-and its followers' clocks. Followers answer the news that the leader sends them each second, so they need no timer. With one coordinator its clock stands. At first it also stood until two followers had answered, [which was a bug](bug-new-leaders-clock.md).
+and its followers' clocks. Followers answer the news that the leader sends them each second, so they need no timer. With one coordinator its clock stands. At first it also stood until two followers had answered, [which was a bug](bugs/new-leaders-clock.md).
 
 The time is a message of its own, `TimeIs`, sent just before each grant or renewal. It is simply left out for an older member, and no existing message has a new form. A member has it before its first call.
 A member counts it on by its monotonic clock, so a later step of the wall clock, or a coordinator that is down, changes nothing.

@@ -1,7 +1,7 @@
 # Only one server answers for a cluster
 
 [The mark](own-database.md) told a copy that lacks writes from the cluster's database. It could not keep apart two servers that both have everything, and it was
-compared only at a process's start. Three bugs came from that: [a logical replica](bug-logical-replica-admitted.md), [a move](bug-copy-and-original-both-serve.md), and
+compared only at a process's start. Three bugs came from that: [a logical replica](bugs/logical-replica-admitted.md), [a move](bugs/copy-and-original-both-serve.md), and
 any process that reconnected elsewhere.
 
 The mark is now a lease on a server. A process passes on a server's answers for 2.4 s after a mark that names it was written, and another server can be put in the mark only after it has
@@ -24,6 +24,6 @@ speed. Each batch makes one more function call, which compares two strings.
 
 A process that runs but is cut off from the coordinator keeps its server. If a copy is made during that time and a process is started on it, and nobody else renews the mark, both answer until the
 first hears the coordinator again. To the first process this looks the same as a coordinator that is down, through which writes are promised to go on. So one of the two promises must give, and the manual
-says to stop all processes before a move. [A note in the database](bug-copy-while-cut-off.md) has since narrowed this.
+says to stop all processes before a move. [A note in the database](bugs/copy-while-cut-off.md) has since narrowed this.
 
 Processes of 0.6.0 and earlier keep their old admission while they run.

@@ -72,7 +72,7 @@ the first try's time may have been that much lower.
 On a shard, each replica derives the index, so the log, moves and backups keep their formats. Its records are grouped in periods, which
 expire as ranges. On PostgreSQL it is an index on an expression. Both are built in the background after an upgrade, and until then
 only an exact time is sure to be recognised. Refusing callers' ids meanwhile would have closed that gap, at the price of an outage of
-purchases for as long as the longest report runs. A shard indexed 100,000 receipts of 0.4.0 in 0.5 s, and [now closes it](bug-retry-before-name-index.md).
+purchases for as long as the longest report runs. A shard indexed 100,000 receipts of 0.4.0 in 0.5 s, and [now closes it](bugs/retry-before-name-index.md).
 
 An earlier member compares no times, so it would take another request's receipt for its own. The store shows it one only if the times
 match. That is why there is a wire level 0.4.1.

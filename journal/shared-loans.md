@@ -94,7 +94,7 @@ Each was removed alone, and the simulation run until it failed.
 | Only a write with an outcome counts as ended | 69: P9 |
 | `outcomeOf` waits as a direct read does | 228: a stale read |
 
-One rule needs [a scenario](bug-checks-that-could-not-fail.md): that a waiting transaction lets go of a loan which has ended. 4,000 seeds pass without it, since its commit then
+One rule needs [a scenario](bugs/checks-that-could-not-fail.md): that a waiting transaction lets go of a loan which has ended. 4,000 seeds pass without it, since its commit then
 carries a stale epoch or version in all but a narrow race. Reaching the rarer rules took seeds with almost nothing but transfers between two keys, and a tenth now are.
 Those also found two keys that did not fit in a member's memory and evicted each other for ever, while their transfer waited for the one that sorts first.
 

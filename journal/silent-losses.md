@@ -88,6 +88,6 @@ All three of the shard's folders were then deleted, and it refused.
 
 ## Still open
 
-- A cluster in which every server is empty can be told from a new one [only by something outside its folders](bug-empty-folders.md), though its first leader no longer overwrites
+- A cluster in which every server is empty can be told from a new one [only by something outside its folders](bugs/empty-folders.md), though its first leader no longer overwrites
   the true folders; see [lost-majority.md](lost-majority.md).
 - A group is listed a few milliseconds after its first election, not before it.

@@ -1,7 +1,7 @@
 # What `trust-disk` orders
 
 The command had two meanings. With a peer silent it vouched for one disk, and the group went on in its old history. With every replica present it accepted a loss, and a new history began.
-Each server chose between them from what it had heard so far. Three bugs came from that choice: [one](bug-trust-disk-overwrites.md) lost the last copy, and [two](bug-trust-disk-stays-down.md) left a shard down.
+Each server chose between them from what it had heard so far. Three bugs came from that choice: [one](bugs/trust-disk-overwrites.md) lost the last copy, and [two](bugs/trust-disk-stays-down.md) left a shard down.
 
 | Option | Verdict |
 |---|---|
@@ -25,9 +25,9 @@ A replica that was left out refuses votes and drops answers of the new history. 
 
 - The orders leave together, and each raises a term on disk. If the command dies between them, a second run sees two histories and refuses, though the later is empty. Nothing is overwritten.
 - When the list of replicas changes, old servers that were cut off and are still running could form a majority of the old list. The command refuses if it can reach one.
-- The lease group cannot be asked about members while it has no leader, so its own order was given without that check. [It now hears them](bug-trust-disk-on-leases.md).
-- With an old cluster file, silent replicas that the file lacks may be a majority of the real group. The rescue through `replace` looks just the same from the survivor, so a refusal would end that too. [The operator must now name them](bug-trust-disk-old-file.md).
+- The lease group cannot be asked about members while it has no leader, so its own order was given without that check. [It now hears them](bugs/trust-disk-on-leases.md).
+- With an old cluster file, silent replicas that the file lacks may be a majority of the real group. The rescue through `replace` looks just the same from the survivor, so a refusal would end that too. [The operator must now name them](bugs/trust-disk-old-file.md).
 - A replica of an earlier release that was cut off, and has not restarted, has no check for a later history (from reading).
 - If the command's clock is behind the commit marks and only some replicas have seen those, they begin different histories and elect nobody (from reading). Nothing is overwritten.
 
-Servers of an earlier release were at first sent the old order. That [failed in two ways](bug-trust-disk-old-servers.md), and the command now refuses them.
+Servers of an earlier release were at first sent the old order. That [failed in two ways](bugs/trust-disk-old-servers.md), and the command now refuses them.

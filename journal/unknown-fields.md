@@ -67,9 +67,9 @@ that reads it from writing that class. A field that is added [in two steps](../d
 - That made an owner outdate a wrapped type that its program had never read (`WrappedCodecOutdatesOwner`). The inner codec now reports to the decoding that is under way (`OwnCodecs`).
 - A procedure could catch the refusal and end with an outcome of its own, which is final. The cell now remembers, and the refusal is thrown again.
 - A subclass in its parent's field was reported as a newer build's field. The read-back now compares first.
-- A copy [slipped past part 2](bug-hidden-copy.md) where a codec could not name its types.
+- A copy [slipped past part 2](bugs/hidden-copy.md) where a codec could not name its types.
 
-A field that the old build knows, and leaves out when it is 0, has [a rule of its own](bug-stored-zero.md).
+A field that the old build knows, and leaves out when it is 0, has [a rule of its own](bugs/stored-zero.md).
 
 `DeployMisplacesFields` prepares its second case by having the old build remove an enchanted sword, outside its check. That is now refused, and the program ends there. It is the first half of the very loss that it looks for.
 With the new build removing the sword, it passes. `UnknownFieldsTest.aProcessThatHasReadOneWritesNothingThatCanHoldItsClass` takes its place.

@@ -1,6 +1,6 @@
 # The vote of a replica that is catching up
 
-Under [the restart rule](restart-rule.md) a replica's vote counted only in a unanimous election until it had copied a leader. So a group of three that lost its leader during a copy stopped: [for good](bug-rotten-log-stops-shard.md), if that leader's disk was damaged.
+Under [the restart rule](restart-rule.md) a replica's vote counted only in a unanimous election until it had copied a leader. So a group of three that lost its leader during a copy stopped: [for good](bugs/rotten-log-stops-shard.md), if that leader's disk was damaged.
 
 | Option | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # Members as witnesses of a group's log
 
-Only servers remembered how far a group had committed, and they heard it once a second. So [three rollbacks were served](bug-rollback-served.md) while a member ran that had seen more. The options were weighed by argument, and only the chosen ones built.
+Only servers remembered how far a group had committed, and they heard it once a second. So [three rollbacks were served](bugs/rollback-served.md) while a member ran that had seen more. The options were weighed by argument, and only the chosen ones built.
 
 ## What a witness holds
 
