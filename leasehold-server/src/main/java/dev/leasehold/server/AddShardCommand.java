@@ -36,13 +36,14 @@ final class AddShardCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(200);
 
   @Mixin ConfigOption config;
+  @Mixin ZoneOption zones;
   @Spec CommandSpec command;
 
   @Parameters(
       paramLabel = "HOST:PORT,...",
       arity = "1..*",
       description =
-          "A new shard's 3 or 5 processes, with commas and no spaces. Give one list for each shard.")
+          "A new shard's 3, 5 or 6 processes, with commas and no spaces. Give one list for each shard.")
   List<String> shards;
 
   @Override
@@ -77,7 +78,7 @@ final class AddShardCommand implements Callable<Integer> {
   }
 
   private ClusterFile withNewShards(ClusterFile before) {
-    ClusterFile cluster = before;
+    ClusterFile cluster = before.withZones(zones.addedTo(before.zones()));
     for (String text : shards) {
       List<Address> replicas = Address.parseList(text);
       requireAsSafeAsTheOthers(before, replicas);
@@ -115,7 +116,7 @@ final class AddShardCommand implements Callable<Integer> {
         && (replicas.isEmpty()
             || cluster.shards().stream().noneMatch(shard -> shard.size() == replicas.size()))) {
       throw new IllegalArgumentException(
-          "The shard " + replicas + " needs 3 or 5 servers. List them with commas and no spaces");
+          "The shard " + replicas + " needs 3, 5 or 6 servers, with commas and no spaces");
     }
   }
 

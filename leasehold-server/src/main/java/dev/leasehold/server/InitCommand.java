@@ -3,6 +3,8 @@ package dev.leasehold.server;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Protection;
+import dev.leasehold.server.config.Survival;
+import dev.leasehold.server.config.Zones;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ final class InitCommand implements Callable<Integer> {
       names = "--coordinators",
       required = true,
       paramLabel = "HOST:PORT,...",
-      description = "The coordinator's 3 or 5 processes, or 1 for a trial.")
+      description = "The coordinator's 3, 5 or 6 processes, or 1 for a trial.")
   String coordinators;
 
   @Option(
@@ -51,6 +53,8 @@ final class InitCommand implements Callable<Integer> {
       names = "--plaintext",
       description = "Allows other machines to connect, with no protection at all.")
   boolean plaintext;
+
+  @CommandLine.Mixin ZoneOption zones;
 
   @CommandLine.ArgGroup(exclusive = false)
   @Nullable Tls tls;
@@ -82,17 +86,19 @@ final class InitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (shards.stream().map(Address::parseList).anyMatch(List::isEmpty)) {
-      throw new IllegalArgumentException("--shard has 0 replicas; list 3 or 5, or 1 for a trial");
+      throw new IllegalArgumentException("--shard has 0 replicas; " + ClusterFile.SIZE_ADVICE);
     }
     ClusterFile cluster =
         ClusterFile.create(
                 Address.parseList(coordinators),
                 directories,
                 shards.stream().map(Address::parseList).toList())
+            .withZones(zones.addedTo(Zones.NONE))
             .withProtection(protection())
             .withGateways(gateways == null ? List.of() : Address.parseList(gateways));
     cluster.write(config);
     System.out.println("Wrote " + config + " for the new cluster " + cluster.clusterId());
+    Survival.of(cluster).forEach(survival -> System.out.println(survival.sentence()));
     return 0;
   }
 

@@ -29,6 +29,7 @@ final class ReplaceCommand implements Callable<Integer> {
   private static final Duration ELECTION = Duration.ofSeconds(3);
 
   @Mixin ConfigOption config;
+  @Mixin ZoneOption zones;
 
   @Option(
       names = "--old",
@@ -75,7 +76,8 @@ final class ReplaceCommand implements Callable<Integer> {
   }
 
   private ClusterFile edited(ClusterFile cluster) {
-    ClusterFile edited = cluster.replacing(old, successor);
+    ClusterFile zoned = cluster.withZones(zones.addedTo(cluster.zones()));
+    ClusterFile edited = zoned.replacing(old, successor);
     List<Group> groups = edited.groupsOf(successor);
     if (groups.isEmpty()) {
       throw new IllegalArgumentException(old + " is not one of " + cluster.servers());

@@ -8,6 +8,7 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Zones;
 import dev.leasehold.server.process.Server;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -118,7 +119,8 @@ class EditedShardsTest {
         order.length,
         cluster.receiptRetention(),
         cluster.protection(),
-        List.of());
+        List.of(),
+        Zones.NONE);
   }
 
   private Server start(ClusterFile file, Address address, String folder) throws IOException {

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -42,9 +43,15 @@ public record ClusterFile(
     int foundingShards,
     Duration receiptRetention,
     Protection protection,
-    List<Address> gateways) {
+    List<Address> gateways,
+    Zones zones) {
+  /** What to tell an operator who has listed a group of another size. */
+  public static final String SIZE_ADVICE = "list 3, 5 or 6, or 1 for a trial";
+
   /** The most directory partitions. Each has a few threads in every coordinator. */
   public static final int MAX_DIRECTORIES = 32;
+
+  private static final Set<Integer> GROUP_SIZES = Set.of(1, 3, 5, 6);
 
   /** Together they hold 32 connections to the database at most. */
   private static final int MAX_GATEWAYS = 16;
@@ -75,16 +82,13 @@ public record ClusterFile(
     for (Group group : groups(coordinators, directories, shards)) {
       int size = group.replicas().size();
       require(
-          size == 1 || size == 3 || size == 5,
-          "the group '"
-              + group.name()
-              + "' has "
-              + size
-              + " replicas; list 3 or 5, or 1 for a trial");
+          GROUP_SIZES.contains(size),
+          "the group '" + group.name() + "' has " + size + " replicas; " + SIZE_ADVICE);
       for (Address replica : group.replicas()) {
         require(
             !replica.host().matches(ANY_HOST),
             replica + " names no host; list the one that others call, and use server --bind");
+        zones.requireCovers(replica);
         for (int port : List.of(replica.port(), replica.port() + Replica.RAFT_PORT_OFFSET)) {
           require(port >= 1 && port <= 65535, replica + " must have a port from 1 to 65526");
           Address used = new Address(replica.host(), port);
@@ -121,7 +125,8 @@ public record ClusterFile(
         shards.size(),
         DEFAULT_RETENTION,
         Protection.LOOPBACK,
-        List.of());
+        List.of(),
+        Zones.NONE);
   }
 
   /** Returns these settings with another time for which callers' request ids are kept. */
@@ -135,7 +140,8 @@ public record ClusterFile(
         foundingShards,
         retention,
         protection,
-        gateways);
+        gateways,
+        zones);
   }
 
   public ClusterFile withProtection(Protection other) {
@@ -148,7 +154,8 @@ public record ClusterFile(
         foundingShards,
         receiptRetention,
         other,
-        gateways);
+        gateways,
+        zones);
   }
 
   public ClusterFile withGateways(List<Address> others) {
@@ -161,6 +168,21 @@ public record ClusterFile(
         foundingShards,
         receiptRetention,
         protection,
+        others,
+        zones);
+  }
+
+  public ClusterFile withZones(Zones others) {
+    return new ClusterFile(
+        clusterId,
+        generation,
+        coordinators,
+        directories,
+        shards,
+        foundingShards,
+        receiptRetention,
+        protection,
+        gateways,
         others);
   }
 
@@ -174,7 +196,8 @@ public record ClusterFile(
         foundingShards,
         receiptRetention,
         protection,
-        gateways);
+        gateways,
+        zones);
   }
 
   /** Returns these settings with other processes for a shard, or with the next shard added. */
@@ -194,7 +217,8 @@ public record ClusterFile(
         foundingShards,
         receiptRetention,
         protection,
-        gateways);
+        gateways,
+        zones);
   }
 
   public ClusterFile replacing(Address old, Address successor) {
@@ -209,7 +233,8 @@ public record ClusterFile(
         foundingShards,
         receiptRetention,
         protection,
-        gateways);
+        gateways,
+        zones);
   }
 
   /** Returns every group: the leases, then the directory's partitions, then the shards. */
@@ -311,6 +336,7 @@ public record ClusterFile(
     if (!gateways.isEmpty()) {
       settings.put("gateways", join(gateways));
     }
+    settings.putAll(zones.settings());
     long seconds = receiptRetention.toSeconds();
     settings.put("receipt-retention", seconds % 3600 == 0 ? seconds / 3600 + "h" : seconds + "s");
     settings.put("security", protection.mode().name().toLowerCase(Locale.ROOT));
@@ -348,7 +374,8 @@ public record ClusterFile(
                   ? text.take("receipt-retention", SettingsText::time)
                   : DEFAULT_RETENTION,
               Protection.read(text, file),
-              text.has("gateways") ? text.take("gateways", Address::parseList) : List.of());
+              text.has("gateways") ? text.take("gateways", Address::parseList) : List.of(),
+              Zones.read(text));
       text.requireAllTaken();
       return cluster;
     } catch (CharacterCodingException e) {
@@ -364,7 +391,7 @@ public record ClusterFile(
       return List.of();
     }
     List<Address> replicas = Address.parseList(value);
-    require(!replicas.isEmpty(), "the shard has 0 replicas; list 3 or 5, or 1 for a trial");
+    require(!replicas.isEmpty(), "the shard has 0 replicas; " + SIZE_ADVICE);
     return replicas;
   }
 

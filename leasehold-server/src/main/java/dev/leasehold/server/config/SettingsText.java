@@ -3,6 +3,7 @@ package dev.leasehold.server.config;
 import java.io.IOException;
 import java.io.StringReader;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,10 @@ final class SettingsText {
 
   boolean has(String name) {
     return unread.containsKey(name);
+  }
+
+  List<String> namesStartingWith(String prefix) {
+    return unread.keySet().stream().filter(name -> name.startsWith(prefix)).toList();
   }
 
   /** Returns a setting as {@code parser} reads it, naming the setting in any complaint. */

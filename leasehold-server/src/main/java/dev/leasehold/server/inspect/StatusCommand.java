@@ -10,6 +10,7 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
 import dev.leasehold.server.config.LiveGroups;
+import dev.leasehold.server.config.Survival;
 import dev.leasehold.server.coordinator.RosterMessages.MemberAge;
 import dev.leasehold.server.coordinator.RosterMessages.Members;
 import dev.leasehold.server.replication.ReplicaClient;
@@ -59,6 +60,7 @@ public final class StatusCommand extends InspectCommand {
       String store,
       @Nullable Fleet fleet,
       List<ReplicaLine> replicas,
+      List<Survival> layout,
       List<String> problems)
       implements Report {
     @Override
@@ -80,6 +82,8 @@ public final class StatusCommand extends InspectCommand {
           "GROUP,ADDRESS,STATE,TERM,APPLIED,VERSION",
           replicas,
           r -> row(r.group, r.address, r.state, r.term, r.appliedIndex, r.version));
+      terminal.line("");
+      layout.forEach(survival -> terminal.line(survival.sentence()));
     }
 
     @Override
@@ -179,6 +183,7 @@ public final class StatusCommand extends InspectCommand {
         cluster.shards().isEmpty() ? "external" : "bundled",
         fleet,
         lines,
+        Survival.of(cluster),
         problems);
   }
 

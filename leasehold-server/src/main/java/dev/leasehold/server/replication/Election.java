@@ -3,16 +3,19 @@ package dev.leasehold.server.replication;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * One round of a candidate's requests for votes. It decides which grants Raft may count: a vote of
- * a replica that has not caught up, the candidate's own too, counts only if all replicas agree.
- * Then some voter has an intact disk, and the winner's log is at least as new as that one's. A
- * voter says itself whether it {@linkplain RestartRule#countsInFull counts in full} all the same.
+ * One round of a candidate's requests for votes. It holds the grants back from Raft until the
+ * voters are sure to include one that remembers every committed entry and every earlier vote. Raft
+ * then still needs its own majority.
+ *
+ * <p>That is sure once the voters that {@linkplain RestartRule#countsInFull count in full} meet
+ * every majority: two of three, or three of five or six. So in a group of six the fourth vote may
+ * come from a replica that has just restarted. It is also sure once all replicas agree, since only
+ * a minority of the disks may be bad. While the replicas change, it must hold for both lists.
  *
  * @param <G> a grant
  */
@@ -20,30 +23,61 @@ final class Election<G> {
   /** How long after the round's first request a grant may be counted. */
   static final long OPEN_NANOS = 500 * Timing.MILLISECOND_NANOS;
 
-  private final boolean candidateCaughtUp;
+  private final List<List<Address>> lists;
+  private final boolean needsAll;
   private final long startNanos;
-  private final Set<Address> undecided;
+  private final Set<Address> voters = new HashSet<>();
+  private final Set<Address> votersInFull = new HashSet<>();
   private final List<G> held = new ArrayList<>();
 
-  Election(Collection<Address> peers, boolean candidateCaughtUp, long nowNanos) {
-    this.undecided = new HashSet<>(peers);
-    this.candidateCaughtUp = candidateCaughtUp;
+  private Election(List<List<Address>> lists, boolean needsAll, long nowNanos) {
+    this.lists = lists;
+    this.needsAll = needsAll;
     this.startNanos = nowNanos;
+  }
+
+  /** Begins a round among a group's {@link ReplicaLists}, with the candidate's own vote. */
+  static <G> Election<G> among(
+      List<List<Address>> lists, Address candidate, boolean caughtUp, long nowNanos) {
+    Election<G> election = new Election<>(lists, false, nowNanos);
+    election.count(candidate, caughtUp);
+    return election;
+  }
+
+  /** Begins a round that needs each of these replicas, and ignores all others. */
+  static <G> Election<G> unanimous(Address candidate, List<Address> replicas, long nowNanos) {
+    Election<G> election = new Election<>(List.of(replicas), true, nowNanos);
+    election.count(candidate, false);
+    return election;
   }
 
   /** Takes a grant, and returns the grants that may be counted because of it. */
   List<G> granted(Address voter, boolean inFull, G grant, long nowNanos) {
-    if (nowNanos - startNanos > OPEN_NANOS || !undecided.remove(voter)) {
+    if (nowNanos - startNanos > OPEN_NANOS
+        || voters.contains(voter)
+        || lists.stream().noneMatch(list -> list.contains(voter))) {
       return List.of();
     }
-    if (undecided.isEmpty()) {
-      held.add(grant);
-      return held;
-    }
-    if (candidateCaughtUp && inFull) {
-      return List.of(grant);
-    }
+    count(voter, inFull);
     held.add(grant);
-    return List.of();
+    if (!lists.stream().allMatch(this::hasVoterThatRemembers)) {
+      return List.of();
+    }
+    List<G> released = List.copyOf(held);
+    held.clear();
+    return released;
+  }
+
+  private void count(Address voter, boolean inFull) {
+    voters.add(voter);
+    if (inFull) {
+      votersInFull.add(voter);
+    }
+  }
+
+  private boolean hasVoterThatRemembers(List<Address> replicas) {
+    long inFull = replicas.stream().filter(votersInFull::contains).count();
+    return voters.containsAll(replicas)
+        || (!needsAll && inFull >= Quorums.meetingEveryMajority(replicas.size()));
   }
 }

@@ -39,7 +39,7 @@ final class RaftCalls {
   private final Env env;
   private final RestartRule rule;
   private final RoleWatch role;
-  private final Supplier<List<Address>> voters;
+  private final Supplier<List<List<Address>>> lists;
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private @Nullable Round round;
   private long lastId;
@@ -66,12 +66,17 @@ final class RaftCalls {
   private record Round(
       long term, boolean preVote, Set<Address> asked, Election<Runnable> election) {}
 
-  /** Takes the peers whose votes an election asks for, from {@code voters}. */
-  RaftCalls(Env env, RestartRule rule, RoleWatch role, Supplier<List<Address>> voters) {
+  /** The lease counts the other {@code voters}, and an election the {@link ReplicaLists}. */
+  RaftCalls(
+      Env env,
+      RestartRule rule,
+      RoleWatch role,
+      Supplier<List<Address>> voters,
+      Supplier<List<List<Address>>> lists) {
     this.env = env;
     this.rule = rule;
     this.role = role;
-    this.voters = voters;
+    this.lists = lists;
     this.lastId = env.random().nextLong();
     this.lease = new LeaderLease(env.clock(), voters);
     this.promise = new VotePromise(env.clock().nanos());
@@ -143,7 +148,7 @@ final class RaftCalls {
         || round.term != vote.getTerm()
         || round.preVote != vote.getPreVote()
         || round.asked.contains(peer)) {
-      Election<Runnable> election = rule.election(voters.get(), now);
+      Election<Runnable> election = rule.election(lists.get(), now);
       round = new Round(vote.getTerm(), vote.getPreVote(), new HashSet<>(), election);
     }
     round.asked.add(peer);

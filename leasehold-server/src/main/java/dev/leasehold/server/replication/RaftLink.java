@@ -92,7 +92,7 @@ final class RaftLink implements Actor {
     this.rule =
         new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);
     this.role = new RoleWatch(settings.name(), roleThread, applier.entriesApplied::get);
-    this.calls = new RaftCalls(env, rule, role, this::voters);
+    this.calls = new RaftCalls(env, rule, role, this::voters, () -> ReplicaLists.of(raft));
     this.catchUp = new CatchUp(env, settings, raft, folder.votes, rule, memory, applier);
   }
 
@@ -120,7 +120,7 @@ final class RaftLink implements Actor {
     catchUp.override(order);
   }
 
-  /** During a replacement these are the new list; JRaft also counts a quorum of the old one. */
+  /** During a replacement these are the new list, and the lease is not used. */
   private List<Address> voters() {
     return Peers.addresses(raft.getCurrentConf()).stream()
         .filter(peer -> !peer.equals(settings.self()))
@@ -158,9 +158,11 @@ final class RaftLink implements Actor {
     boolean leading = raft.isLeader();
     long lastIndex = raft.getLastLogIndex();
     long term = folder.term();
+    // A report names one list. Peers that meet every majority of it may miss one of the other.
+    boolean vouches = rule.caughtUp() && ReplicaLists.of(raft).size() == 1;
     return new RaftMessages.Report(
         nonce,
-        rule.caughtUp(),
+        vouches,
         leading && term == termBefore,
         term,
         lastIndex,

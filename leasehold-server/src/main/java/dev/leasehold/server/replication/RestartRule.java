@@ -225,11 +225,11 @@ final class RestartRule {
         && !disk.isBlank();
   }
 
-  /** Begins a round in which this replica asks these peers for their votes. */
-  <G> Election<G> election(List<Address> voters, long nowNanos) {
+  /** Begins a round in which this replica asks for the votes of its {@link ReplicaLists}. */
+  <G> Election<G> election(List<List<Address>> lists, long nowNanos) {
     return isBeginningHistory()
-        ? new Election<>(voters.stream().filter(present::contains).toList(), false, nowNanos)
-        : new Election<>(voters, caughtUp, nowNanos);
+        ? Election.unanimous(self, present, nowNanos)
+        : Election.among(lists, self, caughtUp, nowNanos);
   }
 
   /** Returns what keeps this replica from going on, if that is lost data. */

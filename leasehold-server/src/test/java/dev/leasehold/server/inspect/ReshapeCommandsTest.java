@@ -102,7 +102,7 @@ class ReshapeCommandsTest {
 
   @Test
   void aMistakeIsNamedAndChangesNothing() {
-    assertThat(cluster.run("add-shard", "a:1,b:1").err()).contains("3 or 5");
+    assertThat(cluster.run("add-shard", "a:1,b:1").err()).contains("3, 5 or 6");
     assertThat(cluster.run("add-shard", cluster.file.coordinators().get(0).toString()).err())
         .contains("would serve both");
     assertThat(cluster.run("remove-shard", "7").err()).contains("[shard-0]");

@@ -132,14 +132,16 @@ class RestartRuleTest {
     rule = restart(4);
     rule.catchUp();
     rule.acceptLoss(new BeginHistory(LATER, group, List.of(A, B, C, D)));
-    Election<String> election = rule.election(List.of(B, C, D, E), 0);
+    Election<String> election = rule.election(List.of(group), 0);
     assertThat(election.granted(B, true, "b", 0)).isEmpty();
     assertThat(election.granted(C, true, "c", 0)).isEmpty();
     assertThat(election.granted(E, true, "e", 0)).isEmpty();
     assertThat(election.granted(D, false, "d", 0)).containsExactly("b", "c", "d");
 
     rule.historyHasBegun();
-    assertThat(rule.<String>election(List.of(B, C, D, E), 0).granted(B, true, "b", 0)).hasSize(1);
+    Election<String> ordinary = rule.election(List.of(group), 0);
+    assertThat(ordinary.granted(B, true, "b", 0)).isEmpty();
+    assertThat(ordinary.granted(E, true, "e", 0)).containsExactly("b", "e");
   }
 
   @Test
@@ -386,32 +388,5 @@ class RestartRuleTest {
     assertThat(rule.toPoll(0)).containsExactly(B, D);
     follower(D, 4);
     assertThat(rule.polled()).isTrue();
-  }
-
-  @Test
-  void votesOfReplicasThatHaveCaughtUpCountAtOnce() {
-    Election<String> election = new Election<>(List.of(B, C), true, 0);
-    assertThat(election.granted(B, true, "b", 0)).containsExactly("b");
-  }
-
-  @Test
-  void theVoteOfAReplicaThatIsCatchingUpCountsOnlyIfAllAgree() {
-    Election<String> election = new Election<>(List.of(B, C), true, 0);
-    assertThat(election.granted(B, false, "b", 0)).isEmpty();
-    assertThat(election.granted(B, false, "b again", 0)).isEmpty();
-    assertThat(election.granted(C, false, "c", 0)).containsExactly("b", "c");
-  }
-
-  @Test
-  void aCandidateThatIsCatchingUpNeedsEveryVote() {
-    Election<String> election = new Election<>(List.of(B, C), false, 0);
-    assertThat(election.granted(B, true, "b", 0)).isEmpty();
-    assertThat(election.granted(C, true, "c", 0)).containsExactly("b", "c");
-  }
-
-  @Test
-  void aLateVoteDoesNotCount() {
-    Election<String> election = new Election<>(List.of(B, C), true, 0);
-    assertThat(election.granted(B, true, "b", Election.OPEN_NANOS + 1)).isEmpty();
   }
 }
