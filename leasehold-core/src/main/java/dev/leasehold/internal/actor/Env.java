@@ -32,6 +32,12 @@ public interface Env extends Executor {
     return Level.CURRENT;
   }
 
+  /**
+   * Says that a follower has just named its leader. If that one cannot be reached from here, the
+   * shell may connect to it through the follower. The actor sees no difference.
+   */
+  default void offerDetour(Address leader, Address follower) {}
+
   /** Whether many bytes are still on their way to or from a peer. */
   default boolean isBackedUp(Address peer) {
     return false;

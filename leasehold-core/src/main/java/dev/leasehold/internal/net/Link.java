@@ -31,6 +31,9 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
   /** Whom this end dialled, or null if it accepted the connection. */
   final @Nullable Address dialled;
 
+  /** The follower through which this end dialled, if it is a {@link Detour}. */
+  final @Nullable Address via;
+
   final Connection connection;
 
   private final LinkTable linkTable;
@@ -61,13 +64,15 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
       Poller poller,
       SocketChannel channel,
       Message.Reader reader,
-      @Nullable Address dialled) {
+      @Nullable Address dialled,
+      @Nullable Address via) {
     this.linkTable = linkTable;
     this.channel = channel;
     this.buffers = poller.buffers;
     this.connection = new Connection(poller, channel, this);
     this.frames = new FrameReader(reader, this);
     this.dialled = dialled;
+    this.via = via;
     peer = dialled;
   }
 
@@ -145,7 +150,10 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
     if (other == null) {
       return;
     }
-    String refusal = linkTable.refusal(other, dialled);
+    String refusal =
+        via != null && !other.sender().equals(dialled)
+            ? "that follower's leader is " + other.sender()
+            : linkTable.refusal(other, dialled);
     if (dialled == null) {
       greet(refusal);
     }
@@ -258,6 +266,15 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
     connection.flush();
   }
 
+  boolean isSilent(long nowNanos) {
+    return silence.isInDoubt(nowNanos);
+  }
+
+  /** Whether messages may be sent on it. */
+  boolean isUsable() {
+    return hello != null && !closed && !retiring;
+  }
+
   boolean midMessage() {
     return large != null;
   }
@@ -366,6 +383,8 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
 
   @Override
   public String toString() {
-    return dialled != null ? "to " + dialled : "from " + connection;
+    return dialled == null
+        ? "from " + connection
+        : "to " + dialled + (via == null ? "" : " through " + via);
   }
 }

@@ -4,7 +4,6 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.socket.Dial;
-import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Release;
@@ -72,7 +71,7 @@ final class LinkTable {
     this.intake = new Intake(settings.halfReadBytes);
     this.aliases = new HashSet<>(settings.aliases);
     this.clusterId = settings.clusterId;
-    sockets.onAccept((channel, read) -> adopt(channel, null, read));
+    sockets.onAccept((channel, read) -> adopt(channel, null, null, read));
   }
 
   void send(Address to, Message message) {
@@ -149,8 +148,8 @@ final class LinkTable {
   }
 
   private void flush(Peer peer, Link link, long now) {
-    if (peer.hasUnwritten() && !link.flush(peer.outbox, now)) {
-      replaceSilent(peer, now);
+    if (peer.hasUnwritten() && (!link.flush(peer.outbox, now) || link.via != null)) {
+      dialBeside(peer, now);
     }
     if (peer.hasUnwritten()) {
       if (link.connection.hasRoom()) {
@@ -171,8 +170,8 @@ final class LinkTable {
     flushSoon(peer);
   }
 
-  /** The silent link stays open, so nothing is lost if the other end is only slow. */
-  private void replaceSilent(Peer peer, long now) {
+  /** A silent link or a detour stays open, so nothing is lost if no better one can be had. */
+  private void dialBeside(Peer peer, long now) {
     if (!peer.dialling && peer.address.port() != 0 && now >= peer.replaceNanos) {
       peer.replaceNanos = now + REPLACE_GAP_NANOS;
       dial(peer);
@@ -182,12 +181,14 @@ final class LinkTable {
   private static boolean unused(Peer peer, long now) {
     return peer.link == null
         && !peer.dialling
+        && !peer.detour.isOpening()
         && !peer.toFlush
         && now - peer.failedNanos > FORGET_FAILURE_NANOS;
   }
 
   private void dial(Peer peer) {
     peer.dialling = true;
+    peer.dialledNanos = Clock.SYSTEM.nanos();
     long pauseNanos =
         peer.recentFailures == 0
             ? 0
@@ -199,15 +200,7 @@ final class LinkTable {
         new Dial.Outcome() {
           @Override
           public void connected(SocketChannel channel) {
-            try {
-              if (!peer.address.name().isEmpty()) {
-                SharedPort.introduce(channel, peer.address.name());
-              }
-              adopt(channel, peer.address, new byte[0]);
-            } catch (IOException e) {
-              Poller.close(channel);
-              failed(e);
-            }
+            adopt(channel, peer.address, null, new byte[0]);
           }
 
           @Override
@@ -219,10 +212,35 @@ final class LinkTable {
         });
   }
 
-  private void adopt(SocketChannel channel, @Nullable Address dialled, byte[] read) {
-    Link link = new Link(this, loop.poller, channel, settings.reader, dialled);
+  /** Dials a leader through a follower that has just named it, if it is out of reach. */
+  void offerDetour(Address leader, Address follower) {
+    Peer peer = peers.get(leader);
+    long now = Clock.SYSTEM.nanos();
+    if (peer == null || !peer.isOutOfReach(now) || !peer.detour.begin(follower, now)) {
+      return;
+    }
+    sockets.dial(
+        Relay.at(follower),
+        0,
+        0,
+        new Dial.Outcome() {
+          @Override
+          public void connected(SocketChannel channel) {
+            adopt(channel, leader, follower, new byte[0]);
+          }
+
+          @Override
+          public void failed(Throwable cause) {
+            peer.detour.ended(Clock.SYSTEM.nanos());
+          }
+        });
+  }
+
+  private void adopt(
+      SocketChannel channel, @Nullable Address dialled, @Nullable Address via, byte[] read) {
+    Link link = new Link(this, loop.poller, channel, settings.reader, dialled, via);
     links.add(link);
-    if (dialled != null) {
+    if (dialled != null && via == null) {
       peer(dialled).opening = link;
     }
     link.connection.unread(read);
@@ -298,6 +316,10 @@ final class LinkTable {
 
   void opened(Link link) {
     Peer peer = peer(Objects.requireNonNull(link.peer()));
+    if (link.via != null) {
+      detourOpened(peer, link);
+      return;
+    }
     boolean dialled = link.dialled != null;
     if (dialled) {
       peer.dialling = false;
@@ -327,6 +349,22 @@ final class LinkTable {
     }
   }
 
+  private void detourOpened(Peer peer, Link detour) {
+    long now = Clock.SYSTEM.nanos();
+    peer.detour.ended(now);
+    Link earlier = peer.link;
+    if (earlier != null && !earlier.isSilent(now)) {
+      // The leader was only slow.
+      detour.retire();
+      return;
+    }
+    LOG.warn("{} does not answer directly, so it is called through {}", peer.address, detour.via);
+    use(peer, detour, null);
+    if (earlier != null) {
+      earlier.retire();
+    }
+  }
+
   void deliver(Address from, Message message) {
     if (LinkFilter.passes(from, false)) {
       loop.deliver(from, message);
@@ -343,14 +381,34 @@ final class LinkTable {
   void stopUsing(Link link) {
     Peer peer = peers.get(link.peer());
     if (peer != null && (peer.link == link || peer.spare == link)) {
-      use(peer, peer.link == link ? peer.spare : peer.link, null);
+      Link next = peer.link == link ? peer.spare : peer.link;
+      use(peer, next != null ? next : newestLinkTo(peer), null);
     }
+  }
+
+  /**
+   * When a cut heals, dials that the other end has given up may arrive, displace the link that it
+   * still uses, and close. If it does not listen, only that link can reach it.
+   */
+  private @Nullable Link newestLinkTo(Peer peer) {
+    Link newest = null;
+    for (Link link : links) {
+      if (link.isUsable() && peer.address.equals(link.peer())) {
+        newest = link;
+      }
+    }
+    return newest;
   }
 
   /** A link has closed, with a cause if messages may have been lost. */
   void closed(Link link, @Nullable Throwable cause) {
     links.remove(link);
     stopUsing(link);
+    if (link.via != null && link.hello() == null) {
+      // It carried nothing, and why the direct dial failed says more.
+      peer(Objects.requireNonNull(link.dialled)).detour.ended(Clock.SYSTEM.nanos());
+      return;
+    }
     if (cause == null) {
       return;
     }

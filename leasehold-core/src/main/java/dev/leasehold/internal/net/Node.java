@@ -224,6 +224,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public void offerDetour(Address leader, Address follower) {
+      linkTable.offerDetour(leader, follower);
+    }
+
+    @Override
     public boolean isBackedUp(Address peer) {
       return linkTable.isBackedUp(peer);
     }

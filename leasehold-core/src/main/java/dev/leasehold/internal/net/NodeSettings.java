@@ -7,6 +7,7 @@ import dev.leasehold.internal.wire.Message;
 import java.util.Collection;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Node} is bound with. By default it does not listen, and knows no cluster. */
@@ -19,6 +20,7 @@ public final class NodeSettings {
   Set<Address> aliases = Set.of();
   boolean admitsNewcomers;
   boolean sharesPort;
+  @Nullable Supplier<@Nullable Address> relayTarget;
   boolean batchesPolls = true;
   Security security = Security.loopbackOnly();
   Consumer<Throwable> onFailure = failure -> {};
@@ -78,6 +80,16 @@ public final class NodeSettings {
    */
   public NodeSettings sharePort() {
     sharesPort = true;
+    return this;
+  }
+
+  /**
+   * Makes the node a {@link Relay}. It must {@linkplain #sharePort share its port}, or be named.
+   *
+   * @param leader is asked on the node's thread, and gives null unless the node follows a leader
+   */
+  public NodeSettings relayTo(Supplier<@Nullable Address> leader) {
+    relayTarget = leader;
     return this;
   }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
   final Address address;
   final Outbox outbox;
+  final Detour detour = new Detour();
 
   /** The connection that messages go out on. Others may still be bringing messages in. */
   @Nullable Link link;
@@ -20,6 +21,8 @@ final class Peer {
   /** Whether a dial is under way, or is waiting out the pause after a failed one. */
   boolean dialling;
 
+  long dialledNanos;
+
   /** The connection of the last dial, until it is in use. */
   @Nullable Link opening;
 
@@ -29,12 +32,20 @@ final class Peer {
   long failedNanos;
   int failures;
 
-  /** When a silent link may next have another dialled beside it. */
+  /** When a silent link, or a detour, may next have another dialled beside it. */
   long replaceNanos;
 
   Peer(Address address, Outbox outbox) {
     this.address = address;
     this.outbox = outbox;
+  }
+
+  /** Whether its link is silent, or it has none because dials fail or hang. */
+  boolean isOutOfReach(long nowNanos) {
+    return link != null
+        ? link.isSilent(nowNanos)
+        : (failures > 0 && nowNanos - failedNanos < Silence.PATIENCE_NANOS)
+            || (dialling && nowNanos - dialledNanos >= Silence.PATIENCE_NANOS);
   }
 
   long unsentBytes() {

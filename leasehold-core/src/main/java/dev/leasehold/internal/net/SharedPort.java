@@ -2,6 +2,7 @@ package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.socket.Dial;
 import dev.leasehold.internal.socket.Poller;
 import java.io.EOFException;
 import java.io.IOException;
@@ -64,8 +65,29 @@ final class SharedPort implements Poller.Handler {
     GUESTS.remove(named, guest);
   }
 
-  /** Says whom a new connection is for. An empty socket always has room for that. */
-  static void introduce(SocketChannel channel, String name) throws IOException {
+  /** Returns an outcome that first says whom the new connection is for. */
+  static Dial.Outcome introducing(String name, Dial.Outcome then) {
+    return new Dial.Outcome() {
+      @Override
+      public void connected(SocketChannel channel) {
+        try {
+          introduce(channel, name);
+          then.connected(channel);
+        } catch (IOException e) {
+          Poller.close(channel);
+          failed(e);
+        }
+      }
+
+      @Override
+      public void failed(Throwable cause) {
+        then.failed(cause);
+      }
+    };
+  }
+
+  /** An empty socket always has room for a name. */
+  private static void introduce(SocketChannel channel, String name) throws IOException {
     byte[] bytes = name.getBytes(StandardCharsets.US_ASCII);
     channel.write(
         ByteBuffer.allocate(HEADER_BYTES + bytes.length)

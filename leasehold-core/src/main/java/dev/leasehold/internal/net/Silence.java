@@ -11,6 +11,9 @@ final class Silence {
   private static final long PING_NANOS = 250 * Timing.MILLISECOND_NANOS;
   private static final long DOUBT_NANOS = 400 * Timing.MILLISECOND_NANOS;
 
+  /** How long an end that is written to has been silent when it falls into doubt. */
+  static final long PATIENCE_NANOS = PING_NANOS + DOUBT_NANOS;
+
   /** Counted in sweeps, so that a pause of this process is not blamed on the other end. */
   private static final int DEAD_SWEEPS = 5;
 
@@ -34,7 +37,7 @@ final class Silence {
 
   Step wrote(long nowNanos) {
     if (pinged) {
-      return nowNanos - sinceNanos >= DOUBT_NANOS ? Step.TRY_ANOTHER : Step.NONE;
+      return isInDoubt(nowNanos) ? Step.TRY_ANOTHER : Step.NONE;
     }
     if (writes++ == 0) {
       sinceNanos = nowNanos;
@@ -46,6 +49,10 @@ final class Silence {
     pingedSweeps = 0;
     sinceNanos = nowNanos;
     return Step.PING;
+  }
+
+  boolean isInDoubt(long nowNanos) {
+    return pinged && nowNanos - sinceNanos >= DOUBT_NANOS;
   }
 
   /** Counts a sweep, and returns whether the link is to be given up. */

@@ -15,8 +15,10 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
@@ -39,7 +41,7 @@ final class Sockets {
   private final Lobby lobby;
   private @Nullable SelectionKey listener;
   private SharedPort.Taker accepted = (channel, read) -> Poller.close(channel);
-  private Runnable leaveSharedPort = () -> {};
+  private final Map<Address, Consumer<SocketChannel>> guests = new ConcurrentHashMap<>();
   private long certificateNanos;
   private @Nullable Authorities authorities;
 
@@ -64,10 +66,8 @@ final class Sockets {
           "Others cannot dial " + listen + ", so set the address to advertise as well");
     }
     if (!listen.name().isEmpty()) {
-      Consumer<SocketChannel> guest =
-          channel -> poller.execute(() -> accepted.take(channel, new byte[0]));
-      SharedPort.join(listen, guest);
-      leaveSharedPort = () -> SharedPort.leave(listen, guest);
+      joinSharedPort(listen, channel -> accepted.take(channel, new byte[0]));
+      startRelay(listen);
       return advertised == null ? listen : advertised;
     }
     int port;
@@ -79,9 +79,22 @@ final class Sockets {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot listen on " + listen + ": " + describe(e), e);
     }
+    startRelay(listen);
     return advertised == null
         ? new Address(listen.host(), port)
         : new Address(advertised.host(), advertised.port() == 0 ? port : advertised.port());
+  }
+
+  private void startRelay(Address listen) {
+    if (settings.relayTarget != null) {
+      joinSharedPort(Relay.at(listen), new Relay(poller, this, settings.relayTarget)::take);
+    }
+  }
+
+  private void joinSharedPort(Address named, Consumer<SocketChannel> taker) {
+    Consumer<SocketChannel> guest = channel -> poller.execute(() -> taker.accept(channel));
+    SharedPort.join(named, guest);
+    guests.put(named, guest);
   }
 
   void onAccept(SharedPort.Taker taker) {
@@ -148,7 +161,7 @@ final class Sockets {
 
   /** Any thread may call. */
   void leaveSharedPort() {
-    leaveSharedPort.run();
+    guests.forEach(SharedPort::leave);
   }
 
   void stopListening() {
@@ -190,7 +203,10 @@ final class Sockets {
       outcome.failed(new RefusedConnection(to + NEEDS_SECURITY));
     } else {
       Collections.rotate(allowed, -failures);
-      Dial.start(poller, allowed, outcome);
+      Dial.start(
+          poller,
+          allowed,
+          to.name().isEmpty() ? outcome : SharedPort.introducing(to.name(), outcome));
     }
   }
 

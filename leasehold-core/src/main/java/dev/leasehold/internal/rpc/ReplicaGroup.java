@@ -319,8 +319,11 @@ public final class ReplicaGroup {
       Address hint = notLeader.leader();
       if (from.equals(leader)) {
         deposed(from, hint, now);
-      } else if (hint != null && replicas.learn(hint)) {
-        rpc.env.send(hint, probe);
+      } else if (hint != null) {
+        if (replicas.learn(hint)) {
+          rpc.env.send(hint, probe);
+        }
+        rpc.env.offerDetour(hint, from);
       }
     } else if (from.equals(leader)) {
       heardNanos = now;

@@ -30,6 +30,11 @@ record ClockedEnv(Env plain, Clock clock) implements Env {
   }
 
   @Override
+  public void offerDetour(Address leader, Address follower) {
+    plain.offerDetour(leader, follower);
+  }
+
+  @Override
   public boolean isBackedUp(Address peer) {
     return plain.isBackedUp(peer);
   }

@@ -86,6 +86,7 @@ class RpcTest implements Env, Clock {
 
   private final Map<Address, Replica> replicas = new LinkedHashMap<>();
   private final Map<Long, List<Runnable>> events = new HashMap<>();
+  private final Map<Address, Address> detours = new HashMap<>();
   private final RandomGenerator random = new SplittableRandom(1);
   private final Replica a = new Replica();
   private final Replica b = new Replica();
@@ -101,6 +102,23 @@ class RpcTest implements Env, Clock {
   @BeforeEach
   void startWithALeader() {
     elect(a);
+  }
+
+  @Override
+  public void offerDetour(Address leader, Address follower) {
+    detours.put(follower, leader);
+  }
+
+  @Test
+  void followersThatNameASilentLeaderAreOfferedAsWaysToIt() {
+    group.call(BODY, answer -> {});
+    run(1000);
+    assertThat(detours).isEmpty();
+
+    a.frozen = true;
+    group.call(BODY, answer -> {});
+    run(500);
+    assertThat(detours).isEqualTo(Map.of(b.address, a.address, c.address, a.address));
   }
 
   @Test

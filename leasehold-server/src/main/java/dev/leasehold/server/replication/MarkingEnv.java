@@ -40,6 +40,11 @@ record MarkingEnv(Env plain, LossWatch watch) implements Env {
   }
 
   @Override
+  public void offerDetour(Address leader, Address follower) {
+    plain.offerDetour(leader, follower);
+  }
+
+  @Override
   public boolean isBackedUp(Address peer) {
     return plain.isBackedUp(peer);
   }

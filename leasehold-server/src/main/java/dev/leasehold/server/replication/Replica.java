@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.wire.Message;
@@ -114,7 +115,12 @@ public final class Replica<T> implements AutoCloseable {
     GroupFolder disk = new GroupFolder(folder, votes, log);
     Node bound = null;
     try {
-      bound = Node.bind(network.forRole(settings, reader).onFailure(this::fail));
+      bound =
+          Node.bind(
+              network
+                  .forRole(settings, reader)
+                  .relayTo(this::followedLeader)
+                  .onFailure(this::fail));
       this.raftNode = Node.bind(network.forRaft(settings).onFailure(this::fail));
       this.roleNode = bound;
     } catch (RuntimeException e) {
@@ -205,6 +211,10 @@ public final class Replica<T> implements AutoCloseable {
     } else {
       raftNode.env().execute(() -> link.propose(entries));
     }
+  }
+
+  private @Nullable Address followedLeader() {
+    return settings.self().equals(host.leader()) ? null : host.leader();
   }
 
   private boolean holdsLease(long term) {
