@@ -130,9 +130,9 @@ public interface Leasehold extends AutoCloseable {
   boolean isReady();
 
   /**
-   * Whether this member can still do its work. It cannot while a function has blocked its engine
-   * for seconds, and the log then names that function. Suits a liveness probe: an outage of the
-   * servers does not make it false.
+   * Whether this member can do its work without a restart. It cannot while its engine has stood
+   * still for seconds, or while eight functions have not returned; the log names each of those.
+   * Suits a liveness probe: an outage of the servers does not make it false.
    */
   boolean isLive();
 

@@ -8,6 +8,7 @@ import dev.leasehold.internal.wire.Message;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Drops messages between the parts of one embedded cluster, at their senders. */
@@ -54,6 +55,11 @@ final class Network {
       @Override
       public void runOrExecute(Runnable task) {
         env.runOrExecute(task);
+      }
+
+      @Override
+      public void takeTurn(BooleanSupplier claim, Runnable first) {
+        env.takeTurn(claim, first);
       }
 
       @Override

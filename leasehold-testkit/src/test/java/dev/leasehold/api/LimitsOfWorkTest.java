@@ -243,7 +243,7 @@ class LimitsOfWorkTest extends ClusterTest {
   }
 
   @Test
-  void aCommandThatNeverReturnsCostsOneMemberAndThenFails() {
+  void aCommandThatNeverReturnsCostsNoMemberAndFails() {
     CompletableFuture<Void> never = new CompletableFuture<>();
     Command<Long, Void, Void> hang =
         new Command<>("hang", 1, Codecs.none(), Codecs.none(), (cell, unused) -> never.join());
@@ -265,7 +265,7 @@ class LimitsOfWorkTest extends ClusterTest {
           .hasMessageContaining("does not return");
       assertThat(games)
           .extracting(game -> game.leasehold().isLive())
-          .containsExactly(false, true, true);
+          .containsExactly(true, true, true);
       assertThat(a.banks().apply("k", Game.ADD, 1L)).isEqualTo(2);
     } finally {
       never.complete(null);

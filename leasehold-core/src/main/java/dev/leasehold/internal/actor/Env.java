@@ -4,11 +4,12 @@ import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * All that an {@link Actor} knows of the world. Only {@link #execute} and {@link #runOrExecute} may
- * be called by other threads.
+ * All that an {@link Actor} knows of the world. Only {@link #execute}, {@link #runOrExecute} and
+ * {@link #takeTurn} may be called by other threads.
  */
 public interface Env extends Executor {
   /** Returns the address that others know this actor by. */
@@ -74,5 +75,17 @@ public interface Env extends Executor {
    */
   default boolean inline() {
     return false;
+  }
+
+  /**
+   * Gives the present turn to another thread, because the one that has it is held up inside {@link
+   * Actor#endTurn}. That one must throw {@link TurnTaken} if it ever comes back.
+   *
+   * @param claim runs first on the other thread, and returns false if the turn has gone on after
+   *     all
+   * @param first runs next, as part of the turn, and before anything else reaches the actor
+   */
+  default void takeTurn(BooleanSupplier claim, Runnable first) {
+    throw new UnsupportedOperationException("This shell has only one thread");
   }
 }

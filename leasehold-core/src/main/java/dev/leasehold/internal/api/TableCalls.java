@@ -164,11 +164,13 @@ final class TableCalls<V> {
     Key key = key(name);
     Stamp stamp = gate.stamp(id, "=update", List.of(key), codec);
     Logic logic =
-        cells -> {
-          Cell<V> cell = cells.at(0);
-          cell.set(update.apply(cell.get()));
-          return cells.value(0);
-        };
+        new Logic.Named(
+            update.getClass().getName(),
+            cells -> {
+              Cell<V> cell = cells.at(0);
+              cell.set(update.apply(cell.get()));
+              return cells.value(0);
+            });
     return write(
         "update", "", running(key, stamp, null, Value.ABSENT, logic), value -> value.decode(codec));
   }

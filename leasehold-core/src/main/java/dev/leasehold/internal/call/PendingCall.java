@@ -70,8 +70,8 @@ public abstract class PendingCall extends Timer {
   /** The last member that was sent a copy and then fell silent; 0 if none has. */
   long silentCallee;
 
-  /** Whether the last answer, other than that time had run out, was that the owner had no room. */
-  boolean wasRefusedRoom;
+  /** Why an owner last turned it away, other than that time had run out. */
+  Result.@Nullable Plain refusal;
 
   private Step step = Step.HELD;
 

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.call;
 
+import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
@@ -8,6 +9,7 @@ import dev.leasehold.store.Key;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * Fetches a key's newest value for the lambdas that are waiting for it. They all run on that one
@@ -60,28 +62,46 @@ final class ReserveCall extends PendingCall {
     List<WriteCall> chain = chain();
     long name = reserved.lastWrite();
     Value value = reserved.value();
-    boolean ended = !router.context.joined();
     long bytes = 0;
     for (int i = 0; i < chain.size(); i++) {
       WriteCall write = chain.get(i);
-      if (ended) {
-        if (write.step() != Step.BLOCKED) {
-          write.attempt();
-        }
-      } else if (write.runsAside(owner, value)) {
-        // Until that write is through, another reservation would get the value from before it.
-        ReserveCall next = new ReserveCall(router, key);
-        router.reserving.put(key, next);
-        write.runAsideOn(owner, name, value, next::startIfWanted);
-        ended = true;
-      } else {
-        bytes += value.size();
-        ended = i == chain.size() - 1 || bytes > MAX_CHAIN_BYTES;
-        Value after = write.runOn(owner, name, value, ended);
-        if (write.step() == Step.SENT) {
-          name = write.number();
-          value = after;
-        }
+      if (!router.context.joined() || bytes > MAX_CHAIN_BYTES || write.isBarred()) {
+        tryAgain(chain, i);
+        return;
+      }
+      Supplier<SideThread.Run> setAside = endingAside(chain, i, owner, name, value);
+      if (write.runsAside(owner, value)) {
+        router.sideThread.run(setAside.get(), false);
+        return;
+      }
+      bytes += value.size();
+      boolean last = i == chain.size() - 1 || bytes > MAX_CHAIN_BYTES;
+      Value after = write.runOn(owner, name, value, last, setAside);
+      if (write.step() == Step.SENT) {
+        name = write.number();
+        value = after;
+      }
+    }
+  }
+
+  /** Returns what ends a chain with a write whose code runs aside. */
+  private Supplier<SideThread.Run> endingAside(
+      List<WriteCall> chain, int index, Member owner, long name, Value value) {
+    return () -> {
+      // Until that write is through, another reservation would get the value from before it.
+      ReserveCall next = new ReserveCall(router, key);
+      router.reserving.put(key, next);
+      SideThread.Run run = chain.get(index).setAside(owner, name, value, next::startIfWanted);
+      tryAgain(chain, index + 1);
+      return run;
+    };
+  }
+
+  /** Leaves the rest of a chain to the next reservation. */
+  private static void tryAgain(List<WriteCall> chain, int from) {
+    for (WriteCall write : chain.subList(from, chain.size())) {
+      if (write.step() != Step.BLOCKED) {
+        write.attempt();
       }
     }
   }

@@ -17,6 +17,7 @@ import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.member.TurnGuard;
 import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
@@ -52,6 +53,7 @@ public final class Router {
   public final Host host;
   public final Peers peers;
   public final SideThread sideThread;
+  public final TurnGuard turnGuard;
   public final Expiry expiry;
   final Context context;
   final Hints hints;
@@ -87,10 +89,11 @@ public final class Router {
     peers = new Peers(context, this::waitOutAll);
     hints = new Hints(context.settings.maxMemoryBytes() / 32);
     sideThread = new SideThread(context);
+    turnGuard = new TurnGuard(context, sideThread);
     order = new WriteOrder(context.lines);
     directReads = new DirectReads(context);
     expiry = new Expiry(this);
-    host = new Host(context, keys, peers, hints, sideThread, this::borrow);
+    host = new Host(context, keys, peers, hints, sideThread, turnGuard, this::borrow);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
     reads = new Admission(context, this::start, callers);
     writes = new Admission(context, this::start, callers);
@@ -309,7 +312,7 @@ public final class Router {
     }
     Result result = response.result();
     if (result != Result.Plain.EXPIRED) {
-      call.wasRefusedRoom = result == Result.Plain.OVERLOADED;
+      call.refusal = result instanceof Result.Plain plain ? plain : null;
     }
     if (result instanceof Result.Redirect redirect && call.followsKey()) {
       follow(call, redirect);
@@ -319,6 +322,8 @@ public final class Router {
       waitOut(call);
     } else if (result == Result.Plain.OVERLOADED) {
       call.overloaded();
+    } else if (result == Result.Plain.FUNCTION_STUCK) {
+      backOff(call);
     } else if (result == Result.Plain.EXPIRED) {
       // The owner's clock may have been known badly, or not at all. It is known well now.
       if (call.pauses++ == 0) {

@@ -4,6 +4,7 @@ import dev.leasehold.internal.call.PendingCall.Step;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.Taking;
+import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.store.Key;
 import java.util.Objects;
@@ -32,15 +33,16 @@ final class Waits {
     if (!router.context.joined()) {
       return COORDINATOR + " to admit this process again";
     }
+    boolean noRoom = call.refusal == Result.Plain.OVERLOADED;
     String here = atKey(router, call.key);
     if (here != null) {
       return here;
     } else if (call.peer() != null) {
-      return (call.wasRefusedRoom ? "room at " : "")
+      return (noRoom ? "room at " : "")
           + "its owner, "
           + name(Objects.requireNonNull(call.callee()));
     }
-    return call.wasRefusedRoom ? "room in this process" : "other calls in this process";
+    return noRoom ? "room in this process" : "other calls in this process";
   }
 
   /** Returns what holds up a key that this member has or is taking, if anything does. */

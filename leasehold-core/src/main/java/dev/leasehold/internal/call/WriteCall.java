@@ -6,7 +6,9 @@ import dev.leasehold.RefusedException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.member.Counters;
+import dev.leasehold.internal.member.Invocation;
 import dev.leasehold.internal.member.SideThread;
+import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Loan;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +74,9 @@ public final class WriteCall extends PendingCall {
 
   private @Nullable Throwable cause;
   private @Nullable Runnable afterAttempt;
+
+  /** How long its code took when it last ran here. */
+  private long ranNanos;
 
   /** The results of the attempts that may have landed. */
   private List<Value> sentInDoubt = List.of();
@@ -156,6 +162,9 @@ public final class WriteCall extends PendingCall {
       block();
     } else if (borrowsAll()) {
       router.send(this, router.context.self(), true);
+    } else if (runsHere && isBarred()) {
+      refusal = Result.Plain.FUNCTION_STUCK;
+      router.backOff(this);
     } else if (runsHere) {
       ReserveCall.join(router, this);
     } else {
@@ -244,9 +253,27 @@ public final class WriteCall extends PendingCall {
     return loans;
   }
 
+  private Invocation invocation() {
+    String function = Objects.requireNonNull(change.logic()).function();
+    return new Invocation(function, keys, change.argument(), change.stamp().id());
+  }
+
+  /** See {@link SideThread#bars}. */
+  boolean isBarred() {
+    return change.logic() != null && router.sideThread.bars(invocation());
+  }
+
   /** Whether its code belongs on the side thread. */
   boolean runsAside(Member owner, Value value) {
-    return change.logic() != null && (isRetry(owner) || isLargeOn(value));
+    return change.logic() != null
+        && (isRetry(owner)
+            || isLargeOn(value)
+            || outlastsReservation()
+            || router.sideThread.hasLeftBehind(invocation()));
+  }
+
+  private boolean outlastsReservation() {
+    return ranNanos > Tuning.SHORTEST_RESERVATION_NANOS;
   }
 
   private boolean isLargeOn(Value value) {
@@ -255,44 +282,75 @@ public final class WriteCall extends PendingCall {
 
   /**
    * Runs the code on a reserved value, sends the outcome to the owner, and returns the new value.
+   *
+   * @param moveAside see {@link dev.leasehold.internal.member.TurnGuard#run}
    */
-  Value runOn(Member owner, long name, Value value, boolean endsReservation) {
-    router.context.running = this;
-    Effect effect = effectOn(value, router.context.env.clock());
-    router.context.running = null;
+  Value runOn(
+      Member owner,
+      long name,
+      Value value,
+      boolean endsReservation,
+      Supplier<SideThread.Run> moveAside) {
+    long beganNanos = router.context.now();
+    Clock clock = router.context.env.clock();
+    Effect effect =
+        change.logic() == null
+            ? effectOn(value, clock)
+            : router.turnGuard.run(() -> effectOn(value, clock), moveAside);
+    ranNanos = router.context.now() - beganNanos;
     send(owner, name, value, effect, endsReservation);
     return effect.values().get(0);
   }
 
   /**
-   * As {@link #runOn}, but later, and as the last of its reservation. {@code then} runs once this
-   * attempt is over.
+   * Returns a run that does as {@link #runOn}, but later, and as the last of its reservation.
+   * {@code then} runs once this attempt is over.
    */
-  void runAsideOn(Member owner, long name, Value value, Runnable then) {
+  SideThread.Run setAside(Member owner, long name, Value value, Runnable then) {
     if (step() == Step.BLOCKED) {
       goOnFrom(Step.BLOCKED);
     }
+    long beganNanos = router.context.now();
     Clock now = router.context.env.clock().stopped();
     afterAttempt = then;
+    if (outlastsReservation()) {
+      keepReserved(owner, then, beganNanos + 2 * ranNanos);
+    }
     Consumer<Effect> send =
         effect -> {
+          ranNanos = router.context.now() - beganNanos;
           if (router.context.joined()) {
             send(owner, name, value, effect, true);
           } else {
             attempt();
           }
         };
-    router.sideThread.run(
-        new SideThread.Run(
-            key,
-            change.stamp().id(),
-            true,
-            isLargeOn(value) ? deadlineNanos - startNanos : 0,
-            List.of(value),
-            () -> effectOn(value, now),
-            () -> !hasEnded(),
-            send),
-        false);
+    return new SideThread.Run(
+        invocation(),
+        true,
+        isLargeOn(value) ? deadlineNanos - startNanos : 0,
+        List.of(value),
+        () -> effectOn(value, now),
+        () -> !hasEnded(),
+        send);
+  }
+
+  /**
+   * Keeps other writes from passing this run as they passed the last. Only code that has returned
+   * once is waited for, and only for about as long again, so none that hangs holds a key.
+   */
+  private void keepReserved(Member owner, Runnable attempt, long untilNanos) {
+    long nowNanos = router.context.now();
+    if (afterAttempt == attempt
+        && step() == Step.ACTIVE
+        && nowNanos < untilNanos
+        && router.context.joined()) {
+      router.context.send(
+          owner.address(), new PeerMessage.KeepReserved(key, router.context.self().id()));
+      router.context.timers.set(
+          Timer.of(unused -> keepReserved(owner, attempt, untilNanos)),
+          nowNanos + Tuning.EXTEND_LOAN_NANOS);
+    }
   }
 
   private Effect effectOn(Value value, Clock clock) {
@@ -441,6 +499,12 @@ public final class WriteCall extends PendingCall {
   String awaited() {
     if (awaitsExpiry() && router.context.joined()) {
       return Expiry.AWAITED;
+    }
+    if (refusal == Result.Plain.FUNCTION_STUCK) {
+      return "earlier calls of its function, which have not returned";
+    } else if ((afterAttempt != null && step() == Step.ACTIVE)
+        || (change.logic() != null && router.sideThread.hasLeftBehind(invocation()))) {
+      return "its function to return";
     }
     WriteOrder.Place earlier = step() == Step.BLOCKED ? router.order.earlier(this) : null;
     if (earlier != null) {

@@ -8,6 +8,7 @@ public final class Reservation {
   private long member;
   private long lengthNanos = Tuning.SHORTEST_RESERVATION_NANOS;
   private long resultDueNanos;
+  private long extendedUntilNanos;
 
   /** The callers that have been given the newest state, and have not sent a result. */
   private int awaited;
@@ -16,6 +17,7 @@ public final class Reservation {
     member = caller;
     awaited++;
     sinceNanos = nowNanos;
+    extendedUntilNanos = nowNanos;
     resultDueNanos = Math.max(resultDueNanos, dueNanos);
   }
 
@@ -29,7 +31,12 @@ public final class Reservation {
   }
 
   public long untilNanos() {
-    return sinceNanos + lengthNanos;
+    return Math.max(sinceNanos + lengthNanos, extendedUntilNanos);
+  }
+
+  /** Hears that the caller's lambda is still running. A reservation that has lapsed stays so. */
+  public void extend(long nowNanos) {
+    extendedUntilNanos = nowNanos + Tuning.LONGEST_RESERVATION_NANOS;
   }
 
   /**

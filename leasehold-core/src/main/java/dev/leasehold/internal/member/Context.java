@@ -45,11 +45,6 @@ public final class Context {
   private LongSupplier retentionMillis = () -> Long.MAX_VALUE;
   private boolean abandoned;
 
-  /**
-   * The request whose code is running on the engine's thread. Others read it only after seconds.
-   */
-  public @Nullable Object running;
-
   public Context(Env env, MemberSettings settings, Counters counters) {
     this.counters = counters;
     this.env = env;

@@ -16,6 +16,9 @@ public interface Observer {
   /** A key's state has changed; the argument is a {@code Transition}. On the engine's thread. */
   default void transition(Enum<?> transition) {}
 
+  /** A user's function is about to run in the engine's turn. To block here is to block in it. */
+  default void runsFunction() {}
+
   /** The lease was granted or renewed. Called on the lease keeper's thread. */
   default void renewed(Lease lease) {}
 

@@ -6,7 +6,6 @@ import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -24,17 +23,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs user code beside the engine: code on large values, whose decoding would hold up every other
  * call, and retries, whose first try may have hung the member that ran it. Each kind has a lane,
- * with one run at a time. A run that hangs is left behind with its thread, and the next gets a new
- * one.
+ * with one run at a time. A run that takes too long is left behind with its thread, and the next
+ * gets a new one.
  */
 public final class SideThread {
   private static final Logger LOG = LoggerFactory.getLogger(SideThread.class);
 
   /** JSON of this size takes about a millisecond. */
   private static final int LARGE_BYTES = 128 << 10;
-
-  /** Past this, no more are left behind, and the member reports that it is not live. */
-  private static final int MOST_HUNG_THREADS = 8;
 
   /**
    * A run hangs once the engine has looked at it so many times. A pause of the whole process,
@@ -47,7 +43,6 @@ public final class SideThread {
   /**
    * One run of a request's code.
    *
-   * @param key the request's first key. An id names another request on each key
    * @param failsIfHung whether it fails while an earlier run of the request hangs. Otherwise it
    *     waits for that one, which may only be slow
    * @param allowedNanos how long its code may take on large values, which is its call's time; or 0
@@ -56,8 +51,7 @@ public final class SideThread {
    * @param then takes the effect, on the engine's thread
    */
   public record Run(
-      Key key,
-      RequestId id,
+      Invocation invocation,
       boolean failsIfHung,
       long allowedNanos,
       List<Value> inputs,
@@ -66,7 +60,7 @@ public final class SideThread {
       Consumer<Effect> then) {}
 
   /** A run that has a thread, and for how long the engine has seen it there. */
-  private static final class Begun {
+  static final class Begun {
     final Run run;
     long seenNanos;
 
@@ -75,7 +69,11 @@ public final class SideThread {
     }
 
     boolean isOf(Key key, RequestId id) {
-      return run.id.equals(id) && run.key.equals(key);
+      return run.invocation.id().equals(id) && run.invocation.key().equals(key);
+    }
+
+    boolean hangs() {
+      return seenNanos >= Tuning.HUNG_NANOS;
     }
   }
 
@@ -85,13 +83,17 @@ public final class SideThread {
 
     final Queue<Run> others = new ArrayDeque<>();
     @Nullable Begun running;
+
+    boolean runs(Invocation invocation) {
+      return running != null && running.isOf(invocation.key(), invocation.id());
+    }
   }
 
   private final Context context;
   private final Timer watch = Timer.of(unused -> look());
   private final Lane large = new Lane();
   private final Lane small = new Lane();
-  private final List<Begun> hung = new ArrayList<>();
+  private final LeftBehind leftBehind = new LeftBehind();
   private volatile boolean exhausted;
 
   public SideThread(Context context) {
@@ -114,31 +116,33 @@ public final class SideThread {
     return inputBytes >= LARGE_BYTES;
   }
 
-  /** Whether this request's code has been left behind, and must not run again until it returns. */
-  public boolean hangs(Key key, RequestId id) {
-    return leftBehind(key, id) != null;
+  /** Whether a run of this request has lasted so long that it may never return. */
+  public boolean hangs(Invocation invocation) {
+    Begun begun = leftBehind.of(invocation.key(), invocation.id());
+    return begun != null && begun.hangs();
   }
 
-  private @Nullable Begun leftBehind(Key key, RequestId id) {
-    for (Begun begun : hung) {
-      if (begun.isOf(key, id)) {
-        return begun;
-      }
-    }
-    return null;
+  /** Whether a run of this request has been left behind, so that the next must queue here. */
+  public boolean hasLeftBehind(Invocation invocation) {
+    return leftBehind.of(invocation.key(), invocation.id()) != null;
+  }
+
+  /** Whether a new request must not run, because earlier ones like it have not returned. */
+  public boolean bars(Invocation invocation) {
+    return leftBehind.bars(invocation) && !hasLeftBehind(invocation);
   }
 
   /** A failure is the request's outcome for good, so a run that may only be slow causes none. */
   private boolean mustWait(Run run) {
-    // A value that has grown or shrunk puts a request's tries in different lanes.
-    Begun beside = large.running != null ? large.running : small.running;
-    if (beside != null && beside.isOf(run.key, run.id)) {
+    if (large.runs(run.invocation) || small.runs(run.invocation)) {
       return true;
     }
-    Begun earlier = leftBehind(run.key, run.id);
-    return earlier != null
-        && (!run.failsIfHung
-            || earlier.seenNanos < Math.max(run.allowedNanos, earlier.run.allowedNanos));
+    Begun earlier = leftBehind.of(run.invocation.key(), run.invocation.id());
+    return earlier == null
+        ? leftBehind.bars(run.invocation)
+        : !run.failsIfHung
+            || !earlier.hangs()
+            || earlier.seenNanos < Math.max(run.allowedNanos, earlier.run.allowedNanos);
   }
 
   /**
@@ -153,6 +157,14 @@ public final class SideThread {
     startNext();
   }
 
+  /** Takes on a run that has a thread already, and returns what the engine gives its effect to. */
+  Consumer<Effect> adopt(Run run) {
+    Begun begun = new Begun(run);
+    leftBehind.runs.add(begun);
+    lookLater();
+    return effect -> ended(begun, effect);
+  }
+
   private void startNext() {
     startNext(large);
     startNext(small);
@@ -161,12 +173,12 @@ public final class SideThread {
   private void startNext(Lane lane) {
     dropUnwanted(lane.urgent);
     dropUnwanted(lane.others);
-    Run run = lane.running != null || exhausted ? null : takeNext(lane);
+    Run run = lane.running != null ? null : takeNext(lane);
     if (run != null) {
       Begun begun = new Begun(run);
       lane.running = begun;
-      if (hangs(run.key, run.id)) {
-        context.env.execute(() -> ended(lane, begun, Effect.failed(describe(run), run.inputs)));
+      if (hangs(run.invocation)) {
+        context.env.execute(() -> ended(begun, Effect.failed(describe(run), run.inputs)));
         return;
       }
       lookLater();
@@ -176,7 +188,7 @@ public final class SideThread {
           .execute(
               () -> {
                 Effect effect = run.code.get();
-                context.env.execute(() -> ended(lane, begun, effect));
+                context.env.execute(() -> ended(begun, effect));
               });
     }
   }
@@ -202,18 +214,21 @@ public final class SideThread {
     }
   }
 
-  private void ended(Lane lane, Begun begun, Effect effect) {
+  private void ended(Begun begun, Effect effect) {
     if (context.isAbandoned()) {
       return;
     }
-    if (begun == lane.running) {
-      lane.running = null;
+    if (begun == large.running) {
+      large.running = null;
+    } else if (begun == small.running) {
+      small.running = null;
+    } else {
+      leftBehind.runs.remove(begun);
+      countHung();
     }
-    hung.remove(begun);
-    if (large.running == null && small.running == null && hung.isEmpty()) {
+    if (large.running == null && small.running == null && leftBehind.runs.isEmpty()) {
       context.timers.cancel(watch);
     }
-    exhausted = hung.size() >= MOST_HUNG_THREADS;
     startNext();
     if (begun.run.wanted.getAsBoolean()) {
       begun.run.then.accept(effect);
@@ -225,32 +240,44 @@ public final class SideThread {
   }
 
   private void look() {
-    hung.forEach(begun -> begun.seenNanos += LOOK_NANOS);
-    lookAt(large);
-    lookAt(small);
+    leftBehind.runs.forEach(SideThread::lookAt);
+    lookAt(large, Tuning.HUNG_NANOS);
+    // The first look may come just after a run has begun.
+    lookAt(small, LOOK_NANOS + Tuning.STUCK_FUNCTION_NANOS);
+    countHung();
     lookLater();
     startNext();
   }
 
-  private void lookAt(Lane lane) {
+  private void lookAt(Lane lane, long patienceNanos) {
     Begun begun = lane.running;
     if (begun == null) {
       return;
     }
-    begun.seenNanos += LOOK_NANOS;
-    if (begun.seenNanos >= Tuning.HUNG_NANOS) {
-      LOG.error("{}. Its thread is left behind", describe(begun.run));
-      hung.add(begun);
-      exhausted = hung.size() >= MOST_HUNG_THREADS;
+    lookAt(begun);
+    if (begun.seenNanos >= patienceNanos) {
+      leftBehind.runs.add(begun);
       lane.running = null;
     }
   }
 
-  private static String describe(Run run) {
-    return "The function of request " + run.id + " on " + run.key + " does not return";
+  private static void lookAt(Begun begun) {
+    boolean hung = begun.hangs();
+    begun.seenNanos += LOOK_NANOS;
+    if (begun.hangs() && !hung) {
+      LOG.error("{}. Its thread is left behind", describe(begun.run));
+    }
   }
 
-  /** Whether so many runs hang that no more are started. Any thread may ask. */
+  private void countHung() {
+    exhausted = leftBehind.runs.stream().filter(Begun::hangs).count() >= LeftBehind.MOST_THREADS;
+  }
+
+  private static String describe(Run run) {
+    return "The function " + run.invocation + " does not return";
+  }
+
+  /** Whether so many runs hang that the process should be restarted. Any thread may ask. */
   public boolean isExhausted() {
     return exhausted;
   }

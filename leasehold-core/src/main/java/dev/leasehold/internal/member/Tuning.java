@@ -84,7 +84,7 @@ public final class Tuning {
   /** A borrower that still talks gets longer, so that a slow store does not fence every loan. */
   public static final long LONGEST_LOAN_NANOS = 1000 * MS;
 
-  /** How often a borrower has that time start anew, while its code works on large values. */
+  /** How often a member asks to keep a loan or a reservation, while its code runs aside. */
   public static final long EXTEND_LOAN_NANOS = 200 * MS;
 
   /** How long a transaction keeps the keys that it has while it waits for the next. */
@@ -187,6 +187,9 @@ public final class Tuning {
 
   /** The least time between two warnings about the same thing. */
   public static final long LOG_GAP_NANOS = 10_000 * MS;
+
+  /** A function that has held up other work for this long is left behind with its thread. */
+  public static final long STUCK_FUNCTION_NANOS = 100 * MS;
 
   /** Code that has run for this long, or an engine that is this late, is taken to hang. */
   public static final long HUNG_NANOS = 4000 * MS;

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Daemons;
+import dev.leasehold.internal.actor.TurnTaken;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Message;
@@ -15,7 +16,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ final class ActorLoop implements Executor {
 
   private final AtomicBoolean mayBeAsleep = new AtomicBoolean();
   private final AtomicReference<@Nullable Thread> resting = new AtomicReference<>();
-  private final ReentrantLock lock = new ReentrantLock();
+  private final TurnLock lock = new TurnLock();
   private volatile boolean stopped;
   private volatile boolean ending;
   private @Nullable Actor actor;
@@ -104,6 +104,28 @@ final class ActorLoop implements Executor {
 
   void startThread() {
     Daemons.of(settings.name, this::run).start();
+  }
+
+  /** See {@link dev.leasehold.internal.actor.Env#takeTurn}. */
+  void takeTurn(BooleanSupplier claim, Runnable first) {
+    Daemons.of(settings.name, () -> finishTurn(claim, first)).start();
+  }
+
+  private void finishTurn(BooleanSupplier claim, Runnable first) {
+    // While a task waits, no caller takes a turn, so the rest of this one is left to the node.
+    execute(() -> {});
+    if (!claim.getAsBoolean()) {
+      return;
+    }
+    lock.takeOver();
+    boolean nodeHasThread = inline;
+    inline = false;
+    runTask(first);
+    wakeNanos = 0;
+    lock.unlock();
+    if (!nodeHasThread) {
+      run();
+    }
   }
 
   /** Never calls the actor again, and drops all tasks. The writes go on. */
@@ -177,11 +199,13 @@ final class ActorLoop implements Executor {
       runTask(task);
       endTurn();
       dueNanos = write(now);
+    } catch (TurnTaken taken) {
+      lock.disown();
+      return false;
     } catch (Throwable failure) {
       failed(failure);
-    } finally {
-      inline = false;
     }
+    inline = false;
     inlineNanos = Clock.SYSTEM.nanos();
     calledNanos = inlineNanos;
     if (dueNanos >= wakeNanos) {
@@ -237,6 +261,8 @@ final class ActorLoop implements Executor {
         if (!afterTurn.getAsBoolean()) {
           return;
         }
+      } catch (TurnTaken taken) {
+        return;
       } catch (Throwable failure) {
         failed(failure);
         LockSupport.parkNanos(Timing.MILLISECOND_NANOS);
@@ -318,6 +344,9 @@ final class ActorLoop implements Executor {
           now - inlineNanos < WATCHFUL_NANOS
               ? Math.min(dueNanos, now + WATCHFUL_SLEEP_NANOS)
               : dueNanos;
+    } catch (TurnTaken taken) {
+      lock.disown();
+      throw taken;
     } catch (Throwable failure) {
       failed(failure);
       wakeNanos = now + AFTER_FAILURE_NANOS;
@@ -347,6 +376,8 @@ final class ActorLoop implements Executor {
     actorRan = true;
     try {
       task.run();
+    } catch (TurnTaken taken) {
+      throw taken;
     } catch (Throwable failure) {
       failed(failure);
     }
@@ -359,6 +390,8 @@ final class ActorLoop implements Executor {
     }
     try {
       actorNanos = Math.max(0, actor.endTurn());
+    } catch (TurnTaken taken) {
+      throw taken;
     } catch (Throwable failure) {
       failed(failure);
       actorNanos = Clock.SYSTEM.nanos() + AFTER_FAILURE_NANOS;

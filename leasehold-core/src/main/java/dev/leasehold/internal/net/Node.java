@@ -239,6 +239,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public void takeTurn(BooleanSupplier claim, Runnable first) {
+      loop.takeTurn(claim, first);
+    }
+
+    @Override
     public boolean inline() {
       return loop.isInline();
     }

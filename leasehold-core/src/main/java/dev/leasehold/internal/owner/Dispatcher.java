@@ -87,19 +87,25 @@ final class Dispatcher {
     } else if (entry == null || job.borrowsAll()) {
       runOnLoans(job);
     } else if (!entry.loaded()
-        || repeatsWhatComputes(job, entry.state())
+        || rivalsWhatComputes(job, entry.state())
         || (!writer.looksUpAhead(job, entry.state()) && borrower.gather(job))) {
       // A key that is only being taken may be elsewhere, so no loan is asked for before it is here.
       enqueue(job, agenda.open(job.key(), job.table, entry));
     }
   }
 
-  /** Such a copy must not ask for the loans that its own first run has, and so end them. */
-  private static boolean repeatsWhatComputes(Job job, @Nullable KeyState state) {
-    return state != null
-        && state.hold() == Hold.COMPUTING
-        && job.ask() instanceof Ask.Run run
-        && run.stamp().id().equals(state.computedFor);
+  /**
+   * Whether a job would ask for loans that the run which holds its key has or needs, and so end
+   * them. It could not run before that one anyway.
+   */
+  private boolean rivalsWhatComputes(Job job, @Nullable KeyState state) {
+    if (state == null || state.hold() != Hold.COMPUTING || !(job.ask() instanceof Ask.Run run)) {
+      return false;
+    }
+    return run.stamp().id().equals(state.computedFor)
+        || job.missingLoans().stream()
+            .anyMatch(
+                key -> jobs.loans.draft(key) != null && jobs.loans.shareable(key, job) == null);
   }
 
   private void runOnLoans(Job job) {
@@ -150,10 +156,15 @@ final class Dispatcher {
     }
   }
 
-  /** Whether it is a write to one key which would be the first to leave the queue, and at once. */
+  /**
+   * Whether it is a write to one key which would be the first to leave the queue, and at once.
+   * Another member's call comes while its socket is being read, where no {@link
+   * dev.leasehold.internal.member.TurnGuard function} may run.
+   */
   private boolean isUnhindered(Job job, KeyState state) {
     return job.ask() instanceof Ask.Write
         && !job.isTransaction()
+        && (!(job.ask() instanceof Ask.Run) || context.isSelf(job.from))
         && state.isFree()
         && state.queue.isIdle()
         && state.heir() == null

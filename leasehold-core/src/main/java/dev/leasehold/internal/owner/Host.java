@@ -16,6 +16,7 @@ import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.key.Ownership;
+import dev.leasehold.internal.key.Reservation;
 import dev.leasehold.internal.key.Taking;
 import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.lease.Directory;
@@ -23,6 +24,7 @@ import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.SideThread;
+import dev.leasehold.internal.member.TurnGuard;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
@@ -69,6 +71,7 @@ public final class Host implements Directory.Listener {
       Peers peers,
       Hints hints,
       SideThread sideThread,
+      TurnGuard turnGuard,
       Borrower.Requests loans) {
     this.context = context;
     this.keys = keys;
@@ -89,7 +92,8 @@ public final class Host implements Directory.Listener {
     Committer committer = new Committer(context, keys, agenda, jobs, ownership, budgets);
     Repeats repeats = new Repeats(context, jobs, committer, ownership.storePace, mover);
     Writer writer =
-        new Writer(context, keys, agenda, jobs, procedures, committer, sideThread, repeats);
+        new Writer(
+            context, keys, agenda, jobs, procedures, committer, sideThread, turnGuard, repeats);
     dispatcher =
         new Dispatcher(
             context,
@@ -293,6 +297,15 @@ public final class Host implements Directory.Listener {
 
   public void receive(PeerMessage.WantedBack wanted) {
     jobs.loans.wantedBack(wanted);
+  }
+
+  public void receive(PeerMessage.KeepReserved keep, long nowNanos) {
+    Entry entry = keys.get(keep.key());
+    KeyState state = entry == null ? null : entry.state();
+    Reservation reservation = state == null ? null : state.reservation();
+    if (reservation != null && reservation.member() == keep.member()) {
+      reservation.extend(nowNanos);
+    }
   }
 
   public void receive(PeerMessage.Settled settled) {

@@ -13,7 +13,9 @@ import dev.leasehold.internal.key.Jobs;
 import dev.leasehold.internal.key.KeyState;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Invocation;
 import dev.leasehold.internal.member.SideThread;
+import dev.leasehold.internal.member.TurnGuard;
 import dev.leasehold.internal.peer.Ask;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
@@ -44,6 +46,7 @@ final class Writer {
   private final Procedures procedures;
   private final Committer committer;
   private final SideThread sideThread;
+  private final TurnGuard turnGuard;
   private final Repeats repeats;
 
   Writer(
@@ -54,6 +57,7 @@ final class Writer {
       Procedures procedures,
       Committer committer,
       SideThread sideThread,
+      TurnGuard turnGuard,
       Repeats repeats) {
     this.context = context;
     this.keys = keys;
@@ -62,6 +66,7 @@ final class Writer {
     this.procedures = procedures;
     this.committer = committer;
     this.sideThread = sideThread;
+    this.turnGuard = turnGuard;
     this.repeats = repeats;
   }
 
@@ -164,23 +169,23 @@ final class Writer {
     Effect effect = job.effectOn(values);
     if (effect == null) {
       Logic logic = procedures.logic(run);
-      boolean large = SideThread.isLarge(bytesOf(values) + run.argument().size());
-      // Nothing holds shared loans still meanwhile, so a second run aside could be void as well.
-      if ((job.forward.retry() || large) && (state != null || !job.hasRunAside())) {
-        Clock now = context.env.clock().stopped();
-        if (state != null) {
-          job.beginAside(drafts, state.draft());
-        }
-        runAside(job, state, values, large, () -> Effect.of(logic, codecs, values, now));
-        if (large) {
-          jobs.loans.extendWhileComputing(
-              job, () -> sideThread.hangs(run.keys().get(0), run.stamp().id()));
-        }
+      Invocation call =
+          new Invocation(logic.function(), run.keys(), run.argument(), run.stamp().id());
+      if (sideThread.bars(call)) {
+        jobs.answer(job, Result.Plain.FUNCTION_STUCK);
         return;
       }
-      context.running = job;
-      effect = Effect.of(logic, codecs, values, context.env.clock());
-      context.running = null;
+      // Nothing holds shared loans still meanwhile, so a second run aside could be void as well.
+      if (((job.forward.retry() || isLarge(call, values)) && (state != null || !job.hasRunAside()))
+          || sideThread.hasLeftBehind(call)) {
+        Clock now = context.env.clock().stopped();
+        sideThread.run(
+            setAside(job, state, call, drafts, values, () -> Effect.of(logic, codecs, values, now)),
+            !job.loans.isEmpty());
+        return;
+      }
+      Supplier<Effect> code = () -> Effect.of(logic, codecs, values, context.env.clock());
+      effect = turnGuard.run(code, () -> setAside(job, state, call, drafts, values, code));
     }
     if (effect.cause() instanceof CodecException && !context.isSelf(job.from)) {
       // The caller's build may know what this one cannot read or keep.
@@ -217,9 +222,21 @@ final class Writer {
     record(job, drafts, failure, state, new Result.Done(failure.outcome(), failure.result(), null));
   }
 
-  /** The job comes back with its effect, which counts only if its keys still have those values. */
-  private void runAside(
-      Job job, @Nullable KeyState state, List<Value> inputs, boolean large, Supplier<Effect> code) {
+  private static boolean isLarge(Invocation call, List<Value> values) {
+    return SideThread.isLarge(bytesOf(values) + call.argument().size());
+  }
+
+  /**
+   * Has a job wait for its code, and returns that run. The job comes back with its effect, which
+   * counts only if its keys still have those values.
+   */
+  private SideThread.Run setAside(
+      Job job,
+      @Nullable KeyState state,
+      Invocation call,
+      List<Draft> drafts,
+      List<Value> inputs,
+      Supplier<Effect> code) {
     Runnable goOn =
         () -> {
           job.onAnswer = null;
@@ -230,10 +247,14 @@ final class Writer {
           }
         };
     if (state != null) {
+      job.beginAside(drafts, state.draft());
       jobs.hold(job, state);
       state.compute();
-      state.computedFor = ((Ask.Run) job.ask()).stamp().id();
+      state.computedFor = call.id();
+      // If the turn was taken from the code, the writes before it have yet to be committed.
+      agenda.wake(state);
     }
+    jobs.expireIfWaiting(job);
     job.onAnswer = goOn;
     job.computing = true;
     Consumer<Effect> then =
@@ -242,18 +263,13 @@ final class Writer {
           job.ranAside(inputs, effect);
           jobs.resume(job);
         };
-    Ask.Run run = (Ask.Run) job.ask();
-    sideThread.run(
-        new SideThread.Run(
-            run.keys().get(0),
-            run.stamp().id(),
-            job.forward.retry(),
-            large ? job.forward.budgetMillis() * Timing.MILLISECOND_NANOS : 0,
-            inputs,
-            code,
-            () -> !job.isAnswered(),
-            then),
-        !job.loans.isEmpty());
+    long allowedNanos = 0;
+    if (isLarge(call, inputs)) {
+      allowedNanos = job.forward.budgetMillis() * Timing.MILLISECOND_NANOS;
+      jobs.loans.extendWhileComputing(job, () -> sideThread.hangs(call));
+    }
+    return new SideThread.Run(
+        call, job.forward.retry(), allowedNanos, inputs, code, () -> !job.isAnswered(), then);
   }
 
   private void swap(Job job, Ask.Swap swap, KeyState state) {

@@ -4,6 +4,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Fixed;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
@@ -132,6 +133,14 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
+    public @Nullable Message at(Level level) {
+      if (result == Result.Plain.FUNCTION_STUCK && !level.has(Level.V0_8)) {
+        return new Response(call, Result.Plain.OVERLOADED, clockMillis);
+      }
+      return this;
+    }
+
+    @Override
     public void write(Buffer out) {
       result.put(out.writeLong(call));
       Wire.putNumber(out, clockMillis);
@@ -191,6 +200,15 @@ public sealed interface PeerMessage extends Message {
    */
   @Tag(30)
   record ExtendLoan(Key key, @Fixed long loan, boolean hangs) implements PeerMessage {}
+
+  /** Tells an owner that the lambda for which it has reserved a key is still running. */
+  @Tag(40)
+  record KeepReserved(Key key, long member) implements PeerMessage {
+    @Override
+    public @Nullable Message at(Level level) {
+      return level.has(Level.V0_8) ? this : null;
+    }
+  }
 
   /**
    * Asks a caller to look a key up, for a member that gets no answer from the directory. That may

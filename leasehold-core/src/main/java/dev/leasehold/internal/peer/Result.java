@@ -60,7 +60,9 @@ public sealed interface Result {
     UNUSED,
     TOO_LARGE,
     /** The write that it was to follow has not run here. */
-    OUT_OF_ORDER;
+    OUT_OF_ORDER,
+    /** Earlier runs of its function have not returned here, and this one may not either. */
+    FUNCTION_STUCK;
 
     private static final List<Plain> ALL = List.of(values());
 

@@ -203,7 +203,7 @@ public final class Assembly {
 
     @Override
     public boolean isLive() {
-      return supervisor.hang() == null;
+      return supervisor.hang() == null && !supervisor.hasLostTooManyThreads();
     }
 
     @Override
@@ -262,6 +262,7 @@ public final class Assembly {
       if (settings.callbacks() instanceof CallbackPool pool) {
         pool.relieveIfStuck(clock.nanos(), settings.timeoutNanos());
       }
+      supervisor.relieveIfStuck();
       String hang = supervisor.hang();
       if (hang != null && !reportedHang) {
         LOG.error("This member is not live: {}", hang);

@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** An {@link Env} with another clock, so that no part of an engine can read the machine's own. */
@@ -57,6 +58,11 @@ record ClockedEnv(Env plain, Clock clock) implements Env {
   @Override
   public void runOrExecute(Runnable task) {
     plain.runOrExecute(task);
+  }
+
+  @Override
+  public void takeTurn(BooleanSupplier claim, Runnable first) {
+    plain.takeTurn(claim, first);
   }
 
   @Override

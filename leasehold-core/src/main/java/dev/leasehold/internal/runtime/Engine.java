@@ -18,6 +18,7 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.peer.AlarmMessages;
 import dev.leasehold.internal.peer.PeerMessage;
+import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.rpc.AddressBook;
@@ -98,6 +99,10 @@ public final class Engine implements Actor {
         if (router.peers.ponged(peer, pong.member())) {
           host.ownership.answered(new Member(pong.member(), from));
         }
+      } else if (message instanceof PeerMessage.Response response
+          && response.result() instanceof Result.Reserved) {
+        // It makes lambdas run, which TurnGuard allows only at the end of a turn.
+        context.send(context.env.self(), response);
       } else {
         handle(peerMessage, nowNanos);
       }
@@ -150,6 +155,8 @@ public final class Engine implements Actor {
       host.lender.ended(end);
     } else if (message instanceof PeerMessage.ExtendLoan extension) {
       host.lender.extend(extension);
+    } else if (message instanceof PeerMessage.KeepReserved keep) {
+      host.receive(keep, nowNanos);
     } else if (message instanceof PeerMessage.Offer offer) {
       host.receive(offer);
     }

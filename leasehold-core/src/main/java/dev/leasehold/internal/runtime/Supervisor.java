@@ -236,15 +236,24 @@ final class Supervisor implements Actor {
           ? null
           : "its engine has failed, and another cannot be built; the heap may be full";
     }
-    if (current.router.sideThread.isExhausted()) {
-      return "too many of its functions have never returned";
+    return env.clock().nanos() - current.context.stepDueNanos() < Tuning.HUNG_NANOS
+        ? null
+        : "its engine has done nothing for seconds; it may have no CPU, or a callback may block it";
+  }
+
+  /**
+   * Whether so many functions have never returned that only a restart helps. Any thread may ask.
+   */
+  boolean hasLostTooManyThreads() {
+    Engine current = engine;
+    return current != null && current.router.sideThread.isExhausted();
+  }
+
+  /** Lets the engine go on if a function holds it up. Another thread calls this now and then. */
+  void relieveIfStuck() {
+    Engine current = engine;
+    if (current != null) {
+      current.router.turnGuard.relieveIfStuck();
     }
-    if (env.clock().nanos() - current.context.stepDueNanos() < Tuning.HUNG_NANOS) {
-      return null;
-    }
-    Object running = current.context.running;
-    return running == null
-        ? "its engine has done nothing for seconds; it may have no CPU, or a callback may block it"
-        : running + " has not returned for seconds";
   }
 }

@@ -21,6 +21,7 @@ class SideThreadTest {
   private final SideThread sideThread = new SideThread(context);
   private final List<Integer> ended = new ArrayList<>();
   private long allowedNanos;
+  private int payments;
 
   /** If the newest went first, the oldest would expire in line, and keep their values there. */
   @Test
@@ -95,6 +96,68 @@ class SideThreadTest {
     assertThat(retry).containsExactly(Receipt.Outcome.APPLIED);
   }
 
+  @Test
+  void twoStuckRunsBarOnlyTheCallsThatHaveAllThatTheyShare() {
+    stall(payment("thief", "guild", 1));
+    assertThat(sideThread.bars(payment("thief", "guild", 1))).isFalse();
+    Runnable second = stall(payment("thief", "guild", 1));
+
+    assertThat(sideThread.bars(payment("thief", "guild", 1))).isTrue();
+    assertThat(sideThread.bars(payment("ada", "guild", 1))).isFalse();
+    assertThat(sideThread.bars(payment("thief", "bob", 1))).isFalse();
+    assertThat(sideThread.bars(payment("thief", "guild", 2))).isFalse();
+
+    second.run();
+    assertThat(sideThread.bars(payment("thief", "guild", 1))).isFalse();
+  }
+
+  @Test
+  void aKeyThatIsAllThatTwoStuckRunsShareIsBarredWithAnyOther() {
+    stall(payment("thief", "ada", 1));
+    stall(payment("bob", "thief", 2));
+
+    assertThat(sideThread.bars(payment("thief", "eve", 3))).isTrue();
+    assertThat(sideThread.bars(payment("ada", "bob", 1))).isFalse();
+  }
+
+  @Test
+  void aFunctionThatKeepsEightThreadsIsBarredAndOthersStillRun() {
+    for (int i = 0; i < 8; i++) {
+      stall(payment("from" + i, "to" + i, 1));
+    }
+    assertThat(sideThread.bars(payment("ada", "bob", 2))).isTrue();
+    assertThat(sideThread.isExhausted()).isFalse();
+
+    passTime(Tuning.HUNG_NANOS);
+
+    assertThat(sideThread.isExhausted()).isTrue();
+    assertThat(outcomeOn("ada")).containsExactly(Receipt.Outcome.APPLIED);
+  }
+
+  private Invocation payment(String from, String to, int gold) {
+    return new Invocation(
+        "pay",
+        List.of(new Key("t", from), new Key("t", to)),
+        Value.of(new byte[] {(byte) gold}),
+        new RequestId("", 1, ++payments, 1));
+  }
+
+  /** Starts a run, waits until it is left behind, and returns its end. */
+  private Runnable stall(Invocation call) {
+    sideThread.run(
+        new SideThread.Run(
+            call,
+            false,
+            0,
+            List.of(),
+            () -> Effect.failed("", List.of()),
+            () -> true,
+            effect -> {}),
+        false);
+    passTime(Timing.SECOND_NANOS);
+    return env.tasks.remove();
+  }
+
   /** Starts a run under the shared id, and returns its end, which the engine has not heard. */
   private Runnable startAndStall(String key) {
     reward(key, true, effect -> {});
@@ -111,8 +174,11 @@ class SideThreadTest {
   private void reward(String key, boolean isRetry, Consumer<Effect> then) {
     sideThread.run(
         new SideThread.Run(
-            new Key("t", key),
-            new RequestId("daily-reward", 0, 0, 1),
+            new Invocation(
+                "reward",
+                List.of(new Key("t", key)),
+                Value.ABSENT,
+                new RequestId("daily-reward", 0, 0, 1)),
             isRetry,
             allowedNanos,
             List.of(),
@@ -138,8 +204,11 @@ class SideThreadTest {
   private void run(int number, boolean urgent) {
     sideThread.run(
         new SideThread.Run(
-            new Key("t", "k" + number),
-            new RequestId("", 1, number, 1),
+            new Invocation(
+                "f",
+                List.of(new Key("t", "k" + number)),
+                Value.ABSENT,
+                new RequestId("", 1, number, 1)),
             false,
             0,
             List.of(),

@@ -30,6 +30,7 @@ final class Faults {
     PAUSE_MEMBER,
     SUSPEND_MEMBER,
     HANG_ENGINE,
+    HANG_FUNCTION,
     STALL_THREAD,
     THROW,
     CUT_MEMBER,
@@ -87,6 +88,7 @@ final class Faults {
       case PAUSE_MEMBER -> member.machine().pause(nanos);
       case SUSPEND_MEMBER -> suspend(member.machine(), nanos);
       case HANG_ENGINE -> member.hangEngine(nanos);
+      case HANG_FUNCTION -> member.hangNextFunction(nanos);
       case STALL_THREAD -> member.machine().stallInClock(world.random().nextInt(8), nanos);
       case THROW -> member.throwSoon();
       case CUT_MEMBER -> sides().forEach(others -> cutSomehow(victim, others, nanos));

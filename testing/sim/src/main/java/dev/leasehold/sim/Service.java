@@ -16,6 +16,7 @@ import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Observer;
+import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.runtime.Assembly;
 import dev.leasehold.internal.runtime.HeapReserve;
@@ -45,6 +46,12 @@ final class Service implements Observer {
   /** A turn comes up to a millisecond after a pause has ended, and may leave mail for the next. */
   private static final long SLACK_NANOS = 20 * MILLISECOND;
 
+  private static final String HUNG_FUNCTIONS = "hung functions";
+
+  /** The lease keeper looks for a stuck function each time that it renews. */
+  private static final long LONGEST_HOLD_NANOS =
+      Timing.surelyAfter(Tuning.STUCK_FUNCTION_NANOS + LeaseKeeper.RENEWAL_NANOS);
+
   private final Cluster cluster;
   private final World world;
   private final Machine machine;
@@ -57,6 +64,8 @@ final class Service implements Observer {
   private long member;
   private long nextThread;
   private long sideDelayNanos;
+  private long nextFunctionReturnsNanos;
+  private long functionHoldsEngineUntil;
 
   /** The threads that are inside a call, where one can stall while the world goes on. */
   private final Set<Long> callingThreads = new HashSet<>();
@@ -219,6 +228,24 @@ final class Service implements Observer {
     engine.pause(nanos);
   }
 
+  /** Keeps the next function that runs in the engine's turn from returning for a time from now. */
+  void hangNextFunction(long nanos) {
+    nextFunctionReturnsNanos = world.now() + nanos;
+  }
+
+  @Override
+  public void runsFunction() {
+    long nanos = nextFunctionReturnsNanos - world.now();
+    if (nanos > 0 && !world.stalling()) {
+      nextFunctionReturnsNanos = 0;
+      functionHoldsEngineUntil = world.now() + LONGEST_HOLD_NANOS;
+      world.trace(
+          () -> "FAULT a function hangs at " + machine + " for " + nanos / MILLISECOND + " ms");
+      cluster.count(nanos > Tuning.HUNG_NANOS * 9 / 10 ? HUNG_FUNCTIONS : "slow functions", 1);
+      world.stall(nanos);
+    }
+  }
+
   /** Makes the engine, or now and then the lease keeper, throw in one of its next turns. */
   void throwSoon() {
     Node node = world.chance(0.1) ? keeper : engine;
@@ -336,7 +363,8 @@ final class Service implements Observer {
     // A call that a throw has lost is ended by the lease keeper's next look at the deadlines.
     long thrownNanos = Math.max(engine.mishaps().lastNanos(), keeper.mishaps().lastNanos());
     return Math.max(
-        Math.max(engine.pausedUntil(), machine.disturbedUntil()),
+        Math.max(
+            Math.max(engine.pausedUntil(), machine.disturbedUntil()), functionHoldsEngineUntil),
         thrownNanos + Timing.surelyAfter(cluster.mix.timeoutNanos() + LeaseKeeper.RENEWAL_NANOS));
   }
 
@@ -381,6 +409,12 @@ final class Service implements Observer {
       if (cause instanceof RequestIdReusedException e && cluster.mix.losesTimeOf(request)) {
         reused = true;
         return Answer.told(request, e.firstOutcome()).orElseThrow();
+      }
+      if (cause instanceof UpdateFailedException
+          && String.valueOf(cause.getMessage()).endsWith("does not return")
+          && cluster.counts.containsKey(HUNG_FUNCTIONS)) {
+        // The retry of a request whose function hangs fails without having seen its keys.
+        return Answer.told(request, RequestOutcome.FAILED).orElseThrow();
       }
       if (hasCallersId
           && cause instanceof UpdateFailedException

@@ -14,9 +14,11 @@ import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Rules;
 import dev.leasehold.store.Key;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +103,67 @@ class SlowCodeTest extends Stage {
     world.runFor(6 * SECOND);
     assertThat(put).isCompleted();
     assertThat(hung).isNotDone();
+  }
+
+  @Test
+  void norFromAnotherTransaction() {
+    ownSecondWallet();
+    c.slowSideThread(1000 * SECOND);
+    var hung = transfer();
+    world.runFor(100 * MILLISECOND);
+
+    var other = transferAtB();
+    world.runFor(7 * SECOND);
+
+    assertThat(other).isCompleted();
+    assertThat(hung).isNotDone();
+  }
+
+  @Test
+  void twoSlowOnesAtTwoMembersBothCommitInTheEnd() {
+    ownSecondWallet();
+    b.slowSideThread(6 * SECOND);
+    c.slowSideThread(6 * SECOND);
+    var first = transfer();
+    world.runFor(100 * MILLISECOND);
+    var second = transferAtB();
+    world.runFor(20 * SECOND);
+
+    assertThat(first).isCompleted();
+    assertThat(second).isCompleted();
+    assertThat(valueOf(guilds(a), "g")).containsExactly(1, 2, 2);
+  }
+
+  private void ownSecondWallet() {
+    assertThat(finished(wallets(b).async().put("v", new int[] {1}))).isCompleted();
+    assertThat(finished(wallets(b).async().prefer("v"))).isCompleted();
+    // A transfer runs at the key that its caller has used most.
+    for (int i = 0; i < 10; i++) {
+      assertThat(finished(wallets(c).async().put("v", new int[] {1}))).isCompleted();
+    }
+  }
+
+  private CompletableFuture<String> transferAtB() {
+    return c.leasehold()
+        .withTimeout(Duration.ofSeconds(30))
+        .transactAsync(Rules.TRANSFER, guilds(c).key("g"), wallets(c).key("v"), APPEND_2, null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 1500})
+  void aSlowUpdateCommitsOnItsSecondRunThoughOthersKeepWriting(int millis) {
+    b.slowSideThread(millis * MILLISECOND);
+    AtomicInteger runs = new AtomicInteger();
+    var update = guilds(b).async().update("g", guild -> new int[] {runs.incrementAndGet()});
+    List<CompletableFuture<?>> puts = new ArrayList<>();
+    for (int i = 0; i < 25; i++) {
+      puts.add(guilds(a).async().put("g", new int[] {9}));
+      world.runFor(200 * MILLISECOND);
+    }
+
+    assertThat(update).isCompleted();
+    assertThat(runs).hasValue(2);
+    assertThat(puts).allSatisfy(put -> assertThat(put).isCompleted());
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.actor.TurnTaken;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -181,6 +183,21 @@ public final class Node implements Env {
     return inline;
   }
 
+  @Override
+  public void takeTurn(BooleanSupplier claim, Runnable first) {
+    world.after(
+        world.between(1, World.MILLISECOND),
+        () -> {
+          if (!dead && !machine.paused() && claim.getAsBoolean()) {
+            world.trace(() -> address + " goes on with another thread");
+            inline = false;
+            step(first);
+            turnComing = false;
+            wake();
+          }
+        });
+  }
+
   void deliver(Consumer<Actor> delivery) {
     Actor receiver = actor;
     if (listening && receiver != null) {
@@ -221,7 +238,11 @@ public final class Node implements Env {
     turns++;
     Actor running = actor;
     wantedNanos = machine.peekNanos() + AFTER_FAILURE_NANOS;
-    step(() -> wantedNanos = running.endTurn());
+    try {
+      step(() -> wantedNanos = running.endTurn());
+    } catch (TurnTaken taken) {
+      return;
+    }
     if (!dead) {
       outbox.forEach(Runnable::run);
     }

@@ -94,13 +94,13 @@ public final class World {
    * Stops the calling code where it is, as a descheduled thread, while all else goes on. There is
    * one stack, so only one thread stalls at a time.
    */
-  void stall(long nanos) {
+  public void stall(long nanos) {
     stalling = true;
     Mishaps.spare(() -> runFor(nanos));
     stalling = false;
   }
 
-  boolean stalling() {
+  public boolean stalling() {
     return stalling;
   }
 
