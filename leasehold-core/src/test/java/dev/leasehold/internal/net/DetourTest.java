@@ -28,7 +28,7 @@ class DetourTest {
 
   @BeforeEach
   void start() throws IOException {
-    mute = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+    mute = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     listed = new Address("127.0.0.1", mute.getLocalPort());
     follower = new Station(Station.server().sharePort().relayTo(() -> followed));
     Address hidden = new Address("127.0.0.1", 0).named("hidden");
