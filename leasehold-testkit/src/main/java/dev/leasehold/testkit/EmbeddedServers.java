@@ -7,8 +7,8 @@ import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.DirectoryRole;
-import dev.leasehold.server.coordinator.Generation;
 import dev.leasehold.server.coordinator.LeaseRole;
+import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.store.MemoryStorage;
 import dev.leasehold.server.store.ShardRole;
 import java.time.Duration;
@@ -20,7 +20,6 @@ import java.util.function.UnaryOperator;
 
 /** The production roles on loopback ports. Two shards, so that commits span shards in tests too. */
 final class EmbeddedServers implements AutoCloseable {
-  private static final int GENERATION = Generation.ONLY;
   private static final int SHARDS = 2;
   private static final Duration RECEIPT_RETENTION = Duration.ofDays(1);
 
@@ -45,9 +44,9 @@ final class EmbeddedServers implements AutoCloseable {
             List.of(directory.replicas()),
             shards.stream().map(SoloReplica::replicas).toList(),
             RECEIPT_RETENTION);
-    leases.start(new LeaseRole(wrap.apply(leases.env()), leases, layout, GENERATION, Audit.NONE));
-    directory.start(
-        new DirectoryRole(wrap.apply(directory.env()), directory, layout, GENERATION, Audit.NONE));
+    leases.start(
+        new LeaseRole(wrap.apply(leases.env()), leases, layout, Generation.FIRST, Audit.NONE));
+    directory.start(new DirectoryRole(wrap.apply(directory.env()), directory, layout, Audit.NONE));
     for (int i = 0; i < shards.size(); i++) {
       SoloReplica<ShardRole.Batch> shard = shards.get(i);
       shard.start(

@@ -57,7 +57,7 @@ public final class LeaseKeeper implements Actor {
   private final Address memberAddress;
   private final Membership membership;
   private final List<Address> givenCoordinators;
-  private final FormerCoordinators former;
+  private final FollowedCoordinator followed;
   private ReplicaGroup coordinators;
   private String clusterId = "";
   private boolean hasShards;
@@ -81,9 +81,6 @@ public final class LeaseKeeper implements Actor {
   /** That of the coordinator whose message is being handled. */
   private @Nullable TimeBetween sendersTime;
 
-  /** Whether a coordinator has said, since the present question, that it remembers no store. */
-  private boolean lacksMark;
-
   private record Held(Lease lease, Identity identity) {}
 
   public LeaseKeeper(
@@ -93,7 +90,7 @@ public final class LeaseKeeper implements Actor {
     this.memberAddress = memberAddress;
     this.membership = membership;
     this.givenCoordinators = coordinators;
-    this.former = new FormerCoordinators(env, rpc.book());
+    this.followed = new FollowedCoordinator(env, rpc);
     this.coordinators = groupAt(coordinators);
     rpc.book().sightings().keep();
   }
@@ -101,7 +98,7 @@ public final class LeaseKeeper implements Actor {
   private ReplicaGroup groupAt(List<Address> replicas) {
     ReplicaGroup group = rpc.group(GroupId.LEASES, replicas);
     group.tellSightingsWhileSearching();
-    group.whenSilent(former::ask);
+    group.whenSilent(followed::ask);
     return group;
   }
 
@@ -122,7 +119,7 @@ public final class LeaseKeeper implements Actor {
 
   /** Returns a way for other threads to ask the coordinator what it remembers of the store. */
   public MemoryClient memory(Layout layout) {
-    MemoryClient client = new MemoryClient(env, rpc, layout, former);
+    MemoryClient client = new MemoryClient(env, rpc, layout, followed);
     memory = client;
     return client;
   }
@@ -138,14 +135,14 @@ public final class LeaseKeeper implements Actor {
         held.lease.allowExpiry();
       }
     } else if (message instanceof RetentionIs retention) {
-      former.onceAccepted(from, () -> told(retention));
+      followed.onceAccepted(from, () -> told(retention));
     } else if (message instanceof CoordinatorIs coordinator) {
       told(from, coordinator);
     } else if (message instanceof TimeBetween disputed) {
       times.put(from, disputed);
     } else {
       if (message instanceof NotLeader answer) {
-        former.referred(answer);
+        followed.referred(answer);
       }
       sendersTime = times.get(from);
       rpc.receive(from, message);
@@ -154,10 +151,9 @@ public final class LeaseKeeper implements Actor {
   }
 
   private void told(Address from, CoordinatorIs coordinator) {
-    if (!former.accepts(from, coordinator)) {
+    if (!followed.accepts(from, coordinator)) {
       return;
     }
-    lacksMark |= !coordinator.hasMark();
     MemoryClient client = memory;
     if (client != null) {
       client.follow(coordinator);
@@ -233,7 +229,6 @@ public final class LeaseKeeper implements Actor {
   private void ask(long sentNanos, long sentWallMillis) {
     askedNanos = sentNanos;
     times.clear();
-    lacksMark = false;
     Held renewing = held;
     int request = ++requests;
     if (renewing != null && request % REQUESTS_PER_ASK_FOR_SERVERS == 0) {
@@ -286,11 +281,6 @@ public final class LeaseKeeper implements Actor {
           "Refusing to join: the coordinator's cluster file names another store than the one that holds this cluster's keys");
       giveBack(joined, nonce);
       return;
-    } else if (lacksMark && needsMark()) {
-      // These may be retired hosts, and only the database can tell.
-      LOG.warn("Not joining {} until the database has accepted them", layout.coordinators());
-      giveBack(joined, nonce);
-      return;
     }
     Lease lease =
         new Lease(new Member(joined.member(), memberAddress), () -> env.execute(this::renewEarly));
@@ -299,6 +289,8 @@ public final class LeaseKeeper implements Actor {
       lease.allowExpiry();
     }
     held = new Held(lease, new Identity(clusterId, joined.member(), nonce));
+    // A rebuilt coordinator's partitions may be elsewhere than the book says.
+    coordinators.askForServers();
     membership.joined(lease, layout);
   }
 
@@ -308,11 +300,6 @@ public final class LeaseKeeper implements Actor {
     givingBack =
         coordinators.call(
             new Leave(new Identity(clusterId, declined.member(), nonce)), reply -> {});
-  }
-
-  private boolean needsMark() {
-    MemoryClient client = memory;
-    return client != null && client.needsMark();
   }
 
   private void renewEarly() {

@@ -50,23 +50,22 @@ public final class MemoryClient
   private final Layout layout;
 
   /** Used on the actor's thread only. */
-  private final FormerCoordinators former;
+  private final FollowedCoordinator followed;
 
   /** The same. */
   private final Map<GroupId, ReplicaGroup> groups = new HashMap<>();
 
   private volatile @Nullable Duration retention;
   private volatile @Nullable Coordinator coordinator;
-  private volatile boolean needsMark;
   private volatile boolean closed;
 
   /** Calls through {@code rpc}, which the actor of {@code env} drives. */
   public MemoryClient(Env env, Rpc rpc, Layout layout) {
-    this(env, rpc, layout, new FormerCoordinators(env, rpc.book()));
+    this(env, rpc, layout, new FollowedCoordinator(env, rpc));
   }
 
-  MemoryClient(Env env, Rpc rpc, Layout layout, FormerCoordinators former) {
-    this.former = former;
+  MemoryClient(Env env, Rpc rpc, Layout layout, FollowedCoordinator followed) {
+    this.followed = followed;
     this.env = env;
     this.rpc = rpc;
     this.layout = layout;
@@ -75,19 +74,19 @@ public final class MemoryClient
 
   /** Takes what the coordinator has sent to the actor. */
   public void told(Address from, RetentionIs news) {
-    former.onceAccepted(from, () -> follow(news));
+    followed.onceAccepted(from, () -> follow(news));
   }
 
   /** The same. */
   public void told(Address from, CoordinatorIs news) {
-    if (former.accepts(from, news)) {
+    if (followed.accepts(from, news)) {
       follow(news);
     }
   }
 
   /** The same. */
   public void told(NotLeader answer) {
-    former.referred(answer);
+    followed.referred(answer);
   }
 
   void follow(RetentionIs news) {
@@ -101,8 +100,6 @@ public final class MemoryClient
 
   @Override
   public @Nullable Coordinator coordinator() {
-    // Only a store that checks its coordinator asks, and that one keeps renewing the mark.
-    needsMark = true;
     return coordinator;
   }
 
@@ -155,12 +152,6 @@ public final class MemoryClient
           "None of the cluster's gateways runs and has its database.",
           new IOException("no gateway"));
     }
-    needsMark = true;
-  }
-
-  /** Whether a database says which coordinator is the real one, through gateways or directly. */
-  boolean needsMark() {
-    return needsMark;
   }
 
   private Message askLeases(Message question) {
@@ -193,7 +184,7 @@ public final class MemoryClient
 
   private ReplicaGroup groupAt(GroupId id, List<Address> replicas) {
     ReplicaGroup group = rpc.group(id, replicas);
-    group.whenSilent(former::ask);
+    group.whenSilent(followed::ask);
     return group;
   }
 

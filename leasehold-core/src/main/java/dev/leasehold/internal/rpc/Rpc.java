@@ -9,9 +9,12 @@ import dev.leasehold.internal.rpc.ServerMessages.AskServers;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.wire.Message;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ public final class Rpc implements Actor {
   final List<ReplicaGroup> groups = new CopyOnWriteArrayList<>();
 
   boolean closed;
+  private final Set<Address> shunned = new LinkedHashSet<>();
   private @Nullable Lookout lookout;
   private List<Runnable> paused = new ArrayList<>();
   private final PriorityQueue<Later> later =
@@ -105,9 +109,25 @@ public final class Rpc implements Actor {
     groups.forEach(ReplicaGroup::findLeader);
   }
 
+  /** Says whether a server's answers and news are ignored, so that calls look for another. */
+  public void shun(Address server, boolean ignored) {
+    if (!ignored) {
+      shunned.remove(server);
+    } else if (shunned.add(server)) {
+      disconnected(server);
+    }
+  }
+
+  public Set<Address> shunned() {
+    return Collections.unmodifiableSet(shunned);
+  }
+
   /** Ignores all but the {@link Answer}s to its own calls, and news for its book. */
   @Override
   public void receive(Address from, Message message) {
+    if (!shunned.isEmpty() && shunned.contains(from)) {
+      return;
+    }
     if (message instanceof ServersAre news) {
       book.take(news);
     } else if (lookout != null

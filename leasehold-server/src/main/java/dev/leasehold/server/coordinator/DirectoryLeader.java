@@ -1,6 +1,7 @@
 package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Actor;
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
@@ -24,6 +25,7 @@ import dev.leasehold.server.coordinator.PendingChanges.Change;
 import dev.leasehold.server.coordinator.RosterMessages.AskRoster;
 import dev.leasehold.server.coordinator.RosterMessages.Roster;
 import dev.leasehold.server.coordinator.Waiters.Waiter;
+import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.reshape.MapMemory;
@@ -51,7 +53,7 @@ final class DirectoryLeader {
   private final Env env;
   private final ReplicatedLog<Runnable> log;
   private final AddressBook book;
-  private final Generation generation;
+  private final @Nullable Address ownLeases;
   private final DirectoryTable table;
   private final Waiters waiters;
   private final Shedder shedder;
@@ -61,6 +63,13 @@ final class DirectoryLeader {
 
   private long[] appliedEpochs = {};
   private long proposedRosterVersion;
+
+  /** That of the last roster that was proposed. */
+  private Generation generation;
+
+  /** Whether another server has a new generation's roster, which this one has yet to apply. */
+  private boolean rosterIsComing;
+
   private long seenMapVersion;
   private long askedRosterNanos = -ROSTER_NANOS;
   private long nextRecallsNanos;
@@ -81,14 +90,14 @@ final class DirectoryLeader {
       ReplicatedLog<Runnable> log,
       Rpc rpc,
       Layout layout,
-      Generation generation,
+      @Nullable Address ownLeases,
       DirectoryTable table,
       DirectoryMemory memory,
       MapMemory maps) {
     this.env = env;
     this.log = log;
     this.book = rpc.book();
-    this.generation = generation;
+    this.ownLeases = ownLeases;
     this.table = table;
     this.moves = new PartitionMoves(env, log, rpc, layout, table, maps);
     int partitions = table.holdings().map().owners().size();
@@ -97,6 +106,11 @@ final class DirectoryLeader {
     this.pending = new PendingChanges(env, requestBytes, waiters::has, this::appendBatch);
     this.shedder = new Shedder(env, book, table, memory.keyBytes());
     this.proposedRosterVersion = table.rosterVersion();
+    this.generation = generationOf(table.roster());
+  }
+
+  private static Generation generationOf(Roster roster) {
+    return new Generation(Generation.ofMember(roster.nextMember()));
   }
 
   void serve(Caller caller, Message body) {
@@ -167,8 +181,8 @@ final class DirectoryLeader {
       return;
     }
     Placement placement = table.find(acquire.key());
-    // Until its first entry, a partition has no epoch that is above an earlier coordinator's.
-    if (placement == null && table.lastEpoch() > 0) {
+    // Until its first grant, a partition has no epoch that is above an earlier coordinator's.
+    if (placement == null && table.lastEpoch() >= generation.firstEpoch()) {
       lookups++;
       caller.reply(env, new Vacant(table.lastEpoch()));
     } else {
@@ -179,13 +193,12 @@ final class DirectoryLeader {
   /** Returns whether the request can be decided now. If not, it has been dealt with. */
   private boolean mayProceed(Caller caller, Acquire acquire) {
     long member = acquire.member().id();
-    // Only the first roster tells this coordinator's members from an earlier one's.
-    if (generation.mayHavePredecessor() && proposedRosterVersion == 0) {
+    // Only a roster of its own generation shows that a member is this coordinator's.
+    if (proposedRosterVersion == 0 || Generation.ofMember(member) > generation.number()) {
       caller.busy(env);
       return false;
     }
     return !(redirected(acquire.key(), caller, acquire)
-        || member < generation.lowestMember()
         || table.expired(member)
         || acquire.terms().above() >= Generation.EPOCH_LIMIT
         || pending.queuedBehindChange(acquire.key(), caller, acquire));
@@ -220,9 +233,17 @@ final class DirectoryLeader {
     }
   }
 
-  void learn(Roster roster) {
-    if (roster.version() > proposedRosterVersion) {
+  void learn(Address from, Roster roster) {
+    if (roster.version() <= proposedRosterVersion) {
+      return;
+    }
+    boolean known = proposedRosterVersion > 0 && generationOf(roster).equals(generation);
+    if (!known && ownLeases != null && !from.equals(ownLeases)) {
+      rosterIsComing = true;
+    } else {
+      rosterIsComing = false;
       proposedRosterVersion = roster.version();
+      generation = generationOf(roster);
       append(List.of(roster), waiters::findOrphans);
     }
   }
@@ -238,9 +259,8 @@ final class DirectoryLeader {
   }
 
   private void append(List<Message> changes, Runnable then) {
-    long wallMillis = env.clock().wallMillis();
-    long lowestEpoch = table.rosterVersion() == 0 ? generation.firstEpoch(wallMillis) : 1;
-    DirectoryEntry entry = new DirectoryEntry(wallMillis, lowestEpoch, changes);
+    DirectoryEntry entry =
+        new DirectoryEntry(env.clock().wallMillis(), generation.firstEpoch(), changes);
     log.append(entry.toBytes(), new OwnEntry(entry, then));
   }
 
@@ -305,7 +325,7 @@ final class DirectoryLeader {
         recall(now);
       }
     }
-    long rosterPauseNanos = waiting ? ROSTER_WHILE_WAITING_NANOS : ROSTER_NANOS;
+    long rosterPauseNanos = waiting || rosterIsComing ? ROSTER_WHILE_WAITING_NANOS : ROSTER_NANOS;
     if (now >= askedRosterNanos + rosterPauseNanos) {
       askedRosterNanos = now;
       book.coordinators()

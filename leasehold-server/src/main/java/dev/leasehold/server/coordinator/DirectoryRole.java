@@ -39,26 +39,18 @@ public final class DirectoryRole implements Role<Runnable> {
   private final ReplicatedLog<Runnable> log;
   private final Layout layout;
   private final GroupId id;
-  private final Generation generation;
   private final Audit audit;
   private final DirectoryMemory memory;
   private MapMemory maps = MapMemory.NONE;
   private AddressBook book;
+  private @Nullable Address ownLeases;
   private DirectoryTable table;
   private @Nullable DirectoryLeader leader;
   private long nextSweepNanos;
 
   /** Makes a replica of a new cluster's only partition, which has its process's heap to itself. */
-  public DirectoryRole(
-      Env env, ReplicatedLog<Runnable> log, Layout layout, int generation, Audit audit) {
-    this(
-        env,
-        log,
-        layout,
-        0,
-        generation,
-        audit,
-        new DirectoryMemory(Runtime.getRuntime().maxMemory(), null));
+  public DirectoryRole(Env env, ReplicatedLog<Runnable> log, Layout layout, Audit audit) {
+    this(env, log, layout, 0, audit, new DirectoryMemory(Runtime.getRuntime().maxMemory(), null));
   }
 
   /** Takes the cluster file's layout, whatever has become of the partitions since. */
@@ -67,7 +59,6 @@ public final class DirectoryRole implements Role<Runnable> {
       ReplicatedLog<Runnable> log,
       Layout layout,
       int partition,
-      int generation,
       Audit audit,
       DirectoryMemory memory) {
     this.memory = memory;
@@ -76,7 +67,6 @@ public final class DirectoryRole implements Role<Runnable> {
     this.layout = layout;
     this.id = GroupId.partition(partition);
     this.book = new AddressBook(layout.coordinators());
-    this.generation = new Generation(generation);
     this.audit = audit;
     this.table =
         new DirectoryTable(
@@ -92,6 +82,16 @@ public final class DirectoryRole implements Role<Runnable> {
   /** Has the partition share its server's book. */
   public DirectoryRole using(AddressBook shared) {
     book = shared;
+    return this;
+  }
+
+  /**
+   * Has the partition take a new generation only from its own server's replica of the lease group.
+   * Another address of its cluster file may be a later coordinator's by now, whose epochs it would
+   * then issue a second time.
+   */
+  public DirectoryRole beside(Address leaseReplica) {
+    ownLeases = leaseReplica;
     return this;
   }
 
@@ -117,7 +117,7 @@ public final class DirectoryRole implements Role<Runnable> {
     } else if (message instanceof ServersAre news) {
       book.take(news);
     } else if (message instanceof Roster roster && leader != null) {
-      leader.learn(roster);
+      leader.learn(from, roster);
     } else if (message instanceof MapIs heard && leader != null) {
       leader.moves.handovers.heard(from, heard);
     } else if (leader != null) {
@@ -171,7 +171,7 @@ public final class DirectoryRole implements Role<Runnable> {
             log,
             Rpc.leading(env, book, id, log::replicas),
             layout,
-            generation,
+            ownLeases,
             table,
             memory,
             maps);

@@ -26,6 +26,7 @@ import dev.leasehold.server.coordinator.LeaseEntry.StopRenewing;
 import dev.leasehold.server.coordinator.LeaseTable.Holder;
 import dev.leasehold.server.coordinator.RosterMessages.MemberAge;
 import dev.leasehold.server.coordinator.RosterMessages.Members;
+import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.replication.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,12 +66,11 @@ final class LeaseLeader {
   private final Env env;
   private final ReplicatedLog<Runnable> log;
   private final Supplier<Layout> layout;
-  private final Generation generation;
+  private final Mandate mandate;
   private final LeaseTable table;
   private final Runnable countRenewal;
   private final ListeningClock clock;
   private final GroupClock groupClock;
-  private final long startedNanos;
   private final Map<Long, Count> counts = new HashMap<>();
 
   private List<Change> changes = new ArrayList<>();
@@ -84,9 +84,6 @@ final class LeaseLeader {
   private final Set<Halted> halts = new HashSet<>();
   private byte[] markBeforeRestore = {};
   private List<Long> membersBeforeRestore = List.of();
-
-  /** The highest id that an earlier coordinator's members have shown this leader. */
-  private long highestEarlierMember;
 
   /** This leader's count of one lease, with what it has proposed and not yet applied. */
   private static final class Count {
@@ -104,19 +101,18 @@ final class LeaseLeader {
       Env env,
       ReplicatedLog<Runnable> log,
       Supplier<Layout> layout,
-      Generation generation,
+      Mandate mandate,
       LeaseTable table,
       GroupClock groupClock,
       Runnable countRenewal) {
     this.env = env;
     this.log = log;
     this.layout = layout;
-    this.generation = generation;
+    this.mandate = mandate;
     this.table = table;
     this.countRenewal = countRenewal;
     this.clock = new ListeningClock(env.clock());
     this.groupClock = groupClock;
-    this.startedNanos = env.clock().nanos();
     table.holders().forEach(this::count);
   }
 
@@ -138,15 +134,11 @@ final class LeaseLeader {
 
   /** Runs {@code welcome} just before the member is given its lease. */
   void join(Caller caller, Join join, Runnable welcome) {
-    if (table.holders().size() >= MAX_MEMBERS || earlierLeasesMayHold() || awaitsSecondClock()) {
+    if (table.holders().size() >= MAX_MEMBERS || awaitsSecondClock()) {
       caller.busy(env);
       return;
     }
-    // After trust-disk, the partitions may know of ids and rosters that this log has lost.
-    long lowestId =
-        hasUnknownIds()
-            ? generation.firstMember(env.clock().wallMillis(), highestEarlierMember)
-            : generation.firstMemberOf(log.history());
+    long lowestId = new Generation(mandate.generation()).firstMember();
     boolean isFirstTry = table.joinedWith(join.nonce()) == null;
     propose(
         new Admit(lowestId, join.nonce(), join.address()),
@@ -155,31 +147,11 @@ final class LeaseLeader {
           if (holder != null) {
             count(holder).knowsRetention |= isFirstTry;
             tellNews(caller);
-            if (layout.get().shards().isEmpty()) {
-              tellCoordinator(caller);
-            }
+            tellCoordinator(caller);
             welcome.run();
             caller.reply(env, new Joined(holder.member.id(), layout.get()));
           }
         });
-  }
-
-  /**
-   * Whether another coordinator may have issued ids above this one's, as one does that runs on the
-   * wrong folders for a while. Such an owner counts as expired only once the ids have passed it.
-   */
-  private boolean hasUnknownIds() {
-    return table.isNew() || highestEarlierMember >= table.nextMember();
-  }
-
-  /**
-   * This coordinator knows nothing of the leases that another one gave. Until they have run out it
-   * admits nobody, and so none of their keys can be granted.
-   */
-  private boolean earlierLeasesMayHold() {
-    return generation.mayHavePredecessor()
-        && hasUnknownIds()
-        && env.clock().nanos() - startedNanos < Timing.surelyAfter(Timing.LEASE_NANOS);
   }
 
   /** A new member has only its own clock until it is told the time. */
@@ -190,13 +162,17 @@ final class LeaseLeader {
   void renew(Caller caller, Identity identity) {
     Holder holder = table.find(identity);
     if (holder == null) {
-      highestEarlierMember = Math.max(highestEarlierMember, identity.member());
       // A deposed leader might only have missed the join.
-      afterConfirm.add(() -> caller.reply(env, new Standing(false)));
+      afterConfirm.add(
+          () -> {
+            // The member may be a later coordinator's, and must then keep its lease.
+            tellCoordinator(caller);
+            caller.reply(env, new Standing(false));
+          });
       return;
     }
     Count count = count(holder);
-    if (count.ending || count.revoked) {
+    if (count.ending || count.revoked || holder.revoked) {
       caller.busy(env);
       return;
     }
@@ -216,7 +192,9 @@ final class LeaseLeader {
   }
 
   private void grant(Caller caller, Count count) {
-    if (!count.ending) {
+    if (!mandate.mayRenew()) {
+      caller.busy(env);
+    } else if (!count.ending) {
       countRenewal.run();
       tellNews(caller);
       if (!count.knowsRetention) {
@@ -244,7 +222,7 @@ final class LeaseLeader {
     boolean hasMark = table.storeMark().length > 0;
     env.send(
         caller.address(),
-        new CoordinatorIs(generation.number(), log.history(), log.replicas(), hasMark));
+        new CoordinatorIs(mandate.generation(), log.history(), log.replicas(), hasMark));
   }
 
   void leave(Caller caller, Identity identity) {
@@ -305,9 +283,8 @@ final class LeaseLeader {
   private boolean endLeasesOf(byte[] mark) {
     if (!Arrays.equals(mark, markBeforeRestore)) {
       markBeforeRestore = mark;
-      membersBeforeRestore = table.holders().stream().map(each -> each.member.id()).toList();
+      membersBeforeRestore = revokeAll();
       LOG.info("The database has been restored. Ending {} leases", membersBeforeRestore.size());
-      revokeAll();
     }
     return membersBeforeRestore.stream().allMatch(member -> table.find(member) == null);
   }
@@ -323,11 +300,13 @@ final class LeaseLeader {
     }
   }
 
-  private void revokeAll() {
+  /** Stops renewing every present member, and returns their ids. */
+  List<Long> revokeAll() {
     for (Holder holder : table.holders()) {
       count(holder).revoked = true;
       propose(new StopRenewing(holder.member.id()), () -> {});
     }
+    return table.holders().stream().map(each -> each.member.id()).toList();
   }
 
   /** Allows expiry, for good, the first time that it is wanted. */

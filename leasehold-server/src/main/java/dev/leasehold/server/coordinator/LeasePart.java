@@ -36,6 +36,17 @@ public interface LeasePart {
     Plan plan(Tier tier);
 
     AddressBook book();
+
+    Mandate mandate();
+
+    /** Whether a member's lease has yet to end. */
+    boolean isMember(long member);
+
+    /** At the leader, stops renewing every present member, and returns their ids. */
+    List<Long> revokeAll();
+
+    /** Returns when an external store last replaced its mark, in Unix milliseconds, or 0. */
+    long storeMarkedMillis();
   }
 
   /** Applies an entry if it is one of this part's, and returns whether it was. */

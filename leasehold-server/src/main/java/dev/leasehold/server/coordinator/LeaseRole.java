@@ -32,6 +32,8 @@ import dev.leasehold.server.coordinator.RosterMessages.AskRoster;
 import dev.leasehold.server.coordinator.RosterMessages.ListMembers;
 import dev.leasehold.server.coordinator.RosterMessages.Revoke;
 import dev.leasehold.server.coordinator.RosterMessages.Roster;
+import dev.leasehold.server.fence.FenceMessages;
+import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
@@ -43,6 +45,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -59,6 +62,7 @@ public final class LeaseRole implements Role<Runnable> {
   public static final Message.Reader READER =
       CoordinatorMessages.READER
           .or(RosterMessages.READER)
+          .or(FenceMessages.READER)
           .or(MoveMessages.READER)
           .or(PlanMessages.READER);
 
@@ -67,14 +71,13 @@ public final class LeaseRole implements Role<Runnable> {
   private final Env env;
   private final ReplicatedLog<Runnable> log;
   private final Shape shape;
-  private final Generation generation;
+  private final Mandate mandate;
   private final Audit audit;
   private final GroupClock groupClock;
   private final GatewayList gateways = new GatewayList();
   private final List<LeasePart> parts = new ArrayList<>();
   private AddressBook book = new AddressBook();
   private BooleanSupplier vouchedFor = () -> true;
-  private boolean awaitsMark;
   private Consumer<List<Address>> onReplicas = changed -> {};
   private List<Address> toldReplicas = List.of();
   private LeaseTable table = new LeaseTable();
@@ -85,6 +88,7 @@ public final class LeaseRole implements Role<Runnable> {
   private long pushedRosterVersion;
   private long explainNanos = Long.MIN_VALUE;
   private long renewals;
+  private volatile int generation;
 
   public LeaseRole(
       Env env, ReplicatedLog<Runnable> log, Layout layout, int generation, Audit audit) {
@@ -102,10 +106,36 @@ public final class LeaseRole implements Role<Runnable> {
     this.env = env;
     this.log = log;
     this.shape = new Shape(layout, reshaped);
-    this.generation = new Generation(generation);
     this.audit = audit;
     this.groupClock = new GroupClock(env.clock());
     this.relay = new MarkRelay(env, this::layout);
+    this.mandate =
+        new Mandate(
+            new PartContext(),
+            new Generation(generation),
+            !layout.shards().isEmpty(),
+            () -> table,
+            this::heardShardMap);
+    parts.add(mandate);
+  }
+
+  private void heardShardMap(RangeMap map) {
+    Objects.requireNonNull(shapeLeader).receive(env.self(), new MapIs(Tier.SHARDS, map));
+  }
+
+  /** Returns the coordinator's generation, or 0 until it has chosen one. Any thread may call. */
+  public int generation() {
+    return generation;
+  }
+
+  public Mandate mandate() {
+    return mandate;
+  }
+
+  /** See {@link Mandate#whenSuperseded}. */
+  public LeaseRole whenSuperseded(Consumer<String> listener) {
+    mandate.whenSuperseded(listener);
+    return this;
   }
 
   /** Adds a part, before the replica starts. */
@@ -132,28 +162,14 @@ public final class LeaseRole implements Role<Runnable> {
     return table.isNew() && !vouchedFor.getAsBoolean();
   }
 
-  /**
-   * Has a group that remembers no store take no member back. That may still know gateways of
-   * another coordinator, and only the database can say which of the two is the cluster's.
-   */
-  public LeaseRole awaitingMark(boolean awaits) {
-    awaitsMark = awaits;
-    return this;
-  }
-
   private boolean mustWait(Join join) {
-    boolean rival = mayBeRival();
-    boolean waits =
-        rival || (awaitsMark && !join.clusterId().isEmpty() && table.storeMark().length == 0);
+    boolean waits = mayBeRival();
     long now = env.clock().nanos();
     if (waits && now >= explainNanos) {
       explainNanos = now + Tuning.LOG_GAP_NANOS;
       LOG.info(
-          "The member at {} is not admitted until {}",
-          join.address(),
-          rival
-              ? "a shard's server has answered, and has named no other coordinators"
-              : "a gateway has its database");
+          "The member at {} is not admitted until a shard's server has answered, and has named no other coordinators",
+          join.address());
     }
     return waits || !parts.stream().allMatch(part -> part.admits(join.address()));
   }
@@ -237,6 +253,9 @@ public final class LeaseRole implements Role<Runnable> {
     } else if (body instanceof ListGateways) {
       caller.reply(
           env, gateways.listFor(caller.address(), table.holders().size(), env.clock().nanos()));
+    } else if (!mandate.mayBeFollowed() && (body instanceof Renew || body instanceof SwapMark)) {
+      // The answer would say who this coordinator is.
+      caller.busy(env);
     } else if (leader.full() || (body instanceof Join early && mustWait(early))) {
       caller.busy(env);
     } else if (body instanceof Renew renew && ours(renew.identity().clusterId())) {
@@ -271,6 +290,7 @@ public final class LeaseRole implements Role<Runnable> {
 
   @Override
   public long endTurn() {
+    generation = mandate.generation();
     if (!toldReplicas.equals(log.replicas())) {
       toldReplicas = log.replicas();
       onReplicas.accept(toldReplicas);
@@ -324,8 +344,7 @@ public final class LeaseRole implements Role<Runnable> {
 
   @Override
   public void startedLeading() {
-    leader =
-        new LeaseLeader(env, log, this::layout, generation, table, groupClock, () -> renewals++);
+    leader = new LeaseLeader(env, log, this::layout, mandate, table, groupClock, () -> renewals++);
     shapeLeader = new ShapeLeader(env, log, shape, book);
     serverNews = new ServerNews(env, log, book, this::layout);
     for (LeasePart part : parts) {
@@ -388,6 +407,26 @@ public final class LeaseRole implements Role<Runnable> {
     @Override
     public AddressBook book() {
       return book;
+    }
+
+    @Override
+    public Mandate mandate() {
+      return mandate;
+    }
+
+    @Override
+    public boolean isMember(long member) {
+      return table.find(member) != null;
+    }
+
+    @Override
+    public List<Long> revokeAll() {
+      return Objects.requireNonNull(leader).revokeAll();
+    }
+
+    @Override
+    public long storeMarkedMillis() {
+      return table.storeMarkedMillis();
     }
   }
 }

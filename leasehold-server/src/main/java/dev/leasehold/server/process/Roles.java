@@ -85,8 +85,8 @@ final class Roles {
                 startInCoordinator(
                     settings(new Group(Group.Kind.DIRECTORY, partition, peers), server, data),
                     (env, log) ->
-                        new DirectoryRole(
-                                env, log, layout, partition, cluster.generation(), audit, memory)
+                        new DirectoryRole(env, log, layout, partition, audit, memory)
+                            .beside(server)
                             .remembering(() -> partitionMap)
                             .using(book)),
             replicas,
@@ -113,7 +113,7 @@ final class Roles {
                         })
                     .vouchedForBy(this.memory::isVouchedFor)
                     .expectingGateways(!cluster.gateways().isEmpty())
-                    .awaitingMark(!cluster.gateways().isEmpty())
+                    .whenSuperseded(reason -> onFailure.accept(new IOException(reason)))
                     .using(book));
     replicas.add(0, leases);
     var unused =
@@ -179,6 +179,7 @@ final class Roles {
                     cluster.receiptRetention(),
                     new RocksStorage(settings.folder().resolve("work")),
                     audit)
+                .awaitingFence()
                 .remembering(memory.shardMap)
                 .using(memory.book);
     return Replica.start(settings, network, memory, ShardRole.READER, role, onFailure);

@@ -80,6 +80,11 @@ public final class Holdings {
     return seal != null;
   }
 
+  /** Returns the move whose keys are served here no more, though the map does not show it yet. */
+  public @Nullable Move sealedMove() {
+    return seal == null ? null : seal.move();
+  }
+
   @Nullable Seal seal() {
     return seal;
   }

@@ -13,13 +13,17 @@ import dev.leasehold.internal.shard.ShardMessages.KeyRead;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.fence.FenceMessages.AskFence;
+import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.reshape.Handovers;
 import dev.leasehold.server.reshape.Leadership;
 import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.MoveMessages;
+import dev.leasehold.server.reshape.PlanMessages.Survey;
 import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.server.store.BackupMessages.Load;
 import dev.leasehold.server.store.SpanMessages.Finish;
@@ -47,6 +51,8 @@ final class Leader implements Leadership {
   final Handovers handovers;
   private final Env env;
   private final ShardState state;
+  private final ReplicatedLog<?> log;
+  private final boolean hasCoordinator;
 
   private final Proposals proposals;
   private final LockWaits lockWaits;
@@ -76,8 +82,10 @@ final class Leader implements Leadership {
       Rpc rpc,
       ShardState state,
       Duration retention,
-      MapMemory maps) {
-
+      MapMemory maps,
+      boolean hasCoordinator) {
+    this.log = log;
+    this.hasCoordinator = hasCoordinator;
     this.env = env;
     this.state = state;
 
@@ -119,7 +127,11 @@ final class Leader implements Leadership {
   }
 
   void handle(Caller caller, Message request) {
-    if (request instanceof Reshaping reshaping) {
+    if (request instanceof AskFence || request instanceof Fence) {
+      fence(caller, request);
+    } else if (awaitsFence() && !(request instanceof Survey)) {
+      caller.busy();
+    } else if (request instanceof Reshaping reshaping) {
       reshape(caller, reshaping);
     } else if (request instanceof Resolve resolve) {
       attempts.resolve(caller, resolve.attempt());
@@ -173,6 +185,27 @@ final class Leader implements Leadership {
       lockWaits.finish(finish, () -> caller.verdict(true));
     } else {
       backups.handle(caller, request);
+    }
+  }
+
+  /**
+   * A blank shard serves nobody until a coordinator has taken it for the cluster's. One that still
+   * has a server of 0.7.2 cannot be fenced, and is served as that release would.
+   */
+  private boolean awaitsFence() {
+    return hasCoordinator
+        && !state.summary.fence.isSet()
+        && state.cargo.isBlank()
+        && log.level().has(Level.V0_8);
+  }
+
+  private void fence(Caller caller, Message request) {
+    if (handovers.awaitsMap() || !log.level().has(Level.V0_8)) {
+      caller.busy();
+    } else if (request instanceof Fence) {
+      proposals.propose(request, outcome -> caller.reply(state.describeFence()));
+    } else {
+      queries.add(caller, () -> caller.reply(state.describeFence()));
     }
   }
 

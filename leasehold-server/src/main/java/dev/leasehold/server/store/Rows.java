@@ -53,7 +53,8 @@ final class Rows {
 
   /** Whether a claim at this epoch must fail. It may equal a stored epoch, but no purged one. */
   boolean fences(@Nullable Head head, long epoch) {
-    return head == null ? epoch <= summary.epochFloor : epoch < head.epoch();
+    return summary.fence.bars(epoch)
+        || (head == null ? epoch <= summary.epochFloor : epoch < head.epoch());
   }
 
   void claim(long index, Key key, @Nullable Head head, long epoch) {
@@ -62,6 +63,7 @@ final class Rows {
             ? new Head(Records.claimKey(key), epoch, summary.versionFloor, Head.NEVER, false)
             : new Head(head.claimKey(), epoch, head.version(), head.landedNanos(), head.patched());
     heads.put(raised);
+    summary.fence.claimed(epoch);
     storage.put(
         raised.claimKey(), new ClaimRecord(epoch, raised.version(), summary.timeMillis).toBytes());
     audit.claimed(index, key, epoch, raised.version());
@@ -69,6 +71,10 @@ final class Rows {
 
   /** Returns the answer to a claim that has been applied. A higher one may have fenced it since. */
   Store.Claim claimed(Key key, long epoch, long horizonMillis) {
+    if (summary.fence.bars(epoch)) {
+      // Told the key's epoch, the claimer would have its own directory grant one above the fence.
+      return new Store.Claim(null, epoch, horizonMillis);
+    }
     Head head = head(key);
     return new Store.Claim(
         head != null && head.epoch() == epoch ? rowOf(head, stored(head)) : null,

@@ -49,6 +49,7 @@ final class ShardCargo implements Cargo {
     raise(floors, state.summary);
     floors.timeMillis = state.summary.timeMillis;
     floors.horizonMillis = state.summary.horizonMillis;
+    floors.fence.adopt(state.summary.fence);
     return floors.toBytes();
   }
 
@@ -60,6 +61,10 @@ final class ShardCargo implements Cargo {
       state.summary.timeMillis = 0;
     }
     raise(state.summary, source);
+    // A target with no fence yet may have a replica of 0.7.2, which would not do the same.
+    if (state.summary.fence.isSet()) {
+      state.summary.fence.adopt(source.fence);
+    }
     state.summary.use = Summary.Use.WRITTEN;
     state.advance(source.timeMillis, source.horizonMillis);
     state.rows.adopted();

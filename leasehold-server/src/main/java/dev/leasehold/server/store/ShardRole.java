@@ -16,6 +16,7 @@ import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.server.fence.FenceMessages;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
@@ -41,6 +42,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
       ShardMessages.READER
           .or(SpanMessages.READER)
           .or(BackupMessages.READER)
+          .or(FenceMessages.READER)
           .or(MoveMessages.READER)
           .or(PlanMessages.READER);
 
@@ -59,6 +61,7 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   private final Audit audit;
   private MapMemory maps = MapMemory.NONE;
   private AddressBook book = new AddressBook();
+  private boolean hasCoordinator;
   private ShardState state;
   private @Nullable Leader leader;
 
@@ -103,6 +106,12 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   /** Has the shard check its map against what its server remembers. */
   public ShardRole remembering(MapMemory memory) {
     maps = memory;
+    return this;
+  }
+
+  /** Has a blank shard serve nobody until a coordinator has fenced it. */
+  public ShardRole awaitingFence() {
+    hasCoordinator = true;
     return this;
   }
 
@@ -180,7 +189,14 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   @Override
   public void startedLeading() {
     leader =
-        new Leader(env, log, Rpc.leading(env, book, id, log::replicas), state, retention, maps);
+        new Leader(
+            env,
+            log,
+            Rpc.leading(env, book, id, log::replicas),
+            state,
+            retention,
+            maps,
+            hasCoordinator);
   }
 
   @Override

@@ -7,6 +7,8 @@ import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.fence.FenceMessages.Fence;
+import dev.leasehold.server.fence.FenceMessages.FenceIs;
 import dev.leasehold.server.reshape.Holdings;
 import dev.leasehold.server.reshape.MoveMessages;
 import dev.leasehold.server.store.BackupMessages.Load;
@@ -73,6 +75,15 @@ final class ShardState {
     storage.put(Records.SUMMARY, summary.toBytes());
   }
 
+  FenceIs describeFence() {
+    return new FenceIs(
+        summary.fence.get(),
+        summary.fence.highest(),
+        cargo.isBlank(),
+        holdings.map(),
+        holdings.sealedMove());
+  }
+
   @Nullable Attempt lockOn(Key key) {
     return locks.isEmpty() ? null : locks.get(key);
   }
@@ -125,6 +136,8 @@ final class ShardState {
       if (lockOn(purge.key()) == null && !summary.loading && holdings.serves(purge.key())) {
         rows.purge(purge.key(), purge.version());
       }
+    } else if (step instanceof Fence fence) {
+      summary.fence.raise(fence);
     } else if (step instanceof MoveMessages.Step move) {
       holdings.apply(move, cargo);
     } else {
@@ -193,10 +206,16 @@ final class ShardState {
   }
 
   private Outcome ifFits(Commit commit, Consumer<Head[]> action) {
+    boolean barred = false;
     for (Commit.Write write : commit.writes()) {
       if (!holdings.serves(write.key())) {
         return Outcome.ELSEWHERE;
+      } else if (summary.fence.bars(write.epoch())) {
+        barred = true;
       }
+    }
+    if (barred) {
+      return Outcome.REFUSED;
     }
     for (Commit.Write write : commit.writes()) {
       Attempt blocker = lockOn(write.key());

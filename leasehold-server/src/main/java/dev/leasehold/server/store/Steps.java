@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log carries batches of steps, in {@link Pieces}. A step is either a request as it arrived (a
- * claim, commit, prepare, poll, finish or load) or one of these, which only a shard's own leader
- * makes.
+ * claim, commit, prepare, poll, finish, fence or load) or one of these, which only a shard's own
+ * leader makes.
  */
 final class Steps {
   private static final int DECIDE_FLAGGED = 106;

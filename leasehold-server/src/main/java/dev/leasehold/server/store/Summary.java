@@ -34,6 +34,8 @@ final class Summary {
   /** The highest version of any purged key. A key with no record has this version. */
   long versionFloor;
 
+  final ShardFence fence = new ShardFence();
+
   Use use = Use.NONE;
 
   /** The backup that has been loaded, or is being loaded; 0 if none. */
@@ -105,6 +107,9 @@ final class Summary {
                 Wire.putNumber(out, home);
                 Wire.putNumber(out, reign);
               });
+          if (fence.isSet()) {
+            fence.write(out);
+          }
         });
   }
 
@@ -140,6 +145,9 @@ final class Summary {
       for (int left = Wire.getCount(in); left > 0; left--) {
         summary.polledReigns.put(Math.toIntExact(Wire.getNumber(in)), Wire.getNumber(in));
       }
+    }
+    if (in.isReadable()) {
+      summary.fence.read(in);
     }
     return summary;
   }

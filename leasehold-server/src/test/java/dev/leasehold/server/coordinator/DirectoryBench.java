@@ -50,10 +50,8 @@ final class DirectoryBench implements Env, ReplicatedLog<Runnable> {
   private final Buffer in = new Buffer(1 << 16);
   private final Buffer out = new Buffer(1 << 16);
   private final List<byte[]> entries = new ArrayList<>();
-  private final DirectoryRole leader =
-      new DirectoryRole(this, this, Script.LAYOUT, Generation.ONLY, Audit.NONE);
-  private final DirectoryRole follower =
-      new DirectoryRole(this, this, Script.LAYOUT, Generation.ONLY, Audit.NONE);
+  private final DirectoryRole leader = new DirectoryRole(this, this, Script.LAYOUT, Audit.NONE);
+  private final DirectoryRole follower = new DirectoryRole(this, this, Script.LAYOUT, Audit.NONE);
   private final long[] onLeader = new long[2];
   private final long[] onFollower = new long[2];
   private long calls;
@@ -68,6 +66,7 @@ final class DirectoryBench implements Env, ReplicatedLog<Runnable> {
 
   private void run() {
     leader.startedLeading();
+    turn(() -> leader.receive(SELF, new Roster(1, 1, List.of())));
     int orphans = KEYS / MEMBERS * DEAD;
     IntUnaryOperator orphan = i -> i / DEAD * MEMBERS + i % DEAD;
     measure("grant", KEYS, i -> new Acquire(key(i), members.get(i % MEMBERS), Terms.PLAIN));
@@ -91,7 +90,7 @@ final class DirectoryBench implements Env, ReplicatedLog<Runnable> {
         () ->
             leader.receive(
                 SELF,
-                new Roster(1, MEMBERS + 1, members.stream().skip(DEAD).map(Member::id).toList())));
+                new Roster(2, MEMBERS + 1, members.stream().skip(DEAD).map(Member::id).toList())));
     if (answers != orphans) {
       throw new IllegalStateException(answers + " of " + orphans + " waiters were answered");
     }

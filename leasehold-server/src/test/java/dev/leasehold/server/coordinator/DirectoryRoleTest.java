@@ -12,8 +12,10 @@ import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages.Roster;
+import dev.leasehold.server.fence.Generation;
 import dev.leasehold.store.Key;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The races inside one partition's leader, step by step. */
@@ -22,8 +24,45 @@ class DirectoryRoleTest {
   private static final Member A = new Member(1, new Address("a", 1));
   private static final Member B = new Member(2, new Address("b", 1));
 
-  private final Script script =
-      new Script(s -> new DirectoryRole(s, s, Script.LAYOUT, Generation.ONLY, Audit.NONE));
+  private final Script script = new Script(s -> new DirectoryRole(s, s, Script.LAYOUT, Audit.NONE));
+
+  @BeforeEach
+  void hearTheFirstRoster() {
+    script.role.receive(Script.CLIENT, new Roster(1, 3, List.of(A.id(), B.id())));
+    script.quorum();
+  }
+
+  @Test
+  void epochsAreOfTheRostersGeneration() {
+    Generation third = new Generation(3);
+    Member member = new Member(third.firstMember(), A.address());
+    Acquire acquire = new Acquire(KEY, member, Terms.PLAIN);
+    assertThat(script.call(acquire)).singleElement().isInstanceOf(Busy.class);
+
+    script.role.receive(Script.CLIENT, rosterOf(member));
+    List<Message> answers = script.call(acquire);
+    script.run(100, true);
+    assertThat(answers).containsExactly(placed(member, third.firstEpoch(), true));
+  }
+
+  @Test
+  void aRetiredPartitionDoesNotGoOverToARebuiltLeaseGroup() {
+    Script retired =
+        new Script(s -> new DirectoryRole(s, s, Script.LAYOUT, Audit.NONE).beside(s.self()));
+    retired.role.receive(retired.self(), rosterOf(A));
+    Member later = new Member(new Generation(2).firstMember(), B.address());
+    retired.role.receive(new Address("rebuilt", 1), rosterOf(later));
+
+    List<Message> refused = retired.call(new Acquire(KEY, later, Terms.PLAIN));
+    List<Message> granted = retired.call(new Acquire(KEY, A, Terms.PLAIN));
+    retired.run(100, true);
+    assertThat(refused).singleElement().isInstanceOf(Busy.class);
+    assertThat(granted).containsExactly(placed(A, 1, true));
+  }
+
+  private static Roster rosterOf(Member only) {
+    return new Roster(only.id(), only.id() + 1, List.of(only.id()));
+  }
 
   @Test
   void aGrantWaitsForTheLogAndItsResendAddsNothing() {

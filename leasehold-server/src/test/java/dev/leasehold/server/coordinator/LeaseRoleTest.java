@@ -13,6 +13,7 @@ import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.RosterMessages.Revoke;
+import dev.leasehold.server.fence.Generation;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,7 @@ class LeaseRoleTest {
 
   private final List<Audit.Event> events = new ArrayList<>();
   private final Script script =
-      new Script(s -> new LeaseRole(s, s, Script.LAYOUT, Generation.ONLY, events::add));
+      new Script(s -> new LeaseRole(s, s, Script.LAYOUT, Generation.FIRST, events::add));
   private final Renew renew = join(1);
 
   @Test
@@ -36,54 +37,6 @@ class LeaseRoleTest {
     assertThat(second).isEmpty();
     script.run(100, true);
     assertThat(second).containsExactly(RENEWED);
-  }
-
-  @Test
-  void anEmptyCoordinatorWhoseClockHasGoneBackStillIssuesNewIds() {
-    Script empty = new Script(s -> new LeaseRole(s, s, Script.LAYOUT, 1, Audit.NONE));
-    empty.call(new Renew(new Identity("one", 5_000_000, 7)));
-    empty.run(3200, true);
-    List<Message> answers = empty.call(new Join("", 8, Script.CLIENT));
-    empty.quorum();
-    assertThat(((Joined) answers.get(0)).member()).isGreaterThan(5_000_000);
-  }
-
-  @Test
-  void idsPassThatOfAMemberWhichACoordinatorOnOtherFoldersAdmitted() {
-    Script used = new Script(s -> new LeaseRole(s, s, Script.LAYOUT, 1, Audit.NONE));
-    used.run(3200, true);
-    used.call(new Join("", 7, Script.CLIENT));
-    used.quorum();
-    used.role.stoppedLeading();
-    used.role.startedLeading();
-
-    used.call(new Renew(new Identity("one", 5_000_000, 8)));
-    List<Message> early = used.call(new Join("one", 9, Script.CLIENT));
-    used.run(3200, true);
-    List<Message> answers = used.call(new Join("one", 9, Script.CLIENT));
-    used.quorum();
-
-    assertThat(early).noneMatch(Joined.class::isInstance);
-    assertThat(((Joined) answers.get(0)).member()).isGreaterThan(5_000_000);
-  }
-
-  @Test
-  void afterTrustDiskIdsPassThoseThatTheLogHasLost() {
-    Script trusted = new Script(s -> new LeaseRole(s, s, Script.LAYOUT, 1, Audit.NONE));
-    trusted.run(3200, true);
-    trusted.call(new Join("", 7, Script.CLIENT));
-    trusted.quorum();
-    trusted.role.stoppedLeading();
-    trusted.history = 60_000;
-    trusted.role.startedLeading();
-
-    List<Message> first = trusted.call(new Join("", 8, Script.CLIENT));
-    trusted.quorum();
-    List<Message> second = trusted.call(new Join("", 9, Script.CLIENT));
-    trusted.quorum();
-
-    assertThat(((Joined) first.get(0)).member()).isEqualTo(60_001);
-    assertThat(((Joined) second.get(0)).member()).isEqualTo(60_002);
   }
 
   @Test
@@ -156,24 +109,6 @@ class LeaseRoleTest {
     assertThat(answers).isEmpty();
     script.quorum();
     assertThat(answers).singleElement().isInstanceOf(ExpiryAllowed.class);
-  }
-
-  @Test
-  void behindGatewaysAMemberIsTakenBackOnlyOnceTheDatabaseHasAcceptedTheCoordinator() {
-    Script empty =
-        new Script(
-            s ->
-                new LeaseRole(s, s, Script.LAYOUT, Generation.ONLY, Audit.NONE).awaitingMark(true));
-    Join again = new Join("one", 8, Script.CLIENT);
-    List<Message> answers = empty.call(again);
-    empty.quorum();
-    assertThat(answers).noneMatch(Joined.class::isInstance);
-
-    empty.call(new SwapMark(new byte[0], new byte[] {1}));
-    empty.quorum();
-    answers = empty.call(again);
-    empty.quorum();
-    assertThat(answers).singleElement().isInstanceOf(Joined.class);
   }
 
   private void assertStillAMember() {

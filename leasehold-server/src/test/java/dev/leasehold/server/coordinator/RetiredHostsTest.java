@@ -110,7 +110,7 @@ class RetiredHostsTest implements Membership {
       } else if (request.body() instanceof Renew renew) {
         renewals++;
         return List.of(
-            new Reply(request.call(), new Standing(renew.identity().member() == history)));
+            self, new Reply(request.call(), new Standing(renew.identity().member() == history)));
       }
       directoryCalls++;
       return List.of(new Reply(request.call(), request.body()));
@@ -179,18 +179,6 @@ class RetiredHostsTest implements Membership {
   }
 
   @Test
-  void soIsOneThatComesBackEmptyOnMostOfItsAddressesWithAFirstOneLeading() {
-    running.remove(real);
-    Coordinator empty = new Coordinator(1, 200, hosts("a", "e", "f"));
-    callDirectory();
-    run(5000);
-
-    assertThat(leases).containsExactly(100L, 200L);
-    assertThat(empty.directoryCalls).isPositive();
-    assertThat(memory.coordinator()).extracting("history").isEqualTo(200L);
-  }
-
-  @Test
   void soIsOneThatIsRebuiltWithOnlyAFollowerOnAFirstAddress() {
     running.remove(real);
     Coordinator rebuilt = new Coordinator(2, 200, hosts("x", "y", "a"));
@@ -213,22 +201,57 @@ class RetiredHostsTest implements Membership {
   }
 
   @Test
-  void aMemberThatWentOverToARivalComesBackForGoodOnceThatIsSilent() {
+  void aRivalOnOneOfTheLastKnownAddressesIsShunnedAndTheLeaseIsKept() {
     running.remove(real);
     real.servers = hosts("e", "f", "g");
     Coordinator rival = new Coordinator(1, 200, hosts("d", "b", "c"));
     run(5000);
-    assertThat(leases).containsExactly(100L, 200L);
-
-    running.remove(rival);
     running.add(real);
-    run(5000);
-    assertThat(leases).containsExactly(100L, 200L, 100L);
+    real.renewals = 0;
+    run(2000);
 
+    assertThat(leases).containsExactly(100L);
+    assertThat(rival.renewals).isOne();
+    assertThat(real.renewals).isPositive();
+  }
+
+  @Test
+  void aShunnedAddressIsFollowedOnceAHigherGenerationAnswersThere() {
     running.remove(real);
-    running.add(rival);
+    Coordinator empty = new Coordinator(1, 200, real.servers);
     run(5000);
-    assertThat(leases).containsExactly(100L, 200L, 100L);
+    assertThat(leases).containsExactly(100L);
+
+    running.remove(empty);
+    Coordinator unused = new Coordinator(2, 300, real.servers);
+    run(5000);
+    assertThat(leases).containsExactly(100L, 300L);
+  }
+
+  @Test
+  void theFoldersFromBeforeARebuildAreNeverFollowedAgain() {
+    running.remove(real);
+    Coordinator rebuilt = new Coordinator(2, 200, real.servers);
+    run(5000);
+    running.remove(rebuilt);
+    running.add(real);
+    run(10_000);
+
+    assertThat(leases).containsExactly(100L, 200L);
+  }
+
+  @Test
+  void aMemberKnowsAllOfARebuiltCoordinatorAsSoonAsItHasJoined() {
+    running.remove(real);
+    Coordinator second = new Coordinator(2, 200, hosts("d", "x", "y"));
+    while (leases.size() < 2) {
+      run(10);
+    }
+    running.remove(second);
+    Coordinator unused = new Coordinator(3, 300, hosts("y", "v", "w"));
+    run(5000);
+
+    assertThat(leases).containsExactly(100L, 200L, 300L);
   }
 
   @ParameterizedTest

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** The world of one leading role, in which time passes and quorums answer only when a test says. */
@@ -31,7 +32,11 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   final Role<Runnable> role;
   Level clientLevel = Level.CURRENT;
   Level groupLevel = Level.CURRENT;
-  long history;
+
+  /** Takes what the role sends, other than answers. */
+  BiConsumer<Address, Message> network = (to, message) -> {};
+
+  private final ArrayDeque<Runnable> arriving = new ArrayDeque<>();
   private final Map<Long, List<Message>> answers = new HashMap<>();
   private long calls;
 
@@ -58,9 +63,14 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
     role.endTurn();
   }
 
+  /** Has a message arrive with the quorum's next answer. */
+  void deliver(Address from, Message message) {
+    arriving.add(() -> role.receive(from, message));
+  }
+
   /** The quorum answers everything that has been asked so far. */
   void quorum() {
-    for (ArrayDeque<Runnable> waiting : List.of(entries, confirmations)) {
+    for (ArrayDeque<Runnable> waiting : List.of(entries, confirmations, arriving)) {
       for (int left = waiting.size(); left > 0; left--) {
         waiting.remove().run();
       }
@@ -83,6 +93,8 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   public void send(Address to, Message message) {
     if (message instanceof Answer answer) {
       answers.get(answer.call()).add(answer instanceof Reply reply ? reply.body() : answer);
+    } else {
+      network.accept(to, message);
     }
   }
 
@@ -104,11 +116,6 @@ final class Script extends FakeEnv implements ReplicatedLog<Runnable> {
   @Override
   public Level level() {
     return groupLevel;
-  }
-
-  @Override
-  public long history() {
-    return history;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.reshape.Plan;
 import dev.leasehold.server.reshape.PlanMessages.Progress;
 import dev.leasehold.server.reshape.PlanMessages.Reshape;
@@ -26,7 +27,7 @@ class ShapeTest {
       "500101000101077265706c6963610001010000010000000101136469726563746f72792d31407265706c696361000100";
 
   private final Script script =
-      new Script(s -> new LeaseRole(s, s, Script.LAYOUT, Generation.ONLY, Audit.NONE));
+      new Script(s -> new LeaseRole(s, s, Script.LAYOUT, Generation.FIRST, Audit.NONE));
 
   @Test
   void theStoredPlanIsReadFromTheLogAndFromASnapshot(@TempDir Path folder) throws IOException {

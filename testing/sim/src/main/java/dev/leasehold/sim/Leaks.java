@@ -5,18 +5,25 @@ import dev.leasehold.internal.lease.ExpiryMessages;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.LeaseMessages;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
+import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.ServerMessages;
 import dev.leasehold.internal.shard.ScanMessages;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.coordinator.RosterMessages;
+import dev.leasehold.server.fence.FenceMessages;
+import dev.leasehold.sim.log.Replica;
+import dev.leasehold.sim.world.Machine;
+import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.Printer;
 import dev.leasehold.sim.world.World;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Looks for what a cluster with no calls and no keys should not have. */
 final class Leaks {
   private static final List<Class<?>> LEASE_FAMILIES =
-      List.of(LeaseMessages.class, RosterMessages.class, ServerMessages.class);
+      List.of(LeaseMessages.class, RosterMessages.class, ServerMessages.class, FenceMessages.class);
 
   /** An idle engine has about one turn a second, and one that waits for something a hundred. */
   private static final int MOST_IDLE_TURNS = 10;
@@ -38,6 +45,7 @@ final class Leaks {
         packet -> {
           if (!(packet.message() instanceof MapIs)
               && !(packet.message() instanceof Announce)
+              && !awaitsUpgrade(cluster.servers, packet)
               && !(sweeps && SWEEP_FAMILIES.contains(packet.body().getClass().getNestHost()))
               && !LEASE_FAMILIES.contains(packet.body().getClass().getNestHost())) {
             leaks.add(packet.from() + " sends " + Printer.print(packet.message()));
@@ -56,5 +64,17 @@ final class Leaks {
       }
     }
     return leaks;
+  }
+
+  /** A shard's leader of 0.7.2 cannot be asked for its fence, so the coordinator keeps looking. */
+  private static boolean awaitsUpgrade(Servers servers, Network.Packet packet) {
+    List<Machine> ends = List.of(packet.from(), packet.to());
+    return !(packet.message() instanceof Request)
+        && !Collections.disjoint(ends, servers.coordinatorMachines)
+        && servers.shardGroups.values().stream()
+            .map(shard -> shard.replicas().stream().map(Replica::machine).toList())
+            .filter(machines -> !Collections.disjoint(ends, machines))
+            .flatMap(List::stream)
+            .anyMatch(machine -> machine.level() != Level.CURRENT);
   }
 }

@@ -9,13 +9,16 @@ import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.coordinator.Audit;
 import dev.leasehold.server.coordinator.DirectoryMemory;
 import dev.leasehold.server.coordinator.DirectoryRole;
 import dev.leasehold.server.coordinator.LeaseRole;
+import dev.leasehold.server.fence.Generation;
 import dev.leasehold.server.store.MemoryStorage;
 import dev.leasehold.server.store.ShardRole;
 import dev.leasehold.sim.check.Durable;
+import dev.leasehold.sim.check.Fences;
 import dev.leasehold.sim.check.Ownership;
 import dev.leasehold.sim.log.Group;
 import dev.leasehold.sim.log.Replica;
@@ -28,7 +31,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,8 +43,18 @@ import java.util.stream.Stream;
 
 /** The production roles on simulated logs, with their audits wired to the checks. */
 final class Servers implements AutoCloseable {
-  private static final int GENERATION = 1;
   private static final int PORT = 7400;
+
+  /** A lease entry of 0.7.2: a member with an id from that release's clock joins, and leaves. */
+  private static final byte[] EARLIER_MEMBER =
+      Wire.toBytes(
+          out -> {
+            long member = 32_000_000_000L;
+            Wire.putNumber(out.writeBytes(new byte[] {1, 0, 2, 1}), member);
+            Address.put(out.writeLong(0), new Address("earlier", 7000));
+            Wire.putNumber(out.writeByte(4), member);
+            out.writeBoolean(true);
+          });
 
   final List<Machine> coordinatorMachines;
 
@@ -51,7 +63,7 @@ final class Servers implements AutoCloseable {
 
   final List<Gateway> gateways = new ArrayList<>();
 
-  /** The lease group, then the directory's partitions, then the shards. */
+  /** At first the lease group, then the directory's partitions, then the shards. */
   final List<Group<?>> groups = new ArrayList<>();
 
   /** What the operator's cluster file lists. */
@@ -64,12 +76,15 @@ final class Servers implements AutoCloseable {
 
   final Durable durable;
   final Ownership ownership;
+  private final Fences fences;
+
+  /** The folders that the coordinators run on. */
+  Coordinator coordinator = new Coordinator(Generation.FIRST);
 
   private final World world;
   private final Network network;
   private final Mix mix;
-  private final Map<Integer, Group<?>> partitionGroups = new HashMap<>();
-  private long hostedVersion = -1;
+  private boolean rebuilt;
   private int startedGroups;
   private int successors;
   final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
@@ -80,10 +95,12 @@ final class Servers implements AutoCloseable {
     this.mix = mix;
     this.durable = new Durable(world);
     this.ownership = new Ownership(world);
+    this.fences = new Fences(world);
     network.watch(
         packet -> {
           if (packet.body() instanceof ShardMessages.CommitWrites request) {
             durable.sent(request.commit());
+            fences.sent(request.commit());
           }
         },
         World.FOREVER);
@@ -100,22 +117,12 @@ final class Servers implements AutoCloseable {
                 .toList(),
             gatewayCount > 0 ? List.of() : List.copyOf(listedShards),
             mix.retention());
-    this.<Runnable>add(
-        coordinatorMachines,
-        layout.coordinators(),
-        (env, log, first) ->
-            new LeaseRole(
-                env,
-                log,
-                coordinatorsFile(),
-                GENERATION,
-                coordinatorAudit(first),
-                changed ->
-                    world.after(
-                        world.between(World.MILLISECOND, 100 * World.MILLISECOND),
-                        () -> host(changed))));
-    host(layout.partitionMap());
+    startCoordinator();
     for (int i = 0; i < shards.size(); i++) {
+      if (world.chance(mix.oldReleases())) {
+        // Each is upgraded when a fault restarts it.
+        shards.get(i).forEach(machine -> machine.install(Level.OLDEST));
+      }
       startShard(i, shards.get(i));
     }
     for (int i = 0; i < gatewayCount; i++) {
@@ -132,18 +139,69 @@ final class Servers implements AutoCloseable {
     }
   }
 
+  private void startCoordinator() {
+    Coordinator own = coordinator;
+    own.leases =
+        this.<Runnable>add(
+            coordinatorMachines,
+            layout.coordinators(),
+            (env, log, first) ->
+                new LeaseRole(
+                        env,
+                        log,
+                        coordinatorsFile(),
+                        own.listedGeneration,
+                        coordinatorAudit(own, first),
+                        changed ->
+                            world.after(
+                                world.between(World.MILLISECOND, 100 * World.MILLISECOND),
+                                () -> host(own, changed)))
+                    .whenSuperseded(reason -> own.supersede()));
+    host(own, layout.partitionMap());
+  }
+
+  /** Stops the coordinators, and starts them on empty folders. */
+  void rebuildCoordinator(int listedGeneration) {
+    rebuilt = true;
+    shardGroups.values().forEach(shard -> shard.replicas().forEach(Servers::upgrade));
+    switchCoordinator(new Coordinator(listedGeneration));
+    startCoordinator();
+  }
+
+  /** A shard can be fenced only once all of its servers run this release. */
+  private static void upgrade(Replica<?> server) {
+    if (server.machine().level() != Level.CURRENT) {
+      server.machine().install(Level.CURRENT);
+      server.crash();
+      server.start();
+    }
+  }
+
+  /** Stops the coordinators, and starts them on other folders. */
+  void switchCoordinator(Coordinator other) {
+    world.trace(
+        () ->
+            "FOLDERS of the coordinators change, to "
+                + (other.leases == null ? "empty ones" : "earlier ones"));
+    groups.removeAll(coordinator.groups());
+    coordinator.groups().forEach(group -> group.mount(false));
+    coordinator = other;
+    groups.addAll(other.groups());
+    other.groups().forEach(group -> group.mount(true));
+  }
+
   /** Starts and stops partitions as the coordinators' processes do when the map changes. */
-  private void host(RangeMap map) {
-    if (map.version() <= hostedVersion) {
+  private void host(Coordinator own, RangeMap map) {
+    if (map.version() <= own.hostedVersion || !own.equals(coordinator)) {
       return;
     }
-    hostedVersion = map.version();
+    own.hostedVersion = map.version();
     for (int i = 0; i < map.groups().size(); i++) {
       int partition = i;
       if (map.removed(partition)) {
-        Optional.ofNullable(partitionGroups.remove(partition)).ifPresent(this::stop);
-      } else if (!partitionGroups.containsKey(partition)) {
-        partitionGroups.put(
+        Optional.ofNullable(own.partitions.remove(partition)).ifPresent(this::stop);
+      } else if (!own.partitions.containsKey(partition)) {
+        own.partitions.put(
             partition,
             this.<Runnable>add(
                 coordinatorMachines,
@@ -154,8 +212,7 @@ final class Servers implements AutoCloseable {
                         log,
                         layout,
                         partition,
-                        GENERATION,
-                        coordinatorAudit(first),
+                        coordinatorAudit(own, first),
                         new DirectoryMemory(1 << 30, null))));
       }
     }
@@ -163,27 +220,26 @@ final class Servers implements AutoCloseable {
 
   private void startShard(int shard, List<Machine> machines) {
     storeMachines.addAll(machines);
-    if (world.chance(mix.oldReleases())) {
-      // Each is upgraded when a fault restarts it.
-      machines.forEach(machine -> machine.install(Level.OLDEST));
-    }
     shardGroups.put(
         shard,
         this.<ShardRole.Batch>add(
             machines,
             addresses(machines, PORT),
-            (env, log, first) ->
-                new ShardRole(
-                        env,
-                        log,
-                        fileOf(shard),
-                        shard,
-                        mix.retention(),
-                        new MemoryStorage(),
-                        new StoreAudit(first))
-                    .using(
-                        new AddressBook(
-                            layout.shards().isEmpty() ? List.of() : layout.coordinators()))));
+            (env, log, first) -> {
+              ShardRole role =
+                  new ShardRole(
+                      env,
+                      log,
+                      fileOf(shard),
+                      shard,
+                      mix.retention(),
+                      new MemoryStorage(),
+                      new StoreAudit(first));
+              // Behind gateways the shards play a database, which the coordinator does not know.
+              return layout.shards().isEmpty()
+                  ? role
+                  : role.awaitingFence().using(new AddressBook(layout.coordinators()));
+            }));
   }
 
   /** A founding shard's servers have the first cluster file or, after a restart, the newest. */
@@ -195,9 +251,9 @@ final class Servers implements AutoCloseable {
         : RangeMap.founding(listedShards, mix.shards());
   }
 
-  /** After a replacement, a server is given the newest file before its next start. */
+  /** After a replacement or a rebuild, a server is given the newest file before its next start. */
   private Layout coordinatorsFile() {
-    return successors == 0 || layout.shards().isEmpty()
+    return (successors == 0 && !rebuilt) || layout.shards().isEmpty()
         ? layout
         : layout.with(Tier.SHARDS, RangeMap.founding(listedShards, mix.shards()));
   }
@@ -282,6 +338,9 @@ final class Servers implements AutoCloseable {
             disk.getPath("group" + startedGroups++),
             mix.roundNanos(),
             factory);
+    if (startedGroups == 1 && mix.oldReleases() > 0) {
+      group.inherit(EARLIER_MEMBER);
+    }
     groups.add(group);
     group.start();
     return group;
@@ -295,12 +354,17 @@ final class Servers implements AutoCloseable {
     return machines.stream().map(machine -> new Address(machine.name(), port)).toList();
   }
 
-  private Audit coordinatorAudit(BooleanSupplier first) {
+  private Audit coordinatorAudit(Coordinator own, BooleanSupplier first) {
     return event -> {
       if (first.getAsBoolean() && event instanceof Audit.Granted granted) {
-        ownership.granted(granted.key(), granted.member(), granted.epoch());
+        // A retired directory may grant what it likes, since the store refuses the claim.
+        if (!fences.bars(granted.epoch())) {
+          ownership.granted(granted.key(), granted.member(), granted.epoch());
+        }
       } else if (first.getAsBoolean() && event instanceof Audit.Expired expired) {
         ownership.expired(expired.member(), expired.left());
+      } else if (first.getAsBoolean() && event instanceof Audit.Joined joined) {
+        fences.admitted(own, joined.member().id());
       }
     };
   }
@@ -325,6 +389,7 @@ final class Servers implements AutoCloseable {
     public void claimed(long index, Key key, long epoch, long version) {
       if (first.getAsBoolean()) {
         durable.claimed(key, epoch);
+        fences.claimed(key, epoch);
       }
     }
 
@@ -337,6 +402,7 @@ final class Servers implements AutoCloseable {
     public void committed(long index, Commit part) {
       if (first.getAsBoolean()) {
         durable.landed(part);
+        fences.landed(part);
       }
     }
   }

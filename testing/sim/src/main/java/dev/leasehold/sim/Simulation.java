@@ -48,6 +48,9 @@ public final class Simulation {
   /** Null in a run that replaces no server. */
   private final @Nullable Replacements replacements;
 
+  /** Null in a run that keeps its first coordinator. */
+  private final @Nullable Rebuilds rebuilds;
+
   /**
    * How a run ended.
    *
@@ -77,7 +80,7 @@ public final class Simulation {
     }
   }
 
-  private Simulation(Cluster cluster, boolean replacing) {
+  private Simulation(Cluster cluster, boolean replacing, boolean rebuilding) {
     this.world = cluster.world;
     this.mix = cluster.mix;
     this.cluster = cluster;
@@ -86,6 +89,7 @@ public final class Simulation {
     this.operator = new Operator(cluster);
     this.backups = new BackupTaker(cluster);
     this.replacements = replacing ? new Replacements(cluster, operator) : null;
+    this.rebuilds = rebuilding ? new Rebuilds(cluster, players) : null;
   }
 
   /** Runs one seed. It tells {@code trace}, if there is one, of all that happens. */
@@ -104,7 +108,9 @@ public final class Simulation {
     world.trace(() -> "MIX " + mix);
     int gateways = seed % 6 == 3 ? world.random().nextInt(1, 4) : 0;
     try (Cluster cluster = new Cluster(world, mix, gateways)) {
-      Simulation simulation = new Simulation(cluster, seed % 5 == 1 && !mix.gentle());
+      boolean replacing = seed % 5 == 1 && !mix.gentle();
+      boolean rebuilding = seed % 5 == 4 && !mix.gentle() && gateways == 0;
+      Simulation simulation = new Simulation(cluster, replacing, rebuilding);
       simulation.storm(seed % 3 == 2);
       simulation.recover();
       simulation.retryLongAfterwards();
@@ -150,6 +156,9 @@ public final class Simulation {
               () -> players.crowd(key));
         }
       }
+      if (rebuilds != null && world.chance(0.3)) {
+        rebuilds.rebuild(key);
+      }
       world.runFor(world.between(10 * MILLISECOND, 4 * SECOND));
     }
     world.runFor(Math.max(0, faults.overNanos() - world.now()) + SECOND);
@@ -162,6 +171,11 @@ public final class Simulation {
     cluster.network.setWeather(Network.Weather.CALM);
     cluster.memberMachines().forEach(machine -> machine.stallInClock(0, 0));
     cluster.services.forEach(Service::stopThrowing);
+    if (rebuilds != null) {
+      world.runFor(RECOVERY_NANOS);
+      rebuilds.rebuildIfSuperseded();
+      world.runFor(RECOVERY_NANOS);
+    }
     boolean over =
         world.runUntil(
             () -> players.idle() && cluster.services.stream().allMatch(Service::steady),

@@ -27,6 +27,10 @@ public final class Group<T> {
   final Factory<T> factory;
   final Path folder;
   List<Address> addresses;
+  boolean mounted = true;
+
+  /** When the group began, which names its history. */
+  final long history;
 
   /** Rises once all replicas are up at the new level, and never falls. */
   Level level = Level.OLDEST;
@@ -70,6 +74,7 @@ public final class Group<T> {
       long roundNanos,
       Factory<T> factory) {
     this.world = world;
+    this.history = world.now();
     this.network = network;
     this.addresses = addresses;
     this.folder = folder;
@@ -80,9 +85,22 @@ public final class Group<T> {
     }
   }
 
+  /**
+   * Puts an entry in the log of a group that has had no leader yet, as an earlier release left it.
+   */
+  public void inherit(byte[] entry) {
+    log.add(new Entry<>(0, entry, null));
+  }
+
   public void start() {
     replicas.forEach(Replica::start);
     heartbeat();
+  }
+
+  /** Stops every replica and keeps it from starting, or starts them all again. */
+  public void mount(boolean isMounted) {
+    mounted = isMounted;
+    replicas.forEach(isMounted ? Replica::start : Replica::crash);
   }
 
   /** Ends a replica for good, and starts an empty one on another address in its place. */

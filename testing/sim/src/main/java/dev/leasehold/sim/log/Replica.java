@@ -46,7 +46,7 @@ public final class Replica<T> {
 
   /** Starts an empty role, and restores it from this replica's newest snapshot. */
   public void start() {
-    if (life == null && !removed) {
+    if (life == null && !removed && group.mounted) {
       world.trace(() -> "START " + address);
       life = new Life();
       life.restore(saved);
@@ -206,6 +206,11 @@ public final class Replica<T> {
     @Override
     public List<Address> replicas() {
       return group.addresses;
+    }
+
+    @Override
+    public long history() {
+      return group.history;
     }
 
     @Override

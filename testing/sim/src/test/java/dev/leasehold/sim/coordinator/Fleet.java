@@ -85,13 +85,7 @@ final class Fleet {
             directoryMachines,
             (env, log, first) ->
                 new DirectoryRole(
-                    env,
-                    log,
-                    cluster,
-                    0,
-                    generation,
-                    this::audit,
-                    new DirectoryMemory(heapBytes, null)));
+                    env, log, cluster, 0, this::audit, new DirectoryMemory(heapBytes, null)));
   }
 
   private Group<Runnable> group(List<Machine> machines, Group.Factory<Runnable> roles) {

@@ -8,10 +8,10 @@ import dev.leasehold.internal.lease.Directory;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.server.coordinator.Audit;
-import dev.leasehold.server.coordinator.Generation;
 import dev.leasehold.server.coordinator.RosterMessages.AskRoster;
 import dev.leasehold.server.coordinator.RosterMessages.ListMembers;
 import dev.leasehold.server.coordinator.RosterMessages.Members;
+import dev.leasehold.server.fence.Generation;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network.Weather;
 import dev.leasehold.store.Key;
@@ -22,8 +22,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The races of joining, renewing and expiring. All times are simulated. */
 class LeaseScenariosTest {
@@ -209,15 +207,13 @@ class LeaseScenariosTest {
     fleet.within(3100, done::get);
   }
 
-  /** Under generation 1, every disk was wiped and nobody ran the rebuild command. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void anEmptyCoordinatorWaitsOutOldLeasesAndReusesNoIdOrEpoch(int generation) {
+  @Test
+  void aRebuiltCoordinatorWaitsOutOldLeasesAndReusesNoIdOrEpoch() {
     long epoch = a.acquire(KEY).epoch();
     Lease cutOff = a.lease();
     Lease told = b.lease();
     fleet.network.separate(List.of(a.machine), fleet.leaseMachines, 60 * SECOND);
-    fleet.build(fleet.layout, generation);
+    fleet.build(fleet.layout, 2);
     Service.Reply fromOldGeneration = a.ask(new Key("bank", "south"), Directory.Terms.PLAIN);
 
     fleet.within(1000, told::ended);
@@ -232,13 +228,13 @@ class LeaseScenariosTest {
   void anotherClusterOnTheSameAddressesNeitherRenewsNorAdmitsAMember(@TempDir Path folder) {
     // Both clusters count their members from 1.
     fleet = new Fleet(folder);
-    fleet.build(fleet.layout, Generation.ONLY);
+    fleet.build(fleet.layout, Generation.FIRST);
     a = fleet.join();
     Layout old = fleet.layout;
     fleet.build(
         new Layout(
             "two", old.coordinators(), old.directories(), old.shards(), old.receiptRetention()),
-        Generation.ONLY);
+        Generation.FIRST);
     fleet.run(3000);
     Service stranger = fleet.join();
     assertThat(stranger.id()).isEqualTo(a.id());

@@ -9,42 +9,45 @@ import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a process away from coordinators that have been replaced. In a cluster without shards,
- * nothing stops those hosts from coming back empty and electing a leader of their own.
+ * Keeps a process with its own coordinator, until it meets one of a higher generation. Any other is
+ * shunned: hosts that were replaced and have come back, or folders from before a rebuild.
  *
- * <p>Only such a cluster's coordinator says who it is, and from then on the book is {@linkplain
- * AddressBook#bind binding}. The coordinator may yet return to its former addresses, by {@code
- * replace} or by a rebuild. So while it is silent they are asked who they are, and nothing else.
+ * <p>Once a coordinator has said who it is, the book is {@linkplain AddressBook#bind binding}. The
+ * coordinator may yet return to former or shunned addresses, by {@code replace} or by a rebuild. So
+ * while it is silent they are asked who they are, and nothing else.
  */
-final class FormerCoordinators {
+final class FollowedCoordinator {
   private static final long ASK_GAP_NANOS = Timing.SECOND_NANOS;
+  private static final long WARNING_GAP_NANOS = 10 * Timing.SECOND_NANOS;
+  private static final Logger LOG = LoggerFactory.getLogger(FollowedCoordinator.class);
 
   /** No call waits for the mark, so its id is one that no call has. */
   private static final Request WHO =
       new Request(-2, GroupId.LEASES, new SwapMark(new byte[0], new byte[0]));
 
   private final Env env;
+  private final Rpc rpc;
   private final AddressBook book;
   private final Map<Address, Runnable> untilAccepted = new HashMap<>();
 
-  /** Those followed in this generation, in order. A later one may have been a rival's. */
-  private final List<Long> histories = new ArrayList<>();
-
   private @Nullable CoordinatorIs followed;
   private long nextAskNanos = Long.MIN_VALUE;
+  private long nextWarningNanos = Long.MIN_VALUE;
 
-  FormerCoordinators(Env env, AddressBook book) {
+  FollowedCoordinator(Env env, Rpc rpc) {
     this.env = env;
-    this.book = book;
+    this.rpc = rpc;
+    this.book = rpc.book();
   }
 
   /** Hears that the coordinator is silent. */
@@ -53,6 +56,9 @@ final class FormerCoordinators {
     if (followed != null && now >= nextAskNanos) {
       nextAskNanos = now + ASK_GAP_NANOS;
       book.formerCoordinators().forEach(address -> env.send(address, WHO));
+      rpc.shunned().stream()
+          .filter(address -> !isFormer(address))
+          .forEach(address -> env.send(address, WHO));
     }
   }
 
@@ -69,7 +75,7 @@ final class FormerCoordinators {
    * news waits until the sender has said who it is.
    */
   void onceAccepted(Address from, Runnable action) {
-    if (isFormer(from)) {
+    if (isFormer(from) || rpc.shunned().contains(from)) {
       untilAccepted.put(from, action);
     } else {
       action.run();
@@ -79,36 +85,39 @@ final class FormerCoordinators {
   /** Takes what a coordinator says of itself, and returns whether the process may go by it. */
   boolean accepts(Address from, CoordinatorIs news) {
     Runnable waiting = untilAccepted.remove(from);
-    if (isFormer(from)) {
-      if (continuesFollowed(news)) {
-        book.take(ServersAre.own(GroupId.LEASES, news.servers()));
-      } else if (Collections.disjoint(news.servers(), book.coordinators())) {
-        return false;
-      }
+    boolean succeeds = followed != null && news.generation() > followed.generation();
+    boolean accepted = succeeds || isOwn(news);
+    rpc.shun(from, !accepted);
+    if (!accepted) {
+      explain(from, news);
+      return false;
+    }
+    if (succeeds || isFormer(from)) {
+      book.take(ServersAre.own(GroupId.LEASES, news.servers()));
     }
     book.bind();
-    follow(news);
+    followed = news;
     if (waiting != null) {
       waiting.run();
     }
     return true;
   }
 
-  private void follow(CoordinatorIs news) {
-    if (followed != null && followed.generation() != news.generation()) {
-      histories.clear();
-    }
-    if (!histories.contains(news.history())) {
-      histories.add(news.history());
-    }
-    histories.subList(histories.indexOf(news.history()) + 1, histories.size()).clear();
-    followed = news;
+  private boolean isOwn(CoordinatorIs news) {
+    return followed == null
+        || (news.generation() == followed.generation() && news.history() == followed.history());
   }
 
-  private boolean continuesFollowed(CoordinatorIs news) {
-    return followed != null
-        && (news.generation() > followed.generation()
-            || (news.generation() == followed.generation() && histories.contains(news.history())));
+  private void explain(Address from, CoordinatorIs news) {
+    long now = env.clock().nanos();
+    if (followed != null && now >= nextWarningNanos) {
+      nextWarningNanos = now + WARNING_GAP_NANOS;
+      LOG.warn(
+          "Ignoring the coordinator at {}, of generation {}: this process belongs to another, of generation {}. If that one is gone for good, run rebuild-coordinator with the newest cluster file",
+          from,
+          news.generation(),
+          followed.generation());
+    }
   }
 
   private boolean isFormer(Address address) {

@@ -1,0 +1,261 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Invariant;
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
+import dev.leasehold.server.disk.Blocks;
+import dev.leasehold.server.fence.FenceMessages.AskFence;
+import dev.leasehold.server.fence.FenceMessages.Fence;
+import dev.leasehold.server.fence.Generation;
+import dev.leasehold.server.replication.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's right to serve: the generation that the store has granted it. This is the
+ * replicated state. {@link MandateLeader} obtains it, and {@link Assurance} knows whether it can
+ * have been lost unseen.
+ */
+public final class Mandate implements LeasePart {
+  private static final byte MARK = 'G';
+  private static final String FILE = "mandate";
+  private static final String FORMAT = "Leasehold coordinator mandate";
+
+  /** The ordinals are stored. */
+  enum Stage {
+    /** No generation has been logged. */
+    NONE,
+    /** One is chosen. Nobody is admitted until the store is fenced and earlier leases are over. */
+    FENCING,
+    /** The group had members before it logged one, and serves while it fences the store. */
+    UPGRADING,
+    GRANTED,
+    /** The store serves another coordinator. No stage follows. */
+    SUPERSEDED
+  }
+
+  /** The whole state, which is also what each log entry holds. */
+  record State(Stage stage, Fence fence) {
+    static final State NONE = new State(Stage.NONE, Fence.NONE);
+
+    byte[] toBytes() {
+      return Wire.toBytes(
+          out -> {
+            out.writeByte(MARK).writeByte(Blocks.VERSION).writeByte(stage.ordinal());
+            out.writeInt(fence.generation()).writeLong(fence.coordinator());
+          });
+    }
+
+    static State of(byte[] bytes) {
+      Buffer in = new Buffer(bytes).skipBytes(1);
+      Blocks.checkVersion("a mandate", in.readUnsignedByte());
+      return new State(
+          Wire.getEnum(in, List.of(Stage.values())), new Fence(in.readInt(), in.readLong()));
+    }
+  }
+
+  final Context context;
+  final Assurance assurance;
+
+  /** The cluster file's generation, below which none is chosen. */
+  final int listed;
+
+  final boolean hasShards;
+  IntPredicate mayFence = shard -> true;
+  private final Supplier<LeaseTable> leases;
+  private final Consumer<RangeMap> heardMap;
+  private BooleanSupplier confirmedExternally = () -> false;
+  private Consumer<String> onSuperseded = reason -> {};
+  private State state = State.NONE;
+  private @Nullable MandateLeader leader;
+
+  Mandate(
+      Context context,
+      Generation listed,
+      boolean hasShards,
+      Supplier<LeaseTable> leases,
+      Consumer<RangeMap> heardMap) {
+    this.context = context;
+    this.assurance = new Assurance(context.env(), context.log());
+    this.listed = listed.number();
+    this.hasShards = hasShards;
+    this.leases = leases;
+    this.heardMap = heardMap;
+  }
+
+  /** Has a shard fenced, and so put to use, only once it passes this test. */
+  public void fencingOnly(IntPredicate registered) {
+    mayFence = registered;
+  }
+
+  /** Says when a store other than the bundled one can be relied on to call {@link #confirmed}. */
+  public void confirmedExternallyWhile(BooleanSupplier condition) {
+    confirmedExternally = condition;
+  }
+
+  /** Has each replica give the reason once it knows that this coordinator will never serve. */
+  public void whenSuperseded(Consumer<String> listener) {
+    onSuperseded = listener;
+  }
+
+  /** Returns the generation of the ids and epochs that this coordinator issues, or 0 if unknown. */
+  public int generation() {
+    if (state.stage != Stage.NONE) {
+      return state.fence.generation();
+    }
+    int issued = hasHadMembers() ? Generation.ofMember(leases.get().nextMember()) : 0;
+    return hasShards ? issued : Math.max(issued, listed);
+  }
+
+  /** At the leader, hears that an external store has granted this coordinator that generation. */
+  public void raiseTo(int generation) {
+    if (leader != null && generation > generation()) {
+      leader.choose(Stage.FENCING, generation);
+    }
+  }
+
+  /** At the leader, hears that an external store serves another coordinator, of that generation. */
+  public void supersededBy(int generation) {
+    if (leader != null && generation > generation()) {
+      leader.enter(Stage.SUPERSEDED);
+    }
+  }
+
+  /** Hears that the store served this coordinator at some moment after that time. */
+  public void confirmed(long sinceNanos) {
+    assurance.confirmed(sinceNanos);
+  }
+
+  State state() {
+    return state;
+  }
+
+  boolean hasHadMembers() {
+    return !leases.get().isNew();
+  }
+
+  /** Whether no earlier coordinator's member can still write, or show a value. */
+  public boolean isHeld() {
+    return switch (state.stage) {
+      case NONE -> hasHadMembers() || generation() == Generation.FIRST;
+      case UPGRADING, GRANTED -> true;
+      case FENCING, SUPERSEDED -> false;
+    };
+  }
+
+  /**
+   * Whether members may be told its generation. Until every shard has taken that, this rebuild may
+   * be abandoned and the next choose the same, which they would then shun. An external store can
+   * hear of a coordinator only through them.
+   */
+  boolean mayBeFollowed() {
+    return isHeld() || (!hasShards && state.stage != Stage.SUPERSEDED);
+  }
+
+  /** Whether it is held, and no later coordinator can have given the members' keys to others. */
+  boolean mayRenew() {
+    return isHeld() && (!canBeConfirmed() || assurance.holds());
+  }
+
+  private boolean canBeConfirmed() {
+    return state.stage == Stage.GRANTED && (hasShards || confirmedExternally.getAsBoolean());
+  }
+
+  @Override
+  public boolean admits(Address member) {
+    return isHeld();
+  }
+
+  @Override
+  public boolean serve(Caller caller, Message body) {
+    if (body instanceof AskFence) {
+      assurance.answer(caller);
+      return true;
+    }
+    return false;
+  }
+
+  @Override
+  public boolean receive(Address from, Message message) {
+    return assurance.receive(message);
+  }
+
+  @Override
+  public long endTurn() {
+    long nextNanos = leader == null ? Long.MAX_VALUE : leader.endTurn();
+    return canBeConfirmed() ? Math.min(nextNanos, assurance.endTurn(leader != null)) : nextNanos;
+  }
+
+  @Override
+  public void startedLeading(Rpc rpc) {
+    leader = new MandateLeader(this, rpc, heardMap);
+  }
+
+  @Override
+  public void stoppedLeading() {
+    leader = null;
+  }
+
+  @Override
+  public boolean apply(byte[] entry) {
+    if (entry[0] != MARK) {
+      return false;
+    }
+    State next = State.of(entry);
+    Invariant.check(state.stage != Stage.SUPERSEDED, "a superseded coordinator stays so");
+    Invariant.check(
+        next.fence.equals(state.fence) || next.fence.generation() > state.fence.generation(),
+        "a coordinator's generation only rises");
+    if (next.stage == Stage.FENCING) {
+      leases.get().holders().forEach(holder -> holder.revoked = true);
+    }
+    become(next);
+    return true;
+  }
+
+  private void become(State next) {
+    state = next;
+    if (next.stage == Stage.SUPERSEDED) {
+      onSuperseded.accept(
+          "This folder is of the coordinator of generation "
+              + next.fence.generation()
+              + ", and the store has been given to another since. Start the coordinators on the"
+              + " folders of the last rebuild. If those are gone or refused too, run"
+              + " rebuild-coordinator");
+    }
+  }
+
+  @Override
+  public Role.Snapshot snapshot() {
+    State captured = state;
+    return directory -> {
+      if (captured.stage != Stage.NONE) {
+        try (Blocks file = Blocks.append(directory.resolve(FILE), FORMAT)) {
+          file.write(new Buffer(captured.toBytes()));
+          file.sync();
+        }
+      }
+    };
+  }
+
+  @Override
+  public void restore(Path directory) throws IOException {
+    state = State.NONE;
+    if (Files.exists(directory.resolve(FILE))) {
+      try (Blocks file = Blocks.read(directory.resolve(FILE), FORMAT)) {
+        become(State.of(file.require().toArray()));
+      }
+    }
+  }
+}

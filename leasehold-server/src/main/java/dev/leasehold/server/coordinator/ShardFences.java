@@ -1,0 +1,155 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.protocol.RangeMap;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.ReplicaGroup;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.coordinator.Mandate.Stage;
+import dev.leasehold.server.fence.FenceMessages.AskFence;
+import dev.leasehold.server.fence.FenceMessages.FenceIs;
+import dev.leasehold.server.fence.Generation;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * What the lease group's leader knows of the shards' fences. It keeps asking every shard, and
+ * raises each fence that is below its own: that of a new shard, or of one that has lost its disks.
+ */
+final class ShardFences {
+  static final long ASK_GAP_NANOS = 250 * Timing.MILLISECOND_NANOS;
+
+  private static final Message ASK = new AskFence();
+
+  private final Mandate mandate;
+  private final Rpc rpc;
+  private final Map<Integer, Shard> shards = new TreeMap<>();
+  private final Map<Integer, FenceIs> answers = new TreeMap<>();
+
+  /** The newest map, of the coordinator's and all the shards'. */
+  private RangeMap map;
+
+  private long reviewNanos = Long.MIN_VALUE;
+
+  ShardFences(Mandate mandate, Rpc rpc) {
+    this.mandate = mandate;
+    this.rpc = rpc;
+    this.map = mandate.context.layout().shardMap();
+  }
+
+  RangeMap map() {
+    return map;
+  }
+
+  /** Of a shard that was used before there were fences, only that much is known. */
+  int highest() {
+    return answers.values().stream()
+        .mapToInt(answer -> Math.max(answer.highest(), answer.blank() ? 0 : Generation.FIRST))
+        .max()
+        .orElse(0);
+  }
+
+  boolean anyMatch(Predicate<FenceIs> test) {
+    return answers.values().stream().anyMatch(test);
+  }
+
+  /**
+   * Returns the shards that may serve keys, and have given no such answer. Any other shard gets
+   * keys only by a later move, which brings the source's fence along.
+   */
+  List<Integer> notYet(Predicate<FenceIs> wanted) {
+    Set<Integer> serving = new TreeSet<>(map.owners());
+    for (FenceIs answer : answers.values()) {
+      if (answer.sealed() != null && answer.sealed().next().version() > map.version()) {
+        serving.add(answer.sealed().to());
+      }
+    }
+    serving.removeIf(shard -> answers.containsKey(shard) && wanted.test(answers.get(shard)));
+    return List.copyOf(serving);
+  }
+
+  /** Sends what is due, and returns when to call it again. */
+  long run(long now) {
+    if (now >= reviewNanos) {
+      reviewNanos = now + ASK_GAP_NANOS;
+      review();
+    }
+    long nextNanos = reviewNanos;
+    for (Shard shard : shards.values()) {
+      nextNanos = Math.min(nextNanos, shard.run(now));
+    }
+    return nextNanos;
+  }
+
+  /** Follows the shards that are added and removed. */
+  private void review() {
+    RangeMap own = mandate.context.layout().shardMap();
+    if (own.version() >= map.version()) {
+      map = own;
+    }
+    for (int number = 0; number < map.groups().size(); number++) {
+      Shard known = shards.get(number);
+      if (known == null && !map.replicas(number).isEmpty()) {
+        RangeMap listing = own.replicas(number).isEmpty() ? map : own;
+        shards.put(
+            number, new Shard(number, rpc.group(GroupId.shard(number), listing.replicas(number))));
+      } else if (known != null && map.removed(number)) {
+        known.group.retire(ASK);
+        shards.remove(number);
+        answers.remove(number);
+      }
+    }
+  }
+
+  private final class Shard {
+    final int number;
+    final ReplicaGroup group;
+    boolean asking;
+    long dueNanos = Long.MIN_VALUE;
+
+    Shard(int number, ReplicaGroup group) {
+      this.number = number;
+      this.group = group;
+    }
+
+    long run(long now) {
+      if (!asking && (now >= dueNanos || needsFence())) {
+        asking = true;
+        dueNanos = now + ASK_GAP_NANOS;
+        group.call(needsFence() ? mandate.state().fence() : ASK, reply -> answered(reply, now));
+      }
+      return asking ? Long.MAX_VALUE : dueNanos;
+    }
+
+    private boolean needsFence() {
+      FenceIs last = answers.get(number);
+      return last != null
+          && last.fence().generation() < mandate.state().fence().generation()
+          && mandate.state().stage() != Stage.SUPERSEDED
+          && mandate.mayFence.test(number);
+    }
+
+    private void answered(Message reply, long askedNanos) {
+      if (!(reply instanceof FenceIs answer)) {
+        return;
+      }
+      asking = false;
+      answers.put(number, answer);
+      if (answer.map().version() > map.version()) {
+        map = answer.map();
+        reviewNanos = Long.MIN_VALUE;
+      }
+      // A successor need not fence a shard that has no keys, so the word of one proves nothing.
+      if (answer.fence().equals(mandate.state().fence())
+          && answer.map().share(number) > 0
+          && (answer.sealed() == null || answer.sealed().next().share(number) > 0)) {
+        mandate.confirmed(askedNanos);
+      }
+    }
+  }
+}
