@@ -148,8 +148,20 @@ public final class Routes {
           new AskMap(tier),
           answer -> {
             askingLeader = false;
-            answered(answer);
+            answeredByLeader(answer);
           });
+    }
+  }
+
+  /**
+   * The partitions' versions count for one coordinator only. A higher one may have come late from
+   * its predecessor, or from a start on that one's folders, and nothing else would displace it.
+   */
+  private void answeredByLeader(Message answer) {
+    if (tier == Tier.PARTITIONS && answer instanceof MapIs own && !own.map().equals(map)) {
+      adopt(own.map());
+    } else {
+      answered(answer);
     }
   }
 
@@ -207,8 +219,9 @@ public final class Routes {
         }
         send();
       } else {
-        // The replica is behind. Do not spin.
+        // The replica is behind, or the map here is an earlier coordinator's. Do not spin.
         learn(redirect.map());
+        askCoordinator();
         rpc.afterPause(this::send);
       }
     }

@@ -172,7 +172,7 @@ final class LeaseLeader {
       return;
     }
     Count count = count(holder);
-    if (count.ending || count.revoked || holder.revoked) {
+    if (count.ending || count.revoked) {
       caller.busy(env);
       return;
     }

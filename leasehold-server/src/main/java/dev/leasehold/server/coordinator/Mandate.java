@@ -118,20 +118,6 @@ public final class Mandate implements LeasePart {
     return hasShards ? issued : Math.max(issued, listed);
   }
 
-  /** At the leader, hears that an external store has granted this coordinator that generation. */
-  public void raiseTo(int generation) {
-    if (leader != null && generation > generation()) {
-      leader.choose(Stage.FENCING, generation);
-    }
-  }
-
-  /** At the leader, hears that an external store serves another coordinator, of that generation. */
-  public void supersededBy(int generation) {
-    if (leader != null && generation > generation()) {
-      leader.enter(Stage.SUPERSEDED);
-    }
-  }
-
   /** Hears that the store served this coordinator at some moment after that time. */
   public void confirmed(long sinceNanos) {
     assurance.confirmed(sinceNanos);
@@ -160,7 +146,7 @@ public final class Mandate implements LeasePart {
    * hear of a coordinator only through them.
    */
   boolean mayBeFollowed() {
-    return isHeld() || (!hasShards && state.stage != Stage.SUPERSEDED);
+    return isHeld() || !hasShards;
   }
 
   /** Whether it is held, and no later coordinator can have given the members' keys to others. */
@@ -215,11 +201,8 @@ public final class Mandate implements LeasePart {
     State next = State.of(entry);
     Invariant.check(state.stage != Stage.SUPERSEDED, "a superseded coordinator stays so");
     Invariant.check(
-        next.fence.equals(state.fence) || next.fence.generation() > state.fence.generation(),
-        "a coordinator's generation only rises");
-    if (next.stage == Stage.FENCING) {
-      leases.get().holders().forEach(holder -> holder.revoked = true);
-    }
+        next.fence.equals(state.fence) || state.stage == Stage.NONE,
+        "a coordinator chooses its generation once");
     become(next);
     return true;
   }

@@ -119,15 +119,15 @@ final class MandateLeader {
     }
   }
 
-  void choose(Stage stage, int generation) {
+  private void choose(Stage stage, int generation) {
     log(new State(stage, new Fence(generation, context.env().random().nextLong())));
   }
 
-  void enter(Stage stage) {
+  private void enter(Stage stage) {
     log(new State(stage, mandate.state().fence()));
   }
 
-  /** Whoever wants a state that cannot be logged yet asks for it again. */
+  /** A state that cannot be logged yet comes up again in a later turn. */
   private void log(State next) {
     if (logging
         || mandate.state().stage() == Stage.SUPERSEDED
@@ -138,7 +138,6 @@ final class MandateLeader {
     Runnable applied =
         () -> {
           logging = false;
-          grantNanos = NEVER;
           if (next.stage() == Stage.GRANTED) {
             LOG.info("This coordinator serves as generation {}", next.fence().generation());
           }

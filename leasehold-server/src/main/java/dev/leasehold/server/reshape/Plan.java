@@ -129,8 +129,10 @@ public record Plan(RangeMap map, SortedMap<Integer, List<Address>> changes, @Nul
     return Math.max(map.groups().size(), planned.isEmpty() ? 0 : planned.lastKey() + 1);
   }
 
+  /** A rebuilt coordinator may have agreed, by an older map, to remove all that are left. */
   Plan at(RangeMap newer) {
-    return new Plan(newer, changes, null);
+    Plan plan = new Plan(newer, changes, null);
+    return plan.staying().isEmpty() ? new Plan(newer, new TreeMap<>(), null) : plan;
   }
 
   /** Returns the plan one step on. No move may be under way. */

@@ -195,18 +195,6 @@ class MandateTest {
   }
 
   @Test
-  void anExternalStoreThatGrantsAHigherGenerationEndsTheLeasesOfTheLower() {
-    start(RangeMap.founding(List.of()), 1);
-    Renew early = join();
-    ((LeaseRole) script.role).mandate().raiseTo(4);
-    script.quorum();
-    for (int i = 0; i < 10; i++) {
-      assertThat(isRenewed(early)).isFalse();
-    }
-    assertThat(join().identity().member()).isEqualTo(new Generation(4).firstMember());
-  }
-
-  @Test
   void theEntryAndTheSnapshotKeepTheirFormat(@TempDir Path folder) throws IOException {
     create(listed, 1);
     script.role.apply(1, HexFormat.of().parseHex("47010300000002000000000000004d"), null);

@@ -11,7 +11,6 @@ import dev.leasehold.internal.shard.ScanMessages;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.coordinator.RosterMessages;
 import dev.leasehold.server.fence.FenceMessages;
-import dev.leasehold.sim.log.Replica;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.Printer;
@@ -45,7 +44,7 @@ final class Leaks {
         packet -> {
           if (!(packet.message() instanceof MapIs)
               && !(packet.message() instanceof Announce)
-              && !awaitsUpgrade(cluster.servers, packet)
+              && !awaitsUpgrade(cluster, packet)
               && !(sweeps && SWEEP_FAMILIES.contains(packet.body().getClass().getNestHost()))
               && !LEASE_FAMILIES.contains(packet.body().getClass().getNestHost())) {
             leaks.add(packet.from() + " sends " + Printer.print(packet.message()));
@@ -67,14 +66,12 @@ final class Leaks {
   }
 
   /** A shard's leader of 0.7.2 cannot be asked for its fence, so the coordinator keeps looking. */
-  private static boolean awaitsUpgrade(Servers servers, Network.Packet packet) {
+  private static boolean awaitsUpgrade(Cluster cluster, Network.Packet packet) {
     List<Machine> ends = List.of(packet.from(), packet.to());
     return !(packet.message() instanceof Request)
-        && !Collections.disjoint(ends, servers.coordinatorMachines)
-        && servers.shardGroups.values().stream()
-            .map(shard -> shard.replicas().stream().map(Replica::machine).toList())
-            .filter(machines -> !Collections.disjoint(ends, machines))
-            .flatMap(List::stream)
+        && !Collections.disjoint(ends, cluster.servers.coordinatorMachines)
+        && Collections.disjoint(ends, cluster.memberMachines())
+        && cluster.servers.storeMachines.stream()
             .anyMatch(machine -> machine.level() != Level.CURRENT);
   }
 }

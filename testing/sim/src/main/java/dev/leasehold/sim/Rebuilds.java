@@ -53,7 +53,7 @@ final class Rebuilds {
 
   private void beginAgain() {
     cluster.count("rebuilds", 1);
-    listedGeneration = world.chance(0.5) ? listedGeneration + 1 : Generation.FIRST;
+    listedGeneration = 1 + (world.chance(0.5) ? listedGeneration : Generation.FIRST);
     retired.add(cluster.servers.coordinator);
     cluster.servers.rebuildCoordinator(listedGeneration);
   }
