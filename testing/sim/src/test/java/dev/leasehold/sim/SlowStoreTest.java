@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,13 +26,18 @@ class SlowStoreTest {
   private static final List<Kind> KINDS =
       List.of(Kind.GET, Kind.PUT, Kind.COMMAND, Kind.LAMBDA, Kind.TRANSFER);
 
-  private final World world = new World(1, null);
-  private final Cluster cluster =
-      new Cluster(world, Mix.plain(MEMBERS, KEYS, MovePolicy.ADAPTIVE, true));
+  private World world;
+  private Cluster cluster;
   private final List<String> failures = new ArrayList<>();
   private int unanswered;
 
   SlowStoreTest() {
+    begin(1);
+  }
+
+  private void begin(long seed) {
+    world = new World(seed, null);
+    cluster = new Cluster(world, Mix.plain(MEMBERS, KEYS, MovePolicy.ADAPTIVE, true));
     for (int key = 0; key < KEYS; key++) {
       call(key, Kind.PUT, key);
       world.runFor(MILLISECOND);
@@ -59,10 +63,14 @@ class SlowStoreTest {
 
   /**
    * Until the store first answers, a lender cannot tell it from one that its borrower has lost, and
-   * fences. The claim and the next commit of such a key do not fit in one timeout.
+   * fences a key that is wanted. The claim and the next commit of such a key do not fit in one
+   * timeout.
    */
-  @Test
-  void aStoreThatSuddenlyTakesMostOfTheTimeoutFailsAFewCallsAtFirst() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aStoreThatSuddenlyTakesMostOfTheTimeoutFailsAFewCallsAtFirst(long seed) {
+    cluster.close();
+    begin(seed);
     offer(
         2500,
         number -> {
