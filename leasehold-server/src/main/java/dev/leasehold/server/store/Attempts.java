@@ -13,7 +13,6 @@ import dev.leasehold.server.store.SpanMessages.Finish;
 import dev.leasehold.server.store.SpanMessages.FirmVote;
 import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
-import dev.leasehold.server.store.Steps.Decide;
 import dev.leasehold.server.store.Steps.Forget;
 import dev.leasehold.server.store.Steps.Stage;
 import dev.leasehold.server.store.Steps.Tick;
@@ -40,10 +39,6 @@ import org.slf4j.LoggerFactory;
  * whether it has, so it polls the others, and commits if all have prepared. A shard that has been
  * polled gives the earlier leader no firm vote, and without firm votes that leader answers only
  * once the outcome is logged. So no clock is involved.
- *
- * <p>Until a shard has shown, by a firm vote, that it can be polled, attempts with it take two
- * rounds: it prepares, and then one step writes the home's part and records the decision. Such an
- * attempt is in its leader's memory alone until then, so to forget it is to abort it for good.
  */
 final class Attempts {
   /** How long an attempt may wait for other shards. It outlasts an election in one of them. */
@@ -64,7 +59,6 @@ final class Attempts {
   private final Clock clock;
   private final Map<Attempt, Open> open = new LinkedHashMap<>();
   private final Map<CommitId, Open> byCommit = new HashMap<>();
-  private final Set<Integer> pollable = new HashSet<>();
   private long openBytes;
   private long reign;
 
@@ -100,7 +94,7 @@ final class Attempts {
 
   private void inherit(Attempt attempt, List<Integer> others) {
     Commit own = Objects.requireNonNull(state.summary.prepared.get(attempt));
-    Open inherited = add(new Open(attempt, own, others, true, bytesIn(own), clock.nanos()));
+    Open inherited = add(new Open(attempt, own, others, bytesIn(own), clock.nanos()));
     inherited.mayBeSentAgain = true;
     inherited.firm = false;
     inherited.votesLeft = others.size();
@@ -131,16 +125,11 @@ final class Attempts {
     }
     Attempt attempt = new Attempt(home, reign, ++lastNumber);
     List<Integer> others = List.copyOf(parts.keySet());
-    boolean staged = pollable.containsAll(others);
     Open begun =
-        add(
-            new Open(
-                attempt, proposals.claimFor(own), others, staged, bytesIn(commit), clock.nanos()));
+        add(new Open(attempt, proposals.claimFor(own), others, bytesIn(commit), clock.nanos()));
     begun.askers.add(caller);
-    begun.votesLeft = others.size() + (staged ? 1 : 0);
-    if (staged) {
-      stage(begun);
-    }
+    begun.votesLeft = others.size() + 1;
+    stage(begun);
     parts.forEach((shard, part) -> ask(begun, shard, new Prepare(attempt, part)));
   }
 
@@ -152,7 +141,7 @@ final class Attempts {
   }
 
   private void ask(Open attempt, int shard, Message question) {
-    attempt.questions.add(shards.peer(shard).call(question, vote -> voted(attempt, shard, vote)));
+    attempt.questions.add(shards.peer(shard).call(question, vote -> voted(attempt, vote)));
   }
 
   private Map<Integer, Commit> split(Commit commit) {
@@ -193,15 +182,14 @@ final class Attempts {
             } else if (outcome.accepted()) {
               prepared(attempt);
             } else {
-              didNotFit(attempt, outcome, () -> stage(attempt));
+              didNotFit(attempt, outcome);
             }
           });
     }
   }
 
-  private void voted(Open attempt, int shard, Message vote) {
+  private void voted(Open attempt, Message vote) {
     if (vote instanceof FirmVote) {
-      pollable.add(shard);
       prepared(attempt);
     } else if (vote instanceof MapIs redirect) {
       shards.learn(redirect.map());
@@ -217,9 +205,6 @@ final class Attempts {
   /** Hears that one more part is prepared. */
   private void prepared(Open attempt) {
     if (--attempt.votesLeft > 0) {
-      return;
-    } else if (!attempt.staged) {
-      decide(attempt);
       return;
     }
     if (attempt.firm) {
@@ -237,27 +222,13 @@ final class Attempts {
     lockWaits.finish(new Finish(attempt.name, commits), () -> end(attempt, commits));
   }
 
-  private void decide(Open attempt) {
-    if (!attempt.unwanted) {
-      attempt.inLog = true;
-      proposals.propose(
-          new Decide(attempt.name, attempt.own, attempt.others),
-          outcome -> {
-            attempt.inLog = false;
-            if (outcome.accepted()) {
-              end(attempt, true);
-            } else {
-              didNotFit(attempt, outcome, () -> decide(attempt));
-            }
-          });
-    }
-  }
-
-  private void didNotFit(Open attempt, Outcome outcome, Runnable retry) {
+  private void didNotFit(Open attempt, Outcome outcome) {
     Attempt blocker = outcome.blocker();
     if (outcome.elsewhere()) {
       startOver(attempt);
-    } else if (blocker == null || attempt.unwanted || !lockWaits.parkStep(blocker, 0, retry)) {
+    } else if (blocker == null
+        || attempt.unwanted
+        || !lockWaits.parkStep(blocker, 0, () -> stage(attempt))) {
       abort(attempt);
     }
   }
@@ -318,7 +289,7 @@ final class Attempts {
   void resolve(Caller caller, Attempt attempt) {
     Open undecided = open.get(attempt);
     if (attempt.home() != home) {
-      // Only the home may call it aborted. A shard of an earlier release does not name its callee.
+      // Only the home may call it aborted.
       caller.wrongShard();
     } else if (reign == 0) {
       caller.busy();
@@ -355,12 +326,8 @@ final class Attempts {
 
   private void abort(Open attempt) {
     attempt.unwanted = true;
-    if (attempt.inLog) {
-      return;
-    } else if (attempt.staged) {
+    if (!attempt.inLog) {
       logOutcome(attempt, false);
-    } else {
-      end(attempt, false);
     }
   }
 
@@ -383,7 +350,6 @@ final class Attempts {
     final Attempt name;
     final Commit own;
     final List<Integer> others;
-    final boolean staged;
     final long bytes;
     final long sinceNanos;
     final List<Call> questions = new ArrayList<>();
@@ -404,17 +370,10 @@ final class Attempts {
      */
     boolean mayBeSentAgain;
 
-    Open(
-        Attempt name,
-        Commit own,
-        List<Integer> others,
-        boolean staged,
-        long bytes,
-        long sinceNanos) {
+    Open(Attempt name, Commit own, List<Integer> others, long bytes, long sinceNanos) {
       this.name = name;
       this.own = own;
       this.others = others;
-      this.staged = staged;
       this.bytes = bytes;
       this.sinceNanos = sinceNanos;
     }

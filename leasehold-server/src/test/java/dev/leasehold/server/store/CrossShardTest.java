@@ -21,32 +21,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The races of a commit that spans shards. Keys a, b and c are on shards 0, 1 and 2. */
-class CrossShardTest {
-  final TestShards cluster = new TestShards(3);
-  final TestShards.Shard home = cluster.shards.get(0);
-  final TestShards.Shard other = cluster.shards.get(1);
-  final Key a = cluster.claimed(0, "a");
-  final Key b = cluster.claimed(1, "b");
-  final Key c = cluster.claimed(2, "c");
-
-  @AfterEach
-  void noLockOrDecisionIsLeft() {
-    cluster.resume();
-    cluster.pass(3000);
-    for (TestShards.Shard shard : cluster.shards) {
-      assertThat(shard.summary().prepared).isEmpty();
-      assertThat(shard.summary().staged).isEmpty();
-      assertThat(shard.summary().decided).isEmpty();
-    }
-  }
-
+/** The races of a commit that spans shards. */
+class CrossShardTest extends ThreeShards {
   @Test
   void theAnswerDoesNotWaitForTheOthersToFinish() {
     cluster.stop(Finish.class::isInstance);
@@ -106,17 +87,6 @@ class CrossShardTest {
     assertThat(commit.reply).isFalse();
     cluster.shards.get(2).resume();
     assertThat(cluster.versions(a, b, c)).containsOnly(0L);
-  }
-
-  @Test
-  void aClaimCannotAbortADecisionThatIsInTheLog() {
-    home.pause();
-    var commit = cluster.commit(1, a, b);
-    var claim = cluster.claim(b, 2);
-    assertThat(claim.reply).isNull();
-    home.resume();
-    assertThat(commit.reply).isTrue();
-    assertThat(claim.reply.row().version()).isEqualTo(1);
   }
 
   @Test

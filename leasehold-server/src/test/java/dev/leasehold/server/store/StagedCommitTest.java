@@ -9,26 +9,14 @@ import dev.leasehold.server.store.SpanMessages.FirmVote;
 import dev.leasehold.server.store.SpanMessages.Poll;
 import dev.leasehold.server.store.SpanMessages.Prepare;
 import dev.leasehold.server.store.SpanMessages.Resolve;
-import dev.leasehold.store.Key;
-import dev.leasehold.store.Row;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The same races and some more, among shards that have had firm votes and so need one round. */
-class StagedCommitTest extends CrossShardTest {
-  @BeforeEach
-  void everyShardHasVoted() {
-    Key x = cluster.claimed(0, "x");
-    Key y = cluster.claimed(1, "y");
-    Key z = cluster.claimed(2, "z");
-    cluster.commit(1, x, y, z);
-    cluster.commit(cluster.commitOf(new Row(2, 0, new byte[0], null), List.of(), y, x, z));
-  }
-
+/** The races of a commit that spans shards, between its answer and its outcome's step. */
+class StagedCommitTest extends ThreeShards {
   /** Makes a commit that is answered, and whose outcome the home has only proposed. */
   private void acknowledged() {
     home.pause();
@@ -40,7 +28,6 @@ class StagedCommitTest extends CrossShardTest {
   }
 
   @Test
-  @Override
   void aClaimCannotAbortADecisionThatIsInTheLog() {
     acknowledged();
     var claim = cluster.claim(b, 2);
