@@ -62,22 +62,21 @@ public final class Expiries {
     told.add(millis);
   }
 
-  private long toldMillis(Machine machine) {
+  private long toldMillis(Machine machine, long nanos) {
     Long aheadMillis = toldAheadMillis.get(machine);
-    return aheadMillis == null
-        ? machine.peekWallMillis()
-        : aheadMillis + machine.peekNanos() / World.MILLISECOND;
+    return aheadMillis == null ? machine.peekWallMillis() : aheadMillis + nanos / World.MILLISECOND;
   }
 
   private long lowestMillis(Machine machine) {
-    return Math.min(machine.peekWallMillis(), toldMillis(machine));
+    return Math.min(machine.peekWallMillis(), toldMillis(machine, machine.leastNanosToCome()));
   }
 
   /** A life may also count from the coordinator's time, but no key ends by that alone. */
   private long highestBirthMillis() {
     long millis =
         members.get().stream()
-            .mapToLong(each -> toldMillis(each) + disputeMillis.getOrDefault(each, 0L))
+            .mapToLong(
+                each -> toldMillis(each, each.peekNanos()) + disputeMillis.getOrDefault(each, 0L))
             .max()
             .orElse(0);
     return Math.max(highestToldMillis, millis);

@@ -20,6 +20,7 @@ public final class Machine implements Clock {
   private long highestWallMillis;
   private long jumpedNanos = -1;
   private long pausedUntil;
+  private long suspendedAtNanos = Long.MAX_VALUE;
   private long stalledUntil;
   private long stallNanos;
   private int readsBeforeStall;
@@ -58,6 +59,14 @@ public final class Machine implements Clock {
     return offsetNanos + (long) (world.now() * rate);
   }
 
+  /**
+   * Returns the least that a thread can yet read from the monotonic clock. While the machine is
+   * suspended that is where the clock stopped, though it is set back only at the end.
+   */
+  public long leastNanosToCome() {
+    return Math.min(peekNanos(), suspendedAtNanos);
+  }
+
   /** Reads the wall clock from outside, where no stall can strike. */
   public long peekWallMillis() {
     return START_MILLIS + wallOffsetMillis + (long) (world.now() * rate) / World.MILLISECOND;
@@ -91,10 +100,12 @@ public final class Machine implements Clock {
   public void suspend(long nanos) {
     if (!paused() && !world.stalling()) {
       pause(nanos);
+      suspendedAtNanos = peekNanos();
       world.after(
           nanos - 1,
           () -> {
             offsetNanos -= (long) (nanos * rate);
+            suspendedAtNanos = Long.MAX_VALUE;
             gapsBeforeSuspension = gaps.size();
             keepSuspensionsVisible();
           });
