@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.LongMap;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
 import dev.leasehold.internal.lease.DirectoryMessages.Release;
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.Buffer;
@@ -100,6 +101,7 @@ final class DirectoryTable {
       return 0;
     }
     lastEpoch = Math.max(lastEpoch, acquire.terms().above()) + 1;
+    Invariant.check(old == null || old.epoch() < lastEpoch, "a grant raises its key's epoch");
     place(acquire.key(), old, member, lastEpoch);
     audit.record(
         new Audit.Granted(
@@ -172,6 +174,7 @@ final class DirectoryTable {
     holder.bytes += moreBytes;
     ownedKeys += moreKeys;
     ownedBytes += moreBytes;
+    Invariant.check(holder.keys >= 0, "a member gives up only keys that it has");
   }
 
   boolean expired(long member) {

@@ -13,6 +13,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.StoreMarks;
 import dev.leasehold.internal.protocol.Timing;
@@ -145,6 +146,7 @@ final class LeaseLeader {
         () -> {
           Holder holder = table.joinedWith(join.nonce());
           if (holder != null) {
+            Invariant.check(mandate.isHeld(), "nobody is admitted before the store is fenced");
             count(holder).knowsRetention |= isFirstTry;
             tellNews(caller);
             tellCoordinator(caller);

@@ -1,6 +1,7 @@
 package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.lease.LeaseMessages.Identity;
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
@@ -86,6 +87,9 @@ final class LeaseTable {
   }
 
   private void add(Holder holder) {
+    Invariant.check(
+        holder.member.id() < nextMember && !holders.containsKey(holder.member.id()),
+        "a member's id is issued once");
     holders.put(holder.member.id(), holder);
     byNonce.put(holder.nonce, holder);
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.server.replication;
 
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.rpc.LogMark;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
@@ -89,6 +90,8 @@ final class Reigns {
 
   private void begin(LogMark next) {
     if (newest != null) {
+      Invariant.check(
+          next.term() > newest.term(), "a term has one leader, and terms rise in the log");
       ended.put(newest.term(), newest);
     }
     newest = next;

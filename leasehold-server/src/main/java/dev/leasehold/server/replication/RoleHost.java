@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.rpc.LogMark;
 import dev.leasehold.internal.wire.Level;
 import java.io.IOException;
@@ -41,6 +42,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   private @Nullable Address leader;
   private List<Address> replicas;
   private long appliedIndex;
+  private long lastLedTerm;
   private long nextTurnNanos;
   private long leaderChangedNanos = Long.MIN_VALUE;
   private boolean caughtUp;
@@ -105,6 +107,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   }
 
   void apply(long index, byte[] entry, @Nullable Closure closure) {
+    Invariant.check(index > appliedIndex, "entries are applied once, and in order");
     LeaderTerm.Proposal<T> proposal = leading == null ? null : leading.applied(closure);
     if (proposal == null) {
       // JRaft drops a deposed leader's proposals before it says that the term is over.
@@ -121,6 +124,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   }
 
   void restore(long index, Path folder) throws IOException {
+    Invariant.check(index >= appliedIndex, "a snapshot takes no applied entry back");
     groupLevel.restore(folder);
     lossWatch.restore(folder);
     role().restore(folder);
@@ -148,6 +152,8 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
     if (stopping) {
       return;
     }
+    Invariant.check(term > lastLedTerm && term <= disk.term(), "a leader has a new, stored term");
+    lastLedTerm = term;
     LOG.info("{} leads in term {}", settings.name(), Terms.elections(term));
     leader = settings.self();
     leading =

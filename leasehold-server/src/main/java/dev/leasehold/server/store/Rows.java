@@ -2,6 +2,7 @@ package dev.leasehold.server.store;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.store.Records.ClaimRecord;
 import dev.leasehold.server.store.Records.RowRecord;
@@ -58,6 +59,7 @@ final class Rows {
   }
 
   void claim(long index, Key key, @Nullable Head head, long epoch) {
+    Invariant.check(!fences(head, epoch), "a claim lowers no epoch, and passes no fence");
     Head raised =
         head == null
             ? new Head(Records.claimKey(key), epoch, summary.versionFloor, Head.NEVER, false)
@@ -106,6 +108,8 @@ final class Rows {
       Commit.Write write = commit.writes().get(i);
       byte[] claimKey = fitting[i].claimKey();
       Row row = write.row();
+      Invariant.check(write.epoch() == fitting[i].epoch(), "a commit lands at its key's epoch");
+      Invariant.check(row.version() == fitting[i].version() + 1, "a version follows the last");
       heads.put(new Head(claimKey, write.epoch(), row.version(), now, write.isPatch()));
       storage.put(
           write.isPatch() ? Records.patchKey(claimKey) : Records.rowKey(claimKey),
@@ -184,9 +188,13 @@ final class Rows {
       return null;
     }
     byte[] bytes = storage.get(Records.rowKey(head.claimKey()));
-    return RowRecord.newest(
-        Objects.requireNonNull(bytes, "The storage has lost a row"),
-        head.patched() ? storage.get(Records.patchKey(head.claimKey())) : null);
+    RowRecord newest =
+        RowRecord.newest(
+            Objects.requireNonNull(bytes, "The storage has lost a row"),
+            head.patched() ? storage.get(Records.patchKey(head.claimKey())) : null);
+    Invariant.check(
+        newest.row().version() == head.version(), "the storage has a key's last commit");
+    return newest;
   }
 
   private Row rowOf(@Nullable Head head, @Nullable RowRecord last) {

@@ -1,6 +1,7 @@
 package dev.leasehold.server.store;
 
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.shard.ShardMessages.ClaimKey;
 import dev.leasehold.internal.shard.ShardMessages.CommitWrites;
@@ -245,7 +246,10 @@ final class ShardState {
   }
 
   private void lock(Attempt attempt, Commit part) {
-    part.writes().forEach(write -> locks.put(write.key(), attempt));
+    for (Commit.Write write : part.writes()) {
+      Attempt earlier = locks.put(write.key(), attempt);
+      Invariant.check(earlier == null || earlier.equals(attempt), "one attempt locks a key");
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.leasehold.server.replication.log;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import dev.leasehold.server.disk.DiskFiles;
@@ -45,11 +46,15 @@ public final class VoteFile implements RaftMetaStorage {
       return false;
     }
     try (FileChannel file = DiskFiles.open(path)) {
+      Invariant.check(newTerm >= term, "a replica's term never falls");
+      Invariant.check(
+          newTerm > term || vote.isEmpty() || vote.equals(newVote),
+          "a replica has one vote in a term");
       Sector.write(file, KIND, out -> Wire.putString(out.writeLong(newTerm), newVote.toString()));
       term = newTerm;
       vote = newVote;
       return true;
-    } catch (IOException e) {
+    } catch (IOException | IllegalStateException e) {
       onFailure.accept(e);
       return false;
     }
