@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.replication.snapshot.SnapshotStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -122,8 +123,8 @@ final class Applier<T> extends StateMachineAdapter {
             host.guard(() -> batch.forEach(this::apply));
             backlog.release(permits);
           });
-      if (snapshots.isDueAfter(bytes)) {
-        background.execute(() -> raft.snapshot(null));
+      if (snapshots.isDueAfter(bytes, host.role().hasIncrementalSnapshots(), host.env.clock().nanos())) {
+        background.execute(() -> raft.snapshot(status -> snapshots.answered()));
       }
     }
   }
@@ -154,11 +155,12 @@ final class Applier<T> extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    boolean early = snapshots.begin(host.env.clock().nanos());
     captureThen(
         snapshot -> {
           try {
             snapshots.write(Objects.requireNonNull(snapshot), writer);
-            done.run(Status.OK());
+            done.run(early ? SnapshotStore.keptWithLog() : Status.OK());
           } catch (IOException | RuntimeException e) {
             onFailure.accept(e);
             done.run(new Status(-1, "no snapshot"));

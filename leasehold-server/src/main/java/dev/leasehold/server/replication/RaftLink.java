@@ -179,7 +179,7 @@ final class RaftLink implements Actor {
     } else if (request instanceof RequestVoteRequest vote) {
       answer = vote(vote);
     } else if (request instanceof GetFileRequest file) {
-      applier.snapshots.beingCopied();
+      applier.snapshots.beingCopied(env.clock().nanos());
       inBackground(done, () -> snapshots.answer(file));
     } else if (request instanceof InstallSnapshotRequest install
         && rule.mayFollow(install.getTerm())) {

@@ -63,6 +63,14 @@ public interface Role<T> extends Actor, SnapshotCheck, AutoCloseable {
   Snapshot snapshot();
 
   /**
+   * Whether a snapshot writes only what has changed, so that it may be taken often to keep restarts
+   * short. Any thread may ask.
+   */
+  default boolean hasIncrementalSnapshots() {
+    return false;
+  }
+
+  /**
    * Replaces the whole state with what a {@link Snapshot} wrote, leaving those files as they are.
    */
   void restore(Path directory) throws IOException;

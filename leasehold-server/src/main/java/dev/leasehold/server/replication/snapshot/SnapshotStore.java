@@ -30,6 +30,9 @@ public final class SnapshotStore implements SnapshotStorage {
 
   private static final int PIECE_MILLIS = 10_000;
 
+  /** None of JRaft's own codes. */
+  private static final int KEPT_WITH_LOG = 20_000;
+
   final Shelf shelf;
   final Supplier<SnapshotCheck> role;
   final Executor background;
@@ -56,6 +59,14 @@ public final class SnapshotStore implements SnapshotStorage {
     this.background = background;
     this.onFailure = onFailure;
     this.offers = new Offers(role, background, onDamage);
+  }
+
+  /**
+   * Returns how to end a snapshot that is to be kept without JRaft's knowing. It takes the status
+   * for a harmless failure, and so cuts nothing from the log.
+   */
+  public static Status keptWithLog() {
+    return new Status(KEPT_WITH_LOG, "the log is kept");
   }
 
   /** Checks the newest snapshot and returns it, if there is one. */
@@ -160,7 +171,7 @@ public final class SnapshotStore implements SnapshotStorage {
     @Override
     public void close() throws IOException {
       try {
-        if (isOk()) {
+        if (isOk() || getCode() == KEPT_WITH_LOG) {
           shelf.keepDraft(SnapshotFolder.seal(root, getCurrentMeta(), role.get()).list);
         } else {
           shelf.discardDraft();
