@@ -3,6 +3,7 @@ package dev.leasehold.server.replication.snapshot;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.google.protobuf.ByteString;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.log.DamagedDiskException;
 import java.io.IOException;
@@ -26,6 +27,12 @@ final class Shelf {
   private final Path folder;
   private final Path draft;
   private volatile @Nullable Kept newest;
+
+  /** What the draft is a copy of, or the start of one. */
+  private volatile @Nullable Original original;
+
+  /** Another replica's snapshot, known by its sender and its list of files. */
+  record Original(String sender, ByteString list) {}
 
   /** A snapshot that is deleted when its last user lets go. */
   static final class Kept implements AutoCloseable {
@@ -113,7 +120,21 @@ final class Shelf {
     return draft;
   }
 
+  /** Returns the draft that an interrupted copy has left, or else a new one. */
+  Path resumeDraft() throws IOException {
+    return original == null ? beginDraft() : draft;
+  }
+
+  /** Says what the draft is to be a copy of, and empties it if it began as another's. */
+  void copyFrom(Original wanted) throws IOException {
+    if (original != null && !wanted.equals(original)) {
+      beginDraft();
+    }
+    original = wanted;
+  }
+
   void discardDraft() throws IOException {
+    original = null;
     Folders.delete(draft);
   }
 
@@ -126,6 +147,7 @@ final class Shelf {
       discardDraft();
       return;
     }
+    original = null;
     list.write(draft);
     Folders.syncAll(draft);
     Files.move(draft, root, ATOMIC_MOVE);

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.google.protobuf.ByteString;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.server.disk.DiskFiles;
 import dev.leasehold.server.replication.log.DamagedDiskException;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A follower's copy of a leader's snapshot. It becomes the follower's own only once it is checked
  * and synced. Only a failure to write it stops this replica: after any other the leader offers a
- * snapshot again.
+ * snapshot again. JRaft calls a copy off at each short silence of the leader, so the next copy of
+ * the same snapshot goes on where the last one ended.
  */
 final class SnapshotCopy extends SnapshotCopier {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCopy.class);
@@ -49,7 +51,6 @@ final class SnapshotCopy extends SnapshotCopier {
         reader = store.open();
       } catch (Source.Failed e) {
         setError(RaftError.EINTERNAL, "%s", e.getMessage());
-        store.shelf.discardDraft();
         if (!source.isCancelled()) {
           LOG.warn("The snapshot of {} was not copied: {}", source, e.getMessage());
           source.pause();
@@ -63,19 +64,22 @@ final class SnapshotCopy extends SnapshotCopier {
   }
 
   private FileList fillDraft() throws IOException, Source.Failed {
-    Path root = store.shelf.beginDraft();
+    Path root = store.shelf.resumeDraft();
+    ByteString listed = source.fetch(FileList.FILE, 0).getData();
     FileList list;
     try {
-      list = FileList.parse(source.fetch(FileList.FILE, 0).getData().toByteArray());
+      list = FileList.parse(listed.toByteArray());
     } catch (IOException | MalformedException e) {
       throw new Source.Failed("its list of files is damaged");
     }
+    store.shelf.copyFrom(new Shelf.Original(source.toString(), listed));
     for (Map.Entry<String, Long> file : list.sizes().entrySet()) {
       copyFile(root, file.getKey(), file.getValue());
     }
     try {
       new SnapshotFolder(root, list).checkWhole(store.role.get());
     } catch (IOException | MalformedException e) {
+      store.shelf.discardDraft();
       throw new Source.Failed(damagedAtSource(e));
     }
     if (source.isCancelled()) {
@@ -98,7 +102,8 @@ final class SnapshotCopy extends SnapshotCopier {
     }
     Files.createDirectories(path.resolveSibling(""));
     try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
-      for (long offset = 0; offset < size; ) {
+      try {
+ for (long offset = file.size(); offset < size; ) {
         var piece = source.fetch(name, offset).getData();
         if (piece.isEmpty()) {
           throw new Source.Failed("its file " + name + " is cut short");
@@ -106,8 +111,10 @@ final class SnapshotCopy extends SnapshotCopier {
         DiskFiles.write(file, piece.asReadOnlyByteBuffer(), offset);
         offset += piece.size();
       }
+} finally {
       // Only a descriptor that was open when a write failed is sure to be told of it.
       file.force(true);
+}
     }
   }
 

@@ -186,6 +186,7 @@ class SnapshotStoreTest {
               bytes[6] ^= (byte) (request.getFilename().equals(name) ? 1 : 0);
               return piece.toBuilder().setData(ByteString.copyFrom(bytes)).build();
             }));
+    assertThat(follower.copy(leader.store::answer).isOk()).isTrue();
   }
 
   /** A leader of an earlier release answers so. */
@@ -282,6 +283,30 @@ class SnapshotStoreTest {
     assertFollowerUnharmedBy(follower.copy(offered, answersAndMidwayCloses(replace)));
     assertThat(first).doesNotExist();
     assertThat(leader.damage).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anInterruptedCopyGoesOnWhereItEndedIfTheSnapshotIsTheSame(boolean same) throws Exception {
+    leader.take(9);
+    Message calledOff = Offers.error(RaftError.ECANCELED.getNumber(), "called off");
+    assertFollowerUnharmedBy(
+        follower.copy(
+            request -> request.getOffset() > 0 ? calledOff : leader.store.answer(request)));
+    if (!same) {
+      leader.take(12);
+    }
+
+    List<Long> offsets = new ArrayList<>();
+    follower.copy(
+        request -> {
+          if (request.getFilename().equals("state/table")) {
+            offsets.add(request.getOffset());
+          }
+          return leader.store.answer(request);
+        });
+    assertThat(offsets).startsWith(same ? SnapshotStore.PIECE_BYTES : 0L);
+    follower.assertStillHolds(same ? 9 : 12);
   }
 
   /** Answers as the leader does, and closes something after the table's first piece. */
