@@ -16,6 +16,8 @@ module dev.leasehold {
   // The servers, the test kit and the lab run on the class path, and so need no export.
   exports dev.leasehold.internal.codec to
       dev.leasehold.protobuf;
+  exports dev.leasehold.internal.log to
+      dev.leasehold.postgres;
   exports dev.leasehold.internal.protocol to
       dev.leasehold.postgres;
   exports dev.leasehold.internal.wire to

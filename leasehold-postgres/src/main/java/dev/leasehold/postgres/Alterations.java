@@ -1,9 +1,9 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.log.Logs;
 import java.sql.SQLException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The part of a migration that may have to wait for a report or a vacuum: the function {@code
@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * start is tried again on a connection of its own, while writes go on.
  */
 final class Alterations {
-  private static final Logger LOG = LoggerFactory.getLogger(Alterations.class);
+  private static final Logger LOG = Logs.of(Alterations.class);
   private static final String ALTER_ROWS = "SELECT leasehold.alter_rows()";
   private static final String INDEX_STATE =
       """

@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.log.Logs;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,14 +11,13 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A few connections, each with a thread, that send the lanes' batches. Any connection serves any
  * lane, and one that cannot be made takes no work. So a single one is enough for everything.
  */
 final class Connections {
-  private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
+  private static final Logger LOG = Logs.of(Connections.class);
   private static final long FIRST_PAUSE_MILLIS = 5;
   private static final long LONGEST_PAUSE_MILLIS = 200;
 

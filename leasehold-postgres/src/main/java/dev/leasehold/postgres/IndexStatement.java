@@ -1,11 +1,11 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.log.Logs;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.postgresql.PGConnection;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One concurrent build or drop of an index on the receipts. It has no time limit, but gives way to
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * after a second PostgreSQL may end that deadlock by failing the operator's statement.
  */
 final class IndexStatement {
-  private static final Logger LOG = LoggerFactory.getLogger(IndexStatement.class);
+  private static final Logger LOG = Logs.of(IndexStatement.class);
   private static final long WATCH_GAP_MILLIS = 100;
 
   /** A pooler makes up its process id, and would pass the settings on to its other clients. */

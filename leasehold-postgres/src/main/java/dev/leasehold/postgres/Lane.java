@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.store.Call;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -11,7 +12,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The waiting requests of one kind. What arrives while a batch is out makes the next batch, so
@@ -38,7 +38,7 @@ final class Lane<R extends Request> {
 
   private static final long FULL_HEAP_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+  private static final Logger LOG = Logs.of(Lane.class);
 
   /** Classes of error that one request's content can cause: data, constraint, limit, trigger. */
   private static final Set<String> CONTENT_ERRORS = Set.of("22", "23", "54", "P0", "XX");

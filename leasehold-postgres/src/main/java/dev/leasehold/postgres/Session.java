@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.log.Logs;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -24,7 +25,6 @@ import org.postgresql.util.PSQLException;
 import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One connection, made when it is needed and used by one thread. Unless it may prepare statements,
@@ -67,7 +67,7 @@ final class Session implements AutoCloseable {
   private static final int CALLS_KEPT = 32;
   private static final int PROBE_MILLIS = 500;
 
-  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+  private static final Logger LOG = Logs.of(Session.class);
 
   private final Database database;
 

@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.postgres.Survey.Follower;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -9,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Refuses a primary whose synchronous standby could be promoted without an acknowledged write. An
@@ -21,7 +21,7 @@ final class Standbys {
   static final String STANDBY_FSYNC = "standby_fsync";
   static final String MINOR_RELEASE = "minor_release";
 
-  private static final Logger LOG = LoggerFactory.getLogger(Standbys.class);
+  private static final Logger LOG = Logs.of(Standbys.class);
 
   /** Before these minor releases of May 2025, a commit just after a start may not wait. */
   private static final Map<Integer, Integer> FIRST_SAFE_MINOR = Map.of(15, 13, 16, 9, 17, 5);

@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.log.Logs;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -14,7 +15,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A thread that keeps the cluster's {@link Mark} fresh, looks at the standbys, and purges. Every
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Upkeep {
   static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final Logger LOG = Logs.of(Upkeep.class);
   private static final long LONGEST_PURGE_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** What arrives behind the horizon, or was locked, is found only by a purge from the start. */

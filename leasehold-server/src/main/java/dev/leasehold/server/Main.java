@@ -83,6 +83,9 @@ public final class Main {
     System.getProperties()
         .putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
+    if (args.length > 0 && args[0].equals("server")) {
+      ServerJvm.prepare();
+    }
     System.exit(commandLine().execute(args));
   }
 

@@ -5,6 +5,7 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.gateway.Gateway;
 import dev.leasehold.server.monitor.Monitor;
+import dev.leasehold.server.monitor.StandardError;
 import dev.leasehold.server.process.Server;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -94,15 +95,22 @@ final class ServerCommand implements Callable<Integer> {
       CompletableFuture<Void> ready,
       CompletableFuture<Throwable> failure,
       Runnable stop) {
-    Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
+    Runnable stopAndDrain =
+        () -> {
+          stop.run();
+          StandardError.drain();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stopAndDrain, "stop"));
     CompletableFuture.anyOf(ready.exceptionallyCompose(e -> new CompletableFuture<>()), failure)
         .join();
     if (!failure.isDone()) {
-      System.out.println("ready " + listen + " " + roles);
+      // This thread must end a server that has failed, even if nobody reads its output.
+      new Thread(() -> System.out.println("ready " + listen + " " + roles), "ready").start();
     }
     Throwable cause = failure.join();
     LoggerFactory.getLogger(Server.class).error("This server has failed", cause);
     System.err.println("error: this server stops: " + Main.describe(cause));
+    StandardError.drain();
     // No clean stop: it would need the disk or the role that has just failed.
     Runtime.getRuntime().halt(1);
     return 1;

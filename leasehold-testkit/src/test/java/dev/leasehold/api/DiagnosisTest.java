@@ -13,6 +13,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Table;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.Watch;
+import dev.leasehold.internal.log.Logs;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -44,6 +45,7 @@ class DiagnosisTest extends ClusterTest {
     System.setErr(new PrintStream(log, true, UTF_8));
     try {
       action.run();
+      Logs.flush();
     } finally {
       System.setErr(before);
     }

@@ -39,6 +39,9 @@ public interface Env extends Executor {
    */
   default void offerDetour(Address leader, Address follower) {}
 
+  /** Names a server that may have to be called, so that its host is looked up beforehand. */
+  default void expect(Address server) {}
+
   /** Whether many bytes are still on their way to or from a peer. */
   default boolean isBackedUp(Address peer) {
     return false;

@@ -7,6 +7,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.call.Callers;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -18,7 +19,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * The calls that a process has made and not yet had back, which any thread may start and end. It
@@ -122,8 +122,7 @@ public final class CallsInFlight implements Callers {
         listener.ended(call.table(), call.name(), call.procedure(), nanos, failure);
       } catch (Throwable e) {
         listeners.remove(listener);
-        LoggerFactory.getLogger(CallListener.class)
-            .error("A call listener threw, and is removed", e);
+        Logs.of(CallListener.class).error("A call listener threw, and is removed", e);
       }
     }
   }

@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Watch;
 import dev.leasehold.internal.callback.CallbackPool;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.watch.Watcher;
 import dev.leasehold.store.Key;
@@ -21,7 +22,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Watch}, between its caller's threads and the engine's.
@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * meanwhile.
  */
 final class KeyWatch<V> implements Watch<V>, Watcher {
-  private static final Logger LOG = LoggerFactory.getLogger(KeyWatch.class);
+  private static final Logger LOG = Logs.of(KeyWatch.class);
 
   private final Gate gate;
   private final Key key;

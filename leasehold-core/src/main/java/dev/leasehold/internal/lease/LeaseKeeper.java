@@ -14,6 +14,7 @@ import dev.leasehold.internal.lease.LeaseMessages.Standing;
 import dev.leasehold.internal.lease.LeaseMessages.TimeBetween;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
@@ -29,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a process a member: it joins, renews, and joins again under a new id once it has expired.
@@ -50,7 +50,7 @@ public final class LeaseKeeper implements Actor {
   /** The question about the servers goes with a renewal, so that it costs no packet of its own. */
   private static final int REQUESTS_PER_ASK_FOR_SERVERS = 4;
 
-  private static final Logger LOG = LoggerFactory.getLogger(LeaseKeeper.class);
+  private static final Logger LOG = Logs.of(LeaseKeeper.class);
 
   private final Env env;
   private final Rpc rpc;

@@ -1,10 +1,10 @@
 package dev.leasehold.internal.member;
 
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.protocol.Timing;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A member's clocks, with its time of day checked against the coordinator's. A key is due only once
@@ -19,7 +19,7 @@ public final class CheckedClock implements Clock {
   private static final long MOST_AGE_NANOS = 500 * Timing.MILLISECOND_NANOS;
 
   private static final long WARNING_MILLIS = 10_000;
-  private static final Logger LOG = LoggerFactory.getLogger(CheckedClock.class);
+  private static final Logger LOG = Logs.of(CheckedClock.class);
 
   /**
    * The coordinator's time.

@@ -2,6 +2,7 @@ package dev.leasehold.internal.member;
 
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Daemons;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -18,7 +19,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs user code beside the engine: code on large values, whose decoding would hold up every other
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * gets a new one.
  */
 public final class SideThread {
-  private static final Logger LOG = LoggerFactory.getLogger(SideThread.class);
+  private static final Logger LOG = Logs.of(SideThread.class);
 
   /** JSON of this size takes about a millisecond. */
   private static final int LARGE_BYTES = 128 << 10;

@@ -1,16 +1,16 @@
 package dev.leasehold.internal.member;
 
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.Counters.Counter;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.store.Key;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Tells the operator what goes wrong in the engine, in few enough lines to be read. */
 public final class Troubles {
-  private static final Logger LOG = LoggerFactory.getLogger(Troubles.class);
+  private static final Logger LOG = Logs.of(Troubles.class);
   private static final int MOST_TOPICS = 100;
 
   private final Context context;

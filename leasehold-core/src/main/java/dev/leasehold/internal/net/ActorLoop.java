@@ -5,6 +5,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Daemons;
 import dev.leasehold.internal.actor.TurnTaken;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Message;
@@ -20,7 +21,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A node's thread. Each pass is one turn of the actor: the socket reads, then the tasks, then
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * sleeps, a caller can take a turn of its own and write to the socket, which saves a wake-up.
  */
 final class ActorLoop implements Executor {
-  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Logger LOG = Logs.of(Node.class);
   private static final long AFTER_FAILURE_NANOS = 100 * Timing.MILLISECOND_NANOS;
 
   /**

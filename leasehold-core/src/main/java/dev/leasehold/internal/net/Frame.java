@@ -14,7 +14,11 @@ enum Frame {
   /** The sender writes no more on this connection, and nothing was lost. */
   RETIRE,
   /** The sender is shutting down. */
-  LEAVE;
+  LEAVE,
+  /** Asks for a host's addresses, by its name. From level 0.8; see {@link Whereabouts}. */
+  WHERE,
+  /** The answer: that name, the sender's own end of the connection, and the addresses. */
+  THERE;
 
   static final int HEADER_BYTES = Integer.BYTES;
 

@@ -13,6 +13,8 @@ final class FrameReader {
     void message(Message message);
 
     void signal(Frame kind);
+
+    void whereabouts(Frame kind, Buffer body);
   }
 
   private final Message.Reader reader;
@@ -45,6 +47,8 @@ final class FrameReader {
       listener.message(decode(in, length));
     } else if (kind == Frame.PIECE || kind == Frame.LAST_PIECE) {
       addPiece(in.readBytes(length), kind == Frame.LAST_PIECE);
+    } else if (kind == Frame.WHERE || kind == Frame.THERE) {
+      listener.whereabouts(kind, in.readSlice(length));
     } else {
       listener.signal(kind);
     }
@@ -66,6 +70,7 @@ final class FrameReader {
     return switch (kind) {
       case PIECE -> length == Outbox.PIECE_BYTES && length <= Message.MAX_BYTES - pieceBytes;
       case LAST_PIECE -> length <= Message.MAX_BYTES - pieceBytes;
+      case WHERE, THERE -> length <= Whereabouts.MOST_FRAME_BYTES;
       default -> length == 0;
     };
   }

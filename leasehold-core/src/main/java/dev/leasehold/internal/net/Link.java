@@ -7,14 +7,17 @@ import dev.leasehold.internal.socket.Poller;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Wire;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -296,6 +299,28 @@ final class Link implements Connection.Listener, FrameReader.Listener, Intake.So
 
   private Buffer header(Frame kind, int length) {
     return buffers.take().writeInt(kind.header(length));
+  }
+
+  @Override
+  public void whereabouts(Frame kind, Buffer body) {
+    linkTable.whereabouts.received(this, kind, body);
+  }
+
+  /** Sends a small frame, unless the link is closing or the other end does not read. */
+  void send(Frame kind, Consumer<Buffer> body) {
+    if (isUsable() && connection.hasRoom()) {
+      byte[] bytes = Wire.toBytes(body);
+      connection.add(header(kind, bytes.length).writeBytes(bytes));
+      connection.flush();
+    }
+  }
+
+  InetAddress localAddress() {
+    return channel.socket().getLocalAddress();
+  }
+
+  InetAddress remoteAddress() {
+    return channel.socket().getInetAddress();
   }
 
   void sendSignal(Frame kind) {

@@ -2,6 +2,7 @@ package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.socket.Dial;
 import dev.leasehold.internal.wire.Level;
@@ -20,7 +21,6 @@ import java.util.Set;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's peers and connections: which link each message takes, and when one is dialled. */
 final class LinkTable {
@@ -34,7 +34,7 @@ final class LinkTable {
   private static final long SHORT_OF_BUFFERS_BYTES =
       Math.max(PLENTY_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
-  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Logger LOG = Logs.of(Node.class);
   private static final long FIRST_REDIAL_NANOS = 25 * Timing.MILLISECOND_NANOS;
   private static final int MOST_DOUBLINGS = 3;
   private static final long FORGET_FAILURE_NANOS = 1000 * Timing.MILLISECOND_NANOS;
@@ -58,6 +58,7 @@ final class LinkTable {
   private boolean leaving;
 
   final Intake intake;
+  final Whereabouts whereabouts;
   final Set<Address> aliases;
   volatile String clusterId;
   volatile Level leastLevel = Level.OLDEST;
@@ -69,6 +70,7 @@ final class LinkTable {
     this.loop = loop;
     this.sockets = sockets;
     this.intake = new Intake(settings.halfReadBytes);
+    this.whereabouts = new Whereabouts(loop.poller, this::moved);
     this.aliases = new HashSet<>(settings.aliases);
     this.clusterId = settings.clusterId;
     sockets.onAccept((channel, read) -> adopt(channel, null, null, read));
@@ -139,6 +141,7 @@ final class LinkTable {
           link.requireTrust(trusted);
         }
       }
+      whereabouts.sweep(peers.values(), now);
       peers.values().removeIf(peer -> unused(peer, now));
     }
     long lookNanos = intake.look(now);
@@ -210,6 +213,16 @@ final class LinkTable {
             LinkTable.this.failed(peer);
           }
         });
+  }
+
+  /** A dial of a host's old address may hang for seconds, so another goes beside it. */
+  private void moved(String host) {
+    for (Peer peer : peers.values()) {
+      if (peer.address.machine().equals(host) && peer.isOutOfReach(Clock.SYSTEM.nanos())) {
+        peer.failures = 0;
+        dial(peer);
+      }
+    }
   }
 
   /** Dials a leader through a follower that has just named it, if it is out of reach. */

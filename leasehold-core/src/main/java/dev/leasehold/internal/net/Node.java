@@ -229,6 +229,11 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
+    public void expect(Address server) {
+      linkTable.whereabouts.expect(server);
+    }
+
+    @Override
     public boolean isBackedUp(Address peer) {
       return linkTable.isBackedUp(peer);
     }

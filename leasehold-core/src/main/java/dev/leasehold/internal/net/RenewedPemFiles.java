@@ -1,6 +1,7 @@
 package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.protocol.Timing;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,14 +12,13 @@ import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A TLS context that follows its PEM files. They are looked at when the context is asked for, so
  * there is no thread to stop. Their contents are compared, since a copy or a link may keep a date.
  */
 public final class RenewedPemFiles {
-  private static final Logger LOG = LoggerFactory.getLogger(RenewedPemFiles.class);
+  private static final Logger LOG = Logs.of(RenewedPemFiles.class);
   private static final long LOOK_NANOS = Timing.SECOND_NANOS;
   private static final long WARNING_GAP_NANOS = 3600 * Timing.SECOND_NANOS;
 

@@ -1,8 +1,10 @@
 package dev.leasehold.internal.net;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.socket.Dial;
+import dev.leasehold.internal.socket.KnownHosts;
 import dev.leasehold.internal.socket.Poller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,17 +20,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Opens a node's sockets, where its security allows: listening and dialling. */
 final class Sockets {
-  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Logger LOG = Logs.of(Node.class);
   private static final int BACKLOG = 4096;
   private static final int MOST_ACCEPTS_AT_ONCE = 16;
   private static final long ACCEPT_PAUSE_NANOS = 1000 * Timing.MILLISECOND_NANOS;
@@ -184,10 +186,24 @@ final class Sockets {
           if (to.port() == 0) {
             outcome.failed(new IOException("it does not listen, and its connection is gone"));
           } else {
-            Dial.lookUp(
-                poller, to.machine(), found -> connect(to, found, failures, outcome), outcome);
+            findAndConnect(to, failures, outcome);
           }
         });
+  }
+
+  /** A known address is dialled at once. Only after it has failed is a look-up worth a wait. */
+  private void findAndConnect(Address to, int failures, Dial.Outcome outcome) {
+    CompletableFuture<List<InetAddress>> fresh = KnownHosts.SHARED.lookUp(to.machine());
+    List<InetAddress> known = KnownHosts.SHARED.of(to.machine());
+    var unused =
+        (failures == 0 && !known.isEmpty() ? CompletableFuture.completedFuture(known) : fresh)
+            .thenAcceptAsync(found -> connect(to, found, failures, outcome), poller)
+            .exceptionallyAsync(
+                failure -> {
+                  outcome.failed(failure);
+                  return null;
+                },
+                poller);
   }
 
   private void connect(Address to, List<InetAddress> found, int failures, Dial.Outcome outcome) {

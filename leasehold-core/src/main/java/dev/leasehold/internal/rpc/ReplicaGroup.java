@@ -175,6 +175,11 @@ public final class ReplicaGroup {
         });
   }
 
+  /** Any replica may win the next election, and by then names may no longer resolve. */
+  void expectReplicas() {
+    replicas.listed().forEach(rpc.env::expect);
+  }
+
   void findLeader() {
     if (leader != null) {
       rpc.env.send(leader, probe);

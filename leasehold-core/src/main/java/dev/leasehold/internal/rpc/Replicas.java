@@ -41,6 +41,11 @@ final class Replicas {
     return addresses;
   }
 
+  /** Returns the group as the book has it, or else as it was given. */
+  List<Address> listed() {
+    return book.of(id, given);
+  }
+
   /** Whether no call may go there. */
   boolean excludes(Address address) {
     return isBound() && !addresses.contains(address);

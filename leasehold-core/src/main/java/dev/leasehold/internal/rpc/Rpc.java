@@ -44,6 +44,7 @@ public final class Rpc implements Actor {
   private final PriorityQueue<Later> later =
       new PriorityQueue<>(Comparator.comparingLong(Later::dueNanos));
   private long resumeNanos;
+  private long expectNanos = Long.MIN_VALUE;
   private long lastId;
   private long checkNanos = Long.MAX_VALUE;
 
@@ -101,6 +102,7 @@ public final class Rpc implements Actor {
   public ReplicaGroup group(GroupId id, List<Address> replicas) {
     ReplicaGroup group = new ReplicaGroup(this, id, replicas);
     groups.add(group);
+    expectNanos = Long.MIN_VALUE;
     return group;
   }
 
@@ -162,6 +164,10 @@ public final class Rpc implements Actor {
    */
   @Override
   public long endTurn() {
+    if (!env.inline() && now() >= expectNanos) {
+      expectNanos = now() + Timing.SECOND_NANOS;
+      groups.forEach(ReplicaGroup::expectReplicas);
+    }
     while (!closed && !later.isEmpty() && now() >= later.element().dueNanos) {
       later.remove().task.run();
     }

@@ -16,6 +16,7 @@ import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.lease.Lease;
 import dev.leasehold.internal.lease.LeaseKeeper;
 import dev.leasehold.internal.lease.Membership;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.CheckedClock;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
@@ -33,14 +34,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One member, put together on two {@link Env}s, real or simulated: the engine, and the lease keeper
  * on a thread of its own, so that renewals never wait behind data traffic or user code.
  */
 public final class Assembly {
-  private static final Logger LOG = LoggerFactory.getLogger(Assembly.class);
+  private static final Logger LOG = Logs.of(Assembly.class);
 
   private final CheckedClock checkedClock;
   private final Env env;

@@ -36,6 +36,11 @@ record ClockedEnv(Env plain, Clock clock) implements Env {
   }
 
   @Override
+  public void expect(Address server) {
+    plain.expect(server);
+  }
+
+  @Override
   public boolean isBackedUp(Address peer) {
     return plain.isBackedUp(peer);
   }

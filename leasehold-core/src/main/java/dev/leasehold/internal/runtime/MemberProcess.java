@@ -6,6 +6,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.actor.Daemons;
 import dev.leasehold.internal.callback.CallbackPool;
 import dev.leasehold.internal.lease.MemoryClient;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Layout;
@@ -20,11 +21,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Gives a member its two threads and their sockets. */
 public final class MemberProcess {
-  private static final Logger LOG = LoggerFactory.getLogger(MemberProcess.class);
+  private static final Logger LOG = Logs.of(MemberProcess.class);
 
   /** Beyond the calls' deadlines: a second for others' calls, and a lease for the coordinator. */
   private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -82,6 +82,7 @@ public final class MemberProcess {
       process.join();
     } catch (RuntimeException e) {
       process.abort();
+      Logs.flush();
       throw e;
     }
     launch.hooks().started(process);
@@ -178,6 +179,7 @@ public final class MemberProcess {
       LOG.warn(
           "Closing without having given up this member's keys; others will wait for its lease");
       abort();
+      Logs.flush();
       return;
     }
     engineNode.close();
@@ -185,6 +187,7 @@ public final class MemberProcess {
     // The store leaves a last mark with the coordinator, through the keeper.
     closeStore();
     keeperNode.close();
+    Logs.flush();
   }
 
   /** Stops as a crash would. */

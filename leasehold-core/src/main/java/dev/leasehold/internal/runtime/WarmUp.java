@@ -8,6 +8,7 @@ import dev.leasehold.RequestId;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.Timing;
@@ -19,7 +20,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Has a new JVM load and compile a member's code before the first real call. Otherwise it does so
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * over loopback, with {@link StubServers} for their servers, so the real cluster sees none of it.
  */
 final class WarmUp {
-  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final Logger LOG = Logs.of(WarmUp.class);
   private static final AtomicBoolean HELD = new AtomicBoolean();
 
   /** The JVM compiles a method after 200 to 300 calls. */

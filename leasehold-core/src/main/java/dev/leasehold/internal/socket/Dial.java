@@ -11,8 +11,6 @@ import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -55,31 +53,6 @@ public final class Dial {
   /** Whether a host is an IP address, and not a name. */
   public static boolean isLiteral(String host) {
     return LITERAL.matcher(host).matches();
-  }
-
-  /**
-   * Gives the poller's thread all of a host's addresses, or none if it is unknown. Whatever is
-   * thrown on the way, as when no thread can be started, is the outcome's failure.
-   */
-  public static void lookUp(
-      Poller poller, String host, Consumer<List<InetAddress>> then, Outcome outcome) {
-    try {
-      if (isLiteral(host)) {
-        then.accept(addressesOf(host));
-        return;
-      }
-      var unused =
-          CompletableFuture.supplyAsync(() -> addressesOf(host), Workers.RESOLVER)
-              .thenAcceptAsync(then, poller)
-              .exceptionallyAsync(
-                  failure -> {
-                    outcome.failed(failure);
-                    return null;
-                  },
-                  poller);
-    } catch (RuntimeException | Error e) {
-      outcome.failed(e);
-    }
   }
 
   /** Returns all of a host's addresses, or none if it is unknown. It may block. */

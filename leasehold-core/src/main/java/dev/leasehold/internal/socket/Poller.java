@@ -1,6 +1,7 @@
 package dev.leasehold.internal.socket;
 
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.protocol.Timing;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,11 +18,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Waits for one node's sockets, and runs their timers and what other threads hand back. */
 public final class Poller implements Executor {
-  private static final Logger LOG = LoggerFactory.getLogger(Poller.class);
+  private static final Logger LOG = Logs.of(Poller.class);
 
   public final Buffers buffers = new Buffers();
 

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.socket;
 
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.wire.Buffer;
 import java.io.EOFException;
 import java.io.IOException;
@@ -14,11 +15,10 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Passes one connection's bytes through the JDK's TLS engine. Both ends show a certificate. */
 final class Tls {
-  private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
+  private static final Logger LOG = Logs.of(Tls.class);
 
   /** The kinds of TLS record, one of which is the first byte that the other end sends. */
   private static final int FIRST_KIND = 20;

@@ -30,6 +30,9 @@ class FrameFuzzTest implements FrameReader.Listener {
   @Override
   public void signal(Frame kind) {}
 
+  @Override
+  public void whereabouts(Frame kind, Buffer body) {}
+
   private static byte[] stream(List<Note> notes) {
     Outbox outbox = new Outbox(new Buffers());
     notes.forEach(note -> outbox.add(note, Level.CURRENT));

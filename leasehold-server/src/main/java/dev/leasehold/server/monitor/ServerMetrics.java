@@ -55,6 +55,12 @@ final class ServerMetrics implements MultiCollector {
                 .computeIfAbsent(figure.name(), unused -> new ArrayList<>())
                 .add(new Sample(labels, figure));
     ownFigures.get().forEach(figure -> add.accept(Labels.EMPTY, figure));
+    add.accept(
+        Labels.EMPTY,
+        new Figure(
+            "log_dropped_lines_total",
+            "Lines that were dropped because the log did not keep up",
+            StandardError.droppedLines()));
     if (data != null) {
       add.accept(
           Labels.EMPTY,

@@ -123,7 +123,8 @@ final class Applier<T> extends StateMachineAdapter {
             host.guard(() -> batch.forEach(this::apply));
             backlog.release(permits);
           });
-      if (snapshots.isDueAfter(bytes, host.role().hasIncrementalSnapshots(), host.env.clock().nanos())) {
+      if (snapshots.isDueAfter(
+          bytes, host.role().hasIncrementalSnapshots(), host.env.clock().nanos())) {
         background.execute(() -> raft.snapshot(status -> snapshots.answered()));
       }
     }

@@ -45,6 +45,11 @@ record MarkingEnv(Env plain, LossWatch watch) implements Env {
   }
 
   @Override
+  public void expect(Address server) {
+    plain.expect(server);
+  }
+
+  @Override
   public boolean isBackedUp(Address peer) {
     return plain.isBackedUp(peer);
   }

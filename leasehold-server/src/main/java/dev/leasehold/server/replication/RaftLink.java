@@ -65,6 +65,7 @@ final class RaftLink implements Actor {
 
   private @Nullable Pipeline pipeline;
   private long applyNanos;
+  private long expectNanos = Long.MIN_VALUE;
 
   RaftLink(
       Env env,
@@ -306,11 +307,20 @@ final class RaftLink implements Actor {
     // A turn that the role takes, to send a round, must not wait for an election's syncs.
     if (!env.inline()) {
       timers.run(now);
+      expectVoters(now);
     }
     long nextNanos = Math.min(catchUp.endTurn(), calls.endTurn());
     boolean more = pipeline.endTurn();
     // The round has made calls, which have deadlines.
     return more ? now : Math.min(Math.min(nextNanos, calls.endTurn()), timers.nextNanos());
+  }
+
+  /** A follower may never have dialled a replica that came by a replacement. */
+  private void expectVoters(long now) {
+    if (now >= expectNanos) {
+      expectNanos = now + Timing.SECOND_NANOS;
+      voters().forEach(voter -> env.expect(Peers.raftAddress(voter)));
+    }
   }
 
   /** Sends the answer to one call, from any thread. */

@@ -214,6 +214,11 @@ public final class ShardRole implements Role<ShardRole.Batch> {
   }
 
   @Override
+  public boolean hasIncrementalSnapshots() {
+    return true;
+  }
+
+  @Override
   public boolean checksItself(Path file) {
     return Database.isImmutable(file);
   }

@@ -103,18 +103,18 @@ final class SnapshotCopy extends SnapshotCopier {
     Files.createDirectories(path.resolveSibling(""));
     try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
       try {
- for (long offset = file.size(); offset < size; ) {
-        var piece = source.fetch(name, offset).getData();
-        if (piece.isEmpty()) {
-          throw new Source.Failed("its file " + name + " is cut short");
+        for (long offset = file.size(); offset < size; ) {
+          var piece = source.fetch(name, offset).getData();
+          if (piece.isEmpty()) {
+            throw new Source.Failed("its file " + name + " is cut short");
+          }
+          DiskFiles.write(file, piece.asReadOnlyByteBuffer(), offset);
+          offset += piece.size();
         }
-        DiskFiles.write(file, piece.asReadOnlyByteBuffer(), offset);
-        offset += piece.size();
+      } finally {
+        // Only a descriptor that was open when a write failed is sure to be told of it.
+        file.force(true);
       }
-} finally {
-      // Only a descriptor that was open when a write failed is sure to be told of it.
-      file.force(true);
-}
     }
   }
 

@@ -1,0 +1,2 @@
+/** Logs without making the caller wait. */
+package dev.leasehold.internal.log;

@@ -1,0 +1,85 @@
+package dev.leasehold.internal.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.socket.KnownHosts;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each case runs in a JVM of its own, since a JVM picks its source of names and its cache once. */
+@EnabledOnOs(value = OS.LINUX, disabledReason = "only Linux has 127.0.0.2 by default")
+class FailingNamesTest {
+  @ParameterizedTest
+  @CsvSource({"unknown, 0", "hanging, 0", "stale, -1"})
+  @Timeout(60)
+  void aServerIsReachedThoughItsNameIs(String fault, int cacheSeconds, @TempDir Path folder)
+      throws Exception {
+    OwnJvm.assertPasses(
+        FailingNamesTest.class,
+        folder,
+        "-Dfault=" + fault,
+        "-Djdk.net.hosts.file=" + folder.resolve("hosts"),
+        "-Dsun.net.inetaddr.ttl=" + cacheSeconds);
+  }
+
+  public static void main(String[] args) throws Exception {
+    Path hosts = Path.of(System.getProperty("jdk.net.hosts.file"));
+    String fault = System.getProperty("fault");
+    Files.writeString(hosts, (fault.equals("stale") ? "127.0.0.3" : "127.0.0.2") + " s.invalid\n");
+    NodeSettings named =
+        Station.server().listen(new Address("127.0.0.2", 0)).advertise(new Address("s.invalid", 0));
+    try (Station server = new Station(named);
+        Station caller = new Station(Station.server())) {
+      caller.node.env().execute(() -> caller.node.env().expect(server.address()));
+      while (KnownHosts.SHARED.of("s.invalid").isEmpty()) {
+        Thread.sleep(10);
+      }
+      Files.delete(hosts);
+      if (fault.equals("stale")) {
+        Files.writeString(hosts, "127.0.0.2 s.invalid\n");
+        anotherServerTellsTheWay(hosts, caller, server);
+        return;
+      } else if (fault.equals("hanging")) {
+        assertThat(new ProcessBuilder("mkfifo", hosts.toString()).start().waitFor()).isZero();
+      }
+      caller.send(server.address(), new Note(1));
+      assertThat(server.nextNumber()).isEqualTo(1);
+    }
+  }
+
+  private static void anotherServerTellsTheWay(Path hosts, Station caller, Station moved)
+      throws Exception {
+    Process other =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Djdk.net.hosts.file=" + hosts,
+                "-cp",
+                System.getProperty("java.class.path"),
+                OtherServer.class.getName())
+            .start();
+    Address address = Address.parse(other.inputReader().readLine());
+    caller.node.env().execute(() -> caller.node.env().expect(address));
+    caller.send(address, new Note(0));
+    do {
+      caller.send(moved.address(), new Note(1));
+    } while (moved.arrivals.poll(50, TimeUnit.MILLISECONDS) == null);
+  }
+
+  /** Prints its address, and ends with its parent. */
+  static final class OtherServer {
+    public static void main(String[] args) throws Exception {
+      try (Station station = new Station(Station.server())) {
+        System.out.println(station.address());
+        assertThat(System.in.read()).isNegative();
+      }
+    }
+  }
+}
