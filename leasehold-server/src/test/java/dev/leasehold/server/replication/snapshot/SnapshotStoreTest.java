@@ -186,7 +186,6 @@ class SnapshotStoreTest {
               bytes[6] ^= (byte) (request.getFilename().equals(name) ? 1 : 0);
               return piece.toBuilder().setData(ByteString.copyFrom(bytes)).build();
             }));
-    assertThat(follower.copy(leader.store::answer).isOk()).isTrue();
   }
 
   /** A leader of an earlier release answers so. */
@@ -290,9 +289,10 @@ class SnapshotStoreTest {
   void anInterruptedCopyGoesOnWhereItEndedIfTheSnapshotIsTheSame(boolean same) throws Exception {
     leader.take(9);
     Message calledOff = Offers.error(RaftError.ECANCELED.getNumber(), "called off");
-    assertFollowerUnharmedBy(
+    SnapshotCopy first =
         follower.copy(
-            request -> request.getOffset() > 0 ? calledOff : leader.store.answer(request)));
+            request -> request.getOffset() > 0 ? calledOff : leader.store.answer(request));
+    assertThat(first.isOk()).isFalse();
     if (!same) {
       leader.take(12);
     }
@@ -307,6 +307,23 @@ class SnapshotStoreTest {
         });
     assertThat(offsets).startsWith(same ? SnapshotStore.PIECE_BYTES : 0L);
     follower.assertStillHolds(same ? 9 : 12);
+  }
+
+  @Test
+  void aCopyThatProvedDamagedIsNotResumed() throws Exception {
+    leader.take(9);
+    Message wrong =
+        GetFileResponse.newBuilder()
+            .setData(ByteString.copyFromUtf8("as of 8"))
+            .setEof(true)
+            .build();
+    SnapshotCopy first =
+        follower.copy(
+            request ->
+                request.getFilename().equals("state/small") ? wrong : leader.store.answer(request));
+
+    assertThat(first.getErrorMsg()).contains("damaged");
+    assertThat(follower.copy(leader.store::answer).isOk()).isTrue();
   }
 
   /** Answers as the leader does, and closes something after the table's first piece. */
