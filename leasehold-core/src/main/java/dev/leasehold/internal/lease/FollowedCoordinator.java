@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
+import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.rpc.GroupId;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a process with its own coordinator, until it meets one of a higher generation. Any other is
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class FollowedCoordinator {
   private static final long ASK_GAP_NANOS = Timing.SECOND_NANOS;
   private static final long WARNING_GAP_NANOS = 10 * Timing.SECOND_NANOS;
-  private static final Logger LOG = LoggerFactory.getLogger(FollowedCoordinator.class);
+  private static final Logger LOG = Logs.of(FollowedCoordinator.class);
 
   /** No call waits for the mark, so its id is one that no call has. */
   private static final Request WHO =
