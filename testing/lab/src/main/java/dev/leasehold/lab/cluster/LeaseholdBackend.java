@@ -41,12 +41,15 @@ final class LeaseholdBackend implements Backend {
   private final Leasehold leasehold;
   private final Table<Value> table;
   private final AsyncTable<Value> async;
+  private final boolean keepsLoaded;
   private final LongAdder reads = new LongAdder();
 
   /** The threads that make blocking calls, or null to make asynchronous ones. */
   private final @Nullable Executor callers;
 
-  LeaseholdBackend(Leasehold leasehold, Codec<Value> codec, @Nullable Executor callers) {
+  LeaseholdBackend(
+      Leasehold leasehold, Codec<Value> codec, @Nullable Executor callers, boolean keepsLoaded) {
+    this.keepsLoaded = keepsLoaded;
     this.callers = callers;
     this.leasehold = leasehold;
     table = leasehold.table("lab", codec);
@@ -69,8 +72,11 @@ final class LeaseholdBackend implements Backend {
 
   @Override
   public CompletableFuture<Void> load(int key, Value value) {
+    String name = Integer.toString(key);
+    CompletableFuture<?> placed =
+        keepsLoaded ? async.prefer(name) : CompletableFuture.completedFuture(name);
     // Not a put: a late copy of one that timed out would undo the writes that followed its retry.
-    return async.putIfAbsent(Integer.toString(key), value).thenApply(absent -> null);
+    return placed.thenCompose(unused -> async.putIfAbsent(name, value)).thenApply(absent -> null);
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.time.Duration;
  * Starts a Leasehold member.
  *
  * @param tuned whether it has larger limits than the default, and no thread for callbacks
+ * @param keepsLoaded whether it takes each key that it loads, which one write does not do
  * @param retryAtOnce whether its callers are {@link Retrying}
  */
 public record LeaseholdConnector(
@@ -24,6 +25,7 @@ public record LeaseholdConnector(
     Values values,
     Calls calls,
     boolean tuned,
+    boolean keepsLoaded,
     boolean retryAtOnce)
     implements Connector {
   /** Enough for a restart that meets an outage of the coordinator. */
@@ -33,7 +35,8 @@ public record LeaseholdConnector(
 
   /** Returns the connector of a process that only loads keys or reads them back. */
   public static LeaseholdConnector helper(Access access, Values values) {
-    return new LeaseholdConnector(access, MovePolicy.ADAPTIVE, values, Calls.FUTURES, true, false);
+    return new LeaseholdConnector(
+        access, MovePolicy.ADAPTIVE, values, Calls.FUTURES, true, false, false);
   }
 
   @Override
@@ -63,7 +66,10 @@ public record LeaseholdConnector(
     builder.hooks(new OwnHooks(watch));
     Backend backend =
         new LeaseholdBackend(
-            builder.start(), values.codec(), calls == Calls.FUTURES ? null : calls.threads());
+            builder.start(),
+            values.codec(),
+            calls == Calls.FUTURES ? null : calls.threads(),
+            keepsLoaded);
     return retryAtOnce ? new Retrying(backend) : backend;
   }
 }

@@ -84,7 +84,6 @@ public final class Launcher {
         name,
         upgraded.contains(member) ? Build.OWN : setup.build(),
         TunedJvm.outOfStep(options, member),
-        setup.tuned() && world.members() > JvmOptions.LARGE_FLEET,
         settings(member, setup.connector(), false));
   }
 
@@ -138,7 +137,7 @@ public final class Launcher {
     List<MemberProcess> helpers = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       Worker.Settings settings = settings(i, setup.connector().forHelpers(), true);
-      helpers.add(new MemberProcess(processes, prefix + i, build, options, false, settings));
+      helpers.add(new MemberProcess(processes, prefix + i, build, options, settings));
     }
     return helpers;
   }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers a member's traffic in an open loop. Arrivals are Poisson and fall due on the next tick of
@@ -16,7 +17,9 @@ import java.util.concurrent.locks.LockSupport;
 final class Generator implements Runnable, Traffic.Sink {
   private static final long TICK_NANOS = 1_000_000;
   private static final int TICKS_PER_SECOND = 1000;
-  private static final int LONGEST_SLEEP_TICKS = 20;
+
+  /** A new rate takes effect within one step. The thread sleeps through steps with no arrival. */
+  private static final int LONGEST_STEP_TICKS = 20;
 
   private final Traffic traffic;
   private final Caller caller;
@@ -26,6 +29,7 @@ final class Generator implements Runnable, Traffic.Sink {
   private final ConcurrentSkipListMap<Long, Double> rateChanges = new ConcurrentSkipListMap<>();
   private volatile long offeredUpToNanos;
   private volatile Presence presence = Presence.LEFT;
+  private volatile @Nullable Thread thread;
   private long dueNanos;
   private boolean shedding;
 
@@ -50,6 +54,7 @@ final class Generator implements Runnable, Traffic.Sink {
   /** Sets the whole fleet's operations a second, from a time on. */
   void offer(long fromNanos, double rate) {
     rateChanges.put(fromNanos, rate);
+    LockSupport.unpark(thread);
   }
 
   void setAway(int member, Set<Integer> failed, Set<Integer> left) {
@@ -65,21 +70,24 @@ final class Generator implements Runnable, Traffic.Sink {
 
   /** Whether everything that was due before this time has been sent or shed. */
   boolean hasPassed(long nanos) {
+    LockSupport.unpark(thread);
     return offeredUpToNanos - nanos >= 0;
   }
 
   @Override
   public void run() {
+    thread = Thread.currentThread();
     // Members' ticks are out of step, as those of separate game servers would be.
     SplittableRandom random = new SplittableRandom(traffic.arrivalSeed());
     dueNanos = System.nanoTime() + random.nextLong(TICK_NANOS);
     // The gap to the next arrival, counted in mean gaps so that the rate may change meanwhile.
     double gap = random.nextExponential();
     double rate = 0;
+    double perTick = 0;
     while (!Thread.currentThread().isInterrupted()) {
       long lateNanos = System.nanoTime() - dueNanos;
       if (lateNanos < 0) {
-        LockSupport.parkNanos(-lateNanos);
+        LockSupport.parkNanos(emptyNanos(gap, perTick) - lateNanos);
         continue;
       }
       int draws = 0;
@@ -91,11 +99,20 @@ final class Generator implements Runnable, Traffic.Sink {
       while (!rateChanges.isEmpty() && rateChanges.firstKey() <= dueNanos + TICK_NANOS) {
         rate = rateChanges.pollFirstEntry().getValue();
       }
-      double perTick = rate * traffic.drawsPerOperation() / TICKS_PER_SECOND;
-      long ticks = (long) Math.min(LONGEST_SLEEP_TICKS, Math.ceil(gap / perTick));
+      perTick = rate * traffic.drawsPerOperation() / TICKS_PER_SECOND;
+      long ticks = (long) Math.min(LONGEST_STEP_TICKS, Math.ceil(gap / perTick));
       gap -= ticks * perTick;
       dueNanos += ticks * TICK_NANOS;
     }
+  }
+
+  /** Returns for how long after the next step no call arrives, and the rate stays the same. */
+  private long emptyNanos(double gap, double perTick) {
+    long nanos =
+        gap <= 0 ? 0 : (long) Math.min(TICKS_PER_SECOND, Math.ceil(gap / perTick)) * TICK_NANOS;
+    return rateChanges.isEmpty()
+        ? nanos
+        : Math.max(0, Math.min(nanos, rateChanges.firstKey() - dueNanos));
   }
 
   private void offerTick(int draws, long lateNanos) {

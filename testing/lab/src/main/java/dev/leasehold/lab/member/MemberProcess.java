@@ -5,7 +5,6 @@ import dev.leasehold.lab.process.Child;
 import dev.leasehold.lab.process.Processes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -26,22 +25,15 @@ public final class MemberProcess {
   private final CompletableFuture<?> connected;
   private volatile boolean gone;
 
-  /**
-   * Starts the process.
-   *
-   * @param nice whether it yields to the servers, which among a thousand equals could keep no
-   *     leader
-   */
+  /** Starts the process. */
   public MemberProcess(
       Processes processes,
       String name,
       Build build,
       List<String> jvmOptions,
-      boolean nice,
       Worker.Settings settings)
       throws IOException {
-    List<String> command = new ArrayList<>(nice ? List.of("nice") : List.of());
-    command.addAll(build.java(jvmOptions, MemberMain.class, List.of()));
+    List<String> command = build.java(jvmOptions, MemberMain.class, List.of());
     child = processes.start(KIND, name, new ProcessBuilder(command));
     pipe = new Pipe(child.process().getInputStream(), child.process().getOutputStream());
     Thread reader = new Thread(this::readReplies, name);

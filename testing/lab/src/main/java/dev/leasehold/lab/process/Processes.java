@@ -9,10 +9,27 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The processes of one run. None of them outlives it, even if the lab is killed. */
 public final class Processes implements AutoCloseable {
+  private static final Path SESSIONS_HAVE_WEIGHTS =
+      Path.of("/proc/sys/kernel/sched_autogroup_enabled");
+
+  /**
+   * Gives a session a seventieth of the usual weight; {@code nice} counts only inside a session.
+   * Linux takes ten such changes a second from users other than root, and asks for a retry of more.
+   */
+  private static final List<String> WITH_LEAST_WEIGHT =
+      List.of(
+          "sh",
+          "-c",
+          "for i in $(seq 600); do echo 19 >/proc/self/autogroup && exec \"$@\"; sleep 0.1; done; exit 1",
+          "sh");
+
+  private final Set<String> lightKinds = ConcurrentHashMap.newKeySet();
   private final Path folder;
   private final Process reaper;
   private final PrintStream toReaper;
@@ -41,6 +58,16 @@ public final class Processes implements AutoCloseable {
     return Files.createDirectories(folder.resolve("data"));
   }
 
+  /** Has the processes of a kind that start from now on yield the CPU to all others. */
+  public void lowerWeightOf(String kind) throws IOException {
+    if (!Files.exists(SESSIONS_HAVE_WEIGHTS)
+        || !Files.readAllLines(SESSIONS_HAVE_WEIGHTS).equals(List.of("1"))) {
+      throw new IllegalArgumentException(
+          "CPU weights need Linux, with kernel.sched_autogroup_enabled set to 1");
+    }
+    lightKinds.add(kind);
+  }
+
   /** Starts a server, with its output added to the log of that name. */
   public Child start(String kind, String name, List<String> command) throws IOException {
     return start(kind, name, new ProcessBuilder(command).redirectErrorStream(true));
@@ -56,6 +83,9 @@ public final class Processes implements AutoCloseable {
   public Child start(String kind, String name, ProcessBuilder builder) throws IOException {
     if (System.getProperty("os.name").equals("Linux")) {
       List<String> command = new ArrayList<>(List.of("setsid"));
+      if (lightKinds.contains(kind)) {
+        command.addAll(WITH_LEAST_WEIGHT);
+      }
       command.addAll(builder.command());
       builder.command(command);
     }

@@ -59,6 +59,8 @@ public final class TunedJvm {
       options.addAll(
           List.of("-Xms" + heapMib / 2 + "m", "-Xmx" + (heapMib + 256) + "m", "-Xmn12m"));
       options.add("-XX:ActiveProcessorCount=2");
+      // Each JVM otherwise wakes twenty times a second to sample its own counters.
+      options.add("-XX:-UsePerfData");
       options.addAll(hugePages());
       return with(options, List.of("-XX:+UseSerialGC"), extra);
     }

@@ -108,6 +108,6 @@ final class LoadOptions {
   }
 
   Connector connector(Access access) {
-    return new LeaseholdConnector(access, policy, values, calls, tuned, retryAtOnce);
+    return new LeaseholdConnector(access, policy, values, calls, tuned, tuned, retryAtOnce);
   }
 }

@@ -3,6 +3,8 @@ package dev.leasehold.lab.run;
 import dev.leasehold.lab.cluster.ClusterOptions;
 import dev.leasehold.lab.fault.FaultOptions;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +30,11 @@ final class LocalOptions {
           "Runs members and servers on the jars of another checkout, which has been built.")
   @Nullable Path build;
 
+  @Option(
+      names = "--server-weight",
+      description = "Gives each server 70 times a member's share of a full machine's CPU.")
+  boolean serverWeight;
+
   @Option(names = "--json", paramLabel = "FILE", description = "Writes all figures to this file.")
   @Nullable Path json;
 
@@ -39,6 +46,13 @@ final class LocalOptions {
 
   @Option(names = "--keep", description = "Keeps the logs and the records, even if all went well.")
   boolean keep;
+
+  /** Returns a run's figures, after the label that says whether its servers had more weight. */
+  Map<String, Object> labelled(Map<String, Object> figures) {
+    Map<String, Object> all = new LinkedHashMap<>(Map.of("server_weight", serverWeight));
+    all.putAll(figures);
+    return all;
+  }
 
   void checkBackend(FaultOptions faults) {
     if (faults.any() && !backend.equals(LEASEHOLD)) {

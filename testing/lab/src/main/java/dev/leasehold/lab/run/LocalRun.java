@@ -13,6 +13,7 @@ import dev.leasehold.lab.load.World;
 import dev.leasehold.lab.measure.Figures;
 import dev.leasehold.lab.measure.Owners;
 import dev.leasehold.lab.member.Connector;
+import dev.leasehold.lab.member.MemberProcess;
 import dev.leasehold.lab.member.Visit;
 import dev.leasehold.lab.peers.Peers;
 import dev.leasehold.lab.process.Build;
@@ -76,6 +77,10 @@ final class LocalRun implements AutoCloseable {
 
   /** Starts the servers and the members, and loads the keys. */
   Driver start() throws IOException, InterruptedException {
+    if (options.serverWeight) {
+      processes.lowerWeightOf(MemberProcess.KIND);
+      say.accept("the servers have more CPU weight than the members");
+    }
     List<String> jvmOptions = new ArrayList<>();
     Connector connector;
     Backend.Provider peer = null;

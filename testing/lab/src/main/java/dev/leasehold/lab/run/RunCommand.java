@@ -51,7 +51,13 @@ public final class RunCommand implements Callable<Integer> {
       findings = run.check();
     }
     System.out.println("\n" + figures.summary() + "\n" + findings.report());
-    Json.writeResult(options.json, world, options.backend, load.tuned, findings, figures.fields());
+    Json.writeResult(
+        options.json,
+        world,
+        options.backend,
+        load.tuned,
+        findings,
+        options.labelled(figures.fields()));
     return findings.passed() ? 0 : 1;
   }
 }

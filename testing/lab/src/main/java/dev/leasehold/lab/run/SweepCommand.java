@@ -159,7 +159,7 @@ public final class SweepCommand implements Callable<Integer> {
         options.backend,
         load.tuned,
         findings,
-        fields);
+        options.labelled(fields));
     return findings.passed() ? 0 : 1;
   }
 
