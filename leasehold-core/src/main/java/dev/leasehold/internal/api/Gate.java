@@ -39,7 +39,7 @@ public final class Gate {
     Router router();
 
     /** See {@link Router#room}. */
-    int room(boolean writes);
+    int room(Key key, boolean writes);
 
     /** Returns the engine's side of the watches, on its thread. */
     Watches watches();
@@ -219,7 +219,7 @@ public final class Gate {
     if (!calls.listeners.isEmpty()) {
       future.onEnd = failure -> calls.report(call, clock.nanos() - startNanos, failure);
     }
-    int room = entrance.room(call.stamp() != null);
+    int room = roomFor(call);
     boolean limited = room != Router.UNLIMITED;
     String refusal =
         limited && calls.onTheirWay.get() >= room ? Router.OVERLOADED : calls.enter(future, inBulk);
@@ -241,6 +241,14 @@ public final class Gate {
           }
         });
     return future;
+  }
+
+  private int roomFor(PreparedCall<?, ?> call) {
+    boolean writes = call.stamp() != null;
+    // A getAll waits for each of its rounds, and the line that would refuse it may be its own.
+    return call.key() == null || (inBulk && !writes)
+        ? Router.UNLIMITED
+        : entrance.room(call.key(), writes);
   }
 
   /** Returns how many reads one round of a {@code getAll} makes, leaving room for other calls. */

@@ -5,6 +5,7 @@ import dev.leasehold.internal.call.Completion;
 import dev.leasehold.internal.call.PendingCall;
 import dev.leasehold.internal.call.Router;
 import dev.leasehold.internal.peer.Stamp;
+import dev.leasehold.store.Key;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param pending makes what the engine keeps of it
  * @param bytes what it carries, counted against the in-flight limit
  * @param stamp null unless it is a write
+ * @param key the first key of a read or a write, whose shard may have no room for it; else null
  */
 record PreparedCall<A, T>(
     String table,
@@ -25,15 +27,16 @@ record PreparedCall<A, T>(
     BiFunction<Router, Completion<A>, PendingCall> pending,
     Function<A, T> decode,
     int bytes,
-    @Nullable Stamp stamp)
+    @Nullable Stamp stamp,
+    @Nullable Key key)
     implements Function<A, T> {
-  /** A call that writes nothing. */
+  /** A call that neither writes a key nor reads one's value. */
   PreparedCall(
       String table,
       String name,
       BiFunction<Router, Completion<A>, PendingCall> pending,
       Function<A, T> decode) {
-    this(table, name, "", pending, decode, 0, null);
+    this(table, name, "", pending, decode, 0, null, null);
   }
 
   /** Decodes the engine's answer. A write has committed by now, whatever its codec throws. */

@@ -94,8 +94,12 @@ final class TableCalls<V> {
     return new PreparedCall<>(
         table.name,
         "get",
+        "",
         (router, done) -> new ReadCall(router, key, table, done),
-        value -> gate.calls.decode(key, value, codec));
+        value -> gate.calls.decode(key, value, codec),
+        0,
+        null,
+        key);
   }
 
   PreparedCall<Value, Void> put(String name, V value, @Nullable RequestId id) {
@@ -314,6 +318,7 @@ final class TableCalls<V> {
         },
         decode,
         change.argument().size(),
-        change.stamp());
+        change.stamp(),
+        change.keys().get(0));
   }
 }

@@ -1,36 +1,28 @@
 package dev.leasehold.internal.call;
 
-import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Lines;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.Tuning;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A member's one answer to overload: it limits the calls and the bytes that are under way, and the
- * other calls wait in a line. If the line stands for a second, it is kept to an eighth as many
- * calls as can be under way, and the rest are refused. So those which are answered have not waited
- * long.
+ * Limits the calls of one kind that are under way for one shard, and their bytes, and the other
+ * calls wait in a line. If the line stands for a second, it is kept to an eighth as many calls as
+ * can be under way, and the rest are refused. So those which are answered have not waited long.
  *
- * <p>The window on calls closes while even the quickest of them is slow. A dead owner or shard
- * slows only some; a queue that stands, wherever it is, slows them all. A queue also builds up call
- * by call. So a delay that comes at once and then stays the same is the way's own, and holds
- * nothing up.
+ * <p>The window on calls closes while even the quickest of them is slow. A dead owner slows only
+ * some; a queue that stands, wherever it is, slows them all. A queue also builds up call by call.
+ * So a delay that comes at once and then stays the same is the way's own, and holds nothing up.
  */
 final class Admission implements Lines.Line {
   private static final int LEAST_WINDOW = 64;
   private static final int NO_WINDOW = 1 << 20;
 
-  /** Calls that only time out may all be for a dead shard, and must leave room for others. */
+  /** Calls that only time out may all be for a dead owner, and must leave room for others. */
   private static final int LEAST_UNANSWERED_WINDOW = 1024;
 
   /** A pause makes calls slow too, but they then all end together. */
@@ -38,6 +30,8 @@ final class Admission implements Lines.Line {
 
   /** A shorter overload is waited out. */
   private static final int SHEDDING_ROUNDS = 4;
+
+  static final long SHEDDING_NANOS = SHEDDING_ROUNDS * Tuning.ADMISSION_ROUND_NANOS;
 
   /**
    * A few calls are quick by luck in any queue, and would widen the window without end. So while
@@ -48,12 +42,8 @@ final class Admission implements Lines.Line {
   private final Context context;
   private final Consumer<PendingCall> start;
   private final Callers callers;
-  private final Function<PendingCall, ByteBudget> budgetOf;
-
-  /** The lines for shards that have used up their share of the bytes; null if this is for one. */
-  private final @Nullable Map<ByteBudget, Admission> sidings;
-
-  private final Ration ration;
+  private final ByteBudget bytes;
+  private final Credit credit;
   private final Queue<PendingCall> line = new ArrayDeque<>();
   private final Timer recheck = Timer.of(unused -> {});
   private int window = NO_WINDOW;
@@ -84,6 +74,7 @@ final class Admission implements Lines.Line {
   private boolean held;
 
   private int heldRounds;
+  private boolean waitsForCallbacks;
 
   /** How many calls were under way when one was last held, or the most since. */
   private int capacity;
@@ -93,33 +84,12 @@ final class Admission implements Lines.Line {
   /** How long the quickest calls take when this member's own calls form no queue. */
   private long usualNanos;
 
-  /** Makes one for the small calls of all shards, each of which has a share of the bytes. */
-  Admission(Context context, Consumer<PendingCall> start, Callers callers) {
-    this(context, start, callers, sharesOfBytes(context), new HashMap<>());
-  }
-
-  /** Makes one whose calls all have the same budget. */
   Admission(Context context, Consumer<PendingCall> start, Callers callers, ByteBudget bytes) {
-    this(context, start, callers, call -> bytes, null);
-  }
-
-  private Admission(
-      Context context,
-      Consumer<PendingCall> start,
-      Callers callers,
-      Function<PendingCall, ByteBudget> budgetOf,
-      @Nullable Map<ByteBudget, Admission> sidings) {
     this.context = context;
     this.start = start;
     this.callers = callers;
-    ration = new Ration(context.lag);
-    this.budgetOf = budgetOf;
-    this.sidings = sidings;
-  }
-
-  private static Function<PendingCall, ByteBudget> sharesOfBytes(Context context) {
-    Budgets budgets = new Budgets(context);
-    return call -> budgets.of(context.shards.of(call.key), 0);
+    this.bytes = bytes;
+    credit = new Credit(context.lag);
   }
 
   /** Returns when a call that is still held is refused: later, its work would likely be wasted. */
@@ -142,36 +112,13 @@ final class Admission implements Lines.Line {
       // After a long turn so many have ended that all which the gate let in can start at once.
       held |= left <= 1;
     }
-    ByteBudget bytes = budgetOf.apply(call);
-    if (line.isEmpty()
-        && sidingFor(bytes) == null
-        && hasRoom(bytes)
-        && nowNanos < lastStartNanos(call)) {
-      start(call, bytes, nowNanos);
+    if (line.isEmpty() && hasRoom() && nowNanos < lastStartNanos(call)) {
+      start(call, nowNanos);
       return true;
     }
-    hold(call);
-    return false;
-  }
-
-  private void hold(PendingCall call) {
-    call.admission = this;
     line.add(call);
     context.lines.add(this);
-  }
-
-  /**
-   * Returns where a shard's calls must wait for its bytes, or null if they need not. In this line
-   * they would hold up those of other shards, for as long as theirs is down.
-   */
-  private @Nullable Admission sidingFor(ByteBudget bytes) {
-    if (sidings == null || context.shards.count() == 1) {
-      return null;
-    } else if (!bytes.hasRoom()) {
-      return sidings.computeIfAbsent(bytes, share -> new Admission(context, start, callers, share));
-    }
-    Admission siding = sidings.get(bytes);
-    return siding == null || siding.line.isEmpty() ? null : siding;
+    return false;
   }
 
   @Override
@@ -187,56 +134,56 @@ final class Admission implements Lines.Line {
     for (PendingCall call = line.peek(); call != null; call = line.peek()) {
       // Its own timer ends one that is too late.
       boolean wanted = !call.hasEnded() && nowNanos < lastStartNanos(call);
-      boolean shed = wanted && ration.hasWaitedTooLong(call, nowNanos);
-      ByteBudget bytes = budgetOf.apply(call);
-      Admission siding = wanted && !shed ? sidingFor(bytes) : null;
-      if (wanted && !shed && siding == null && !hasRoom(bytes)) {
+      boolean shed = wanted && credit.hasWaitedTooLong(call, nowNanos);
+      if (wanted && !shed && !hasRoom()) {
         break;
       }
       line.remove();
       if (shed) {
         any = true;
         call.router.giveUp(call, Router.OVERLOADED);
-      } else if (siding != null) {
-        siding.hold(call);
       } else if (wanted) {
         any = true;
         context.timers.cancel(call);
-        start(call, bytes, nowNanos);
+        start(call, nowNanos);
       }
     }
     int left =
         heldRounds < SHEDDING_ROUNDS
             ? Router.UNLIMITED
             : capacity + Math.max(LEAST_WINDOW / 2, capacity / 8) - young - old - line.size();
-    if (ration.limit() != Ration.NONE) {
-      left = Math.min(left, ration.limit() + Ration.LONGEST_LINE - underWay - line.size());
+    if (credit.sheds()) {
+      left = Math.min(left, credit.left() + Credit.LONGEST_LINE - line.size());
     }
     room = left;
     if (!line.isEmpty() || left <= 0) {
-      // A full ration opens when a call ends, and each wake-up takes CPU that is short.
-      long pauseNanos =
-          underWay >= ration.limit() ? Tuning.ADMISSION_ROUND_NANOS : 2 * Tuning.FIRST_PAUSE_NANOS;
-      context.timers.setBy(recheck, nowNanos + pauseNanos);
+      // All else that makes room comes with a turn. Callbacks that catch up tell the engine
+      // nothing.
+      context.timers.setBy(
+          recheck,
+          !waitsForCallbacks
+              ? roundNanos + Tuning.ADMISSION_ROUND_NANOS
+              : nowNanos + 2 * Tuning.FIRST_PAUSE_NANOS);
     }
     return any;
   }
 
-  private boolean hasRoom(ByteBudget bytes) {
-    if (!ration.allows(underWay)) {
+  private boolean hasRoom() {
+    if (!credit.allows()) {
       return false;
     }
     if (young + old < window && bytes.hasRoom()) {
       capacity = Math.max(capacity, young + old + 1);
-      return callers.keepUp();
+      waitsForCallbacks = !callers.keepUp();
+      return !waitsForCallbacks;
     }
     held = true;
     capacity = Math.max(LEAST_WINDOW, Math.min(window, young + old));
     return false;
   }
 
-  private void start(PendingCall call, ByteBudget bytes, long nowNanos) {
-    call.budget = bytes;
+  private void start(PendingCall call, long nowNanos) {
+    credit.take(call);
     call.admittedNanos = Math.max(1, nowNanos);
     call.admittedBytes = call.bytes();
     bytes.take(call.admittedBytes);
@@ -253,14 +200,18 @@ final class Admission implements Lines.Line {
     ended(call);
     call.admittedNanos = 0;
     call.admittedBytes = answerBytes;
-    Objects.requireNonNull(call.budget).take(answerBytes);
+    bytes.take(answerBytes);
+  }
+
+  /** Hears that a call waits out a silent owner's lease. */
+  void waitsForLease(PendingCall call) {
+    credit.giveBack(call);
   }
 
   /** Hears that a call has ended, whether it had started or not. */
   void ended(PendingCall call) {
-    if (call.budget != null) {
-      call.budget.giveBack(call.admittedBytes);
-    }
+    bytes.giveBack(call.admittedBytes);
+    credit.giveBack(call);
     if (call.admittedNanos == 0) {
       return;
     }
@@ -274,11 +225,10 @@ final class Admission implements Lines.Line {
     ends++;
     // Taken for a slow answer, one timeout in an outage would close the window as a queue does.
     if (call.ranOutOfTime || nowNanos >= Router.startByNanos(call)) {
-      ration.timedOut();
       return;
     }
     long tookNanos = nowNanos - call.admittedNanos;
-    ration.answered(tookNanos, call.deadlineNanos - call.startNanos);
+    credit.answered(tookNanos);
     quickestNanos = Math.min(quickestNanos, tookNanos);
     if (window < NO_WINDOW && tookNanos < usualNanos + queueNanos() / 2) {
       window++;
@@ -290,11 +240,11 @@ final class Admission implements Lines.Line {
   }
 
   private void endRound(long nowNanos) {
-    ration.endRound(nowNanos);
     long elapsedNanos = nowNanos - roundNanos;
     if (elapsedNanos < Tuning.ADMISSION_ROUND_NANOS) {
       return;
     }
+    credit.endRound(nowNanos);
     heldRounds =
         held && elapsedNanos < SHEDDING_ROUNDS * Tuning.ADMISSION_ROUND_NANOS ? heldRounds + 1 : 0;
     held = false;

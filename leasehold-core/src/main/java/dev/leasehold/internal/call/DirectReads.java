@@ -6,6 +6,7 @@ import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.value.Value;
@@ -32,6 +33,7 @@ final class DirectReads {
     final long sentNanos;
     final long bytes;
     final ByteBudget budget;
+    final ShardOutage shard;
     final List<ReadCall> calls;
     List<ReadCall> next = List.of();
     @Nullable Call call;
@@ -41,6 +43,7 @@ final class DirectReads {
       key = calls.get(0).key;
       bytes = weight(calls.get(0));
       budget = budgetFor(calls.get(0));
+      shard = flow.outageOf(key);
       sentNanos = context.now();
     }
 
@@ -52,6 +55,7 @@ final class DirectReads {
       end(this);
       Value value = Value.of(reading.row().value());
       long nowNanos = context.now();
+      shard.answered(nowNanos);
       for (ReadCall each : calls) {
         each.stored(value, nowNanos + Timing.surelyAfter(reading.waitNanos()), nowNanos);
       }
@@ -71,16 +75,18 @@ final class DirectReads {
         if (!next.isEmpty()) {
           next.removeIf(each -> each.hasEnded());
         }
-        context.timers.set(this, nowNanos + Tuning.RESEND_NANOS);
+        context.timers.set(this, TimerWheel.looselyAfter(nowNanos + Tuning.RESEND_NANOS));
       }
     }
   }
 
   private final Context context;
+  private final FlowControl flow;
   private final Budgets budgets;
   private final Map<Key, Flight> flights = new HashMap<>();
 
-  DirectReads(Context context) {
+  DirectReads(Context context, FlowControl flow) {
+    this.flow = flow;
     this.context = context;
     budgets = new Budgets(context);
   }
@@ -110,7 +116,8 @@ final class DirectReads {
     Flight flight = new Flight(calls);
     flights.put(flight.key, flight);
     flight.budget.take(flight.bytes);
-    context.timers.set(flight, flight.sentNanos + Tuning.RESEND_NANOS);
+    context.timers.set(flight, TimerWheel.looselyAfter(flight.sentNanos + Tuning.RESEND_NANOS));
+    flight.shard.needed(flight.key, flight.sentNanos);
     context.count(Counters.Counter.DIRECT_READS);
     flight.call = context.store().read(flight.key, flight);
   }

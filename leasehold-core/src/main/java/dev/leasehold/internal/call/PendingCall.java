@@ -1,7 +1,6 @@
 package dev.leasehold.internal.call;
 
 import dev.leasehold.internal.cluster.Peer;
-import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.peer.Ask;
@@ -41,8 +40,10 @@ public abstract class PendingCall extends Timer {
   long admittedNanos;
   long admittedBytes;
 
-  /** Where those bytes are counted; null until it is admitted. */
-  @Nullable ByteBudget budget;
+  boolean hasCredit;
+
+  /** The shard that it waits for before it is admitted; null if it waits for none. */
+  @Nullable ShardOutage outage;
 
   /** The first forward that was sent again because it was slow; 0 if none was. */
   long slowNumber;

@@ -101,6 +101,9 @@ public final class ReadCall extends PendingCall {
       if (!(cold && ask == Ask.Plain.READ && askStore())) {
         askedOwner = true;
         router.route(this, entry, hinted, false);
+      } else if (router.flow.outageOf(key).isDown()) {
+        askOtherNanos = Long.MAX_VALUE;
+        lookForOwner();
       }
     } else {
       askedOwner = true;

@@ -8,11 +8,8 @@ import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.key.Entry;
 import dev.leasehold.internal.key.OwnedKeys;
-import dev.leasehold.internal.member.Budgets;
-import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Counters;
-import dev.leasehold.internal.member.Quota;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.member.TimerWheel;
@@ -62,24 +59,7 @@ public final class Router {
   final RunnerChoice runnerChoice;
   final WriteOrder order;
 
-  private final Admission reads;
-  private final Admission writes;
-
-  /** A scan waits for every shard, and so must hold up no call that needs only one. */
-  private final Admission scans;
-
-  /** Watches repeat their reads for ever, and their line must not make the gate refuse callers. */
-  private final Admission watches;
-
-  /**
-   * A few large calls take all room, so those of each shard have their own line and share. Reads
-   * have theirs apart from writes, which may wait out a dead owner's lease.
-   */
-  private final Map<ByteBudget, Admission> large = new HashMap<>();
-
-  private final Quota largeReadBytes;
-  private final Quota largeWriteBytes;
-  private final Callers callers;
+  final FlowControl flow;
 
   /** The calls that wait for a response, by the numbers of their forwards. */
   private final LongMap<PendingCall> out = new LongMap<>();
@@ -91,57 +71,26 @@ public final class Router {
     sideThread = new SideThread(context);
     turnGuard = new TurnGuard(context, sideThread);
     order = new WriteOrder(context.lines);
-    directReads = new DirectReads(context);
+    flow = new FlowControl(this, callers);
+    directReads = new DirectReads(context, flow);
     expiry = new Expiry(this);
     host = new Host(context, keys, peers, hints, sideThread, turnGuard, this::borrow);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
-    reads = new Admission(context, this::start, callers);
-    writes = new Admission(context, this::start, callers);
-    watches = new Admission(context, this::start, callers);
-    scans =
-        new Admission(
-            context, this::start, callers, new ByteBudget(context.settings.bytesUnderWay()));
-    largeReadBytes = new Quota(context.shards, context.settings.bytesUnderWay());
-    largeWriteBytes = new Quota(context.shards, context.settings.bytesUnderWay());
-    this.callers = callers;
   }
 
   /**
-   * Returns how many more writes, or reads, may come; or {@link #UNLIMITED}. Any thread may ask.
+   * Returns how many more writes, or reads, may come for a key's shard; or {@link #UNLIMITED}. Any
+   * thread may ask.
    */
-  public int room(boolean write) {
-    return (write ? writes : reads).room();
+  public int room(Key key, boolean write) {
+    return flow.room(key, write);
   }
 
   /** Takes a call of this process's, and starts it when there is room. */
   public void admit(PendingCall call, long startNanos, long deadlineNanos) {
     call.startNanos = startNanos;
     call.deadlineNanos = deadlineNanos;
-    Admission admission = Budgets.isLarge(call.bytes()) ? large(call) : small(call);
-    if (call instanceof WriteCall write) {
-      admission = order.add(write, admission);
-    }
-    call.admission = admission;
-    if (!admission.offer(call)) {
-      setTimer(call);
-    }
-  }
-
-  private Admission small(PendingCall call) {
-    if (call instanceof ReadCall read && read.isForWatch()) {
-      return watches;
-    }
-    return call instanceof WriteCall ? writes : reads;
-  }
-
-  private Admission large(PendingCall call) {
-    if (call instanceof ScanCall) {
-      return scans;
-    }
-    Quota bytes = call instanceof WriteCall ? largeWriteBytes : largeReadBytes;
-    return large.computeIfAbsent(
-        bytes.budgetOf(context.shards.of(call.key)),
-        share -> new Admission(context, this::start, callers, share));
+    flow.admit(call);
   }
 
   /**
@@ -178,7 +127,7 @@ public final class Router {
     start(call);
   }
 
-  private void start(PendingCall call) {
+  void start(PendingCall call) {
     call.goOnFrom(Step.HELD);
     call.attempt();
     if (!call.isSet()) {
@@ -194,9 +143,7 @@ public final class Router {
     if (call.slowNumber != 0) {
       out.remove(call.slowNumber);
     }
-    if (call.admission != null) {
-      call.admission.ended(call);
-    }
+    flow.ended(call);
     call.ended();
   }
 
@@ -219,11 +166,11 @@ public final class Router {
     Peer peer = owner == null || owner.id() == self.id() ? null : peers.at(owner.address());
     if (owner == null || peer == null) {
       if (entry != null && Host.waitsForSilentOwner(entry)) {
-        call.ownerIsSilent();
+        waitForLease(call);
       }
       send(call, self, true);
     } else if (peers.isSilent(peer, owner.id(), context.now())) {
-      call.ownerIsSilent();
+      waitForLease(call);
       host.take(call.key, owner);
       send(call, self, true);
     } else if (!confirmed && peers.mayHaveLeft(peer, context.now())) {
@@ -231,6 +178,13 @@ public final class Router {
     } else {
       send(call, owner, confirmed);
     }
+  }
+
+  private static void waitForLease(PendingCall call) {
+    if (call.admission != null) {
+      call.admission.waitsForLease(call);
+    }
+    call.ownerIsSilent();
   }
 
   void send(PendingCall call, Member to, boolean confirmed) {
@@ -457,10 +411,14 @@ public final class Router {
     context.timers.set(call, dueNanos);
   }
 
+  /** Held calls end together, unless their timeouts are too short to allow for that. */
   private static long endNanos(PendingCall call) {
+    long lastNanos = call.deadlineNanos - EARLY_NANOS;
     return call.step() == Step.HELD
-        ? Admission.lastStartNanos(call)
-        : call.deadlineNanos - EARLY_NANOS;
+        ? Math.min(
+            TimerWheel.looselyAfter(Admission.lastStartNanos(call)),
+            (Admission.lastStartNanos(call) + lastNanos) / 2)
+        : lastNanos;
   }
 
   private static boolean isResent(PendingCall call) {

@@ -20,7 +20,10 @@ final class Waits {
   private Waits() {}
 
   static String timedOut(PendingCall call) {
-    String awaited = call.step() == Step.HELD ? "room. " + Router.OVERLOADED : call.awaited();
+    String awaited =
+        call.step() != Step.HELD
+            ? call.awaited()
+            : call.outage != null ? STORE : "room. " + Router.OVERLOADED;
     String text = "The call on " + call.key + " timed out waiting for " + awaited;
     return call.router.context.troubles.isStoreLate() && !awaited.equals(STORE)
         ? text + ". The store is not answering this process"
@@ -59,7 +62,7 @@ final class Waits {
               ? ""
               : ", and for " + COORDINATOR);
     } else if (state.entry.epoch() == 0) {
-      return COORDINATOR;
+      return Objects.requireNonNull(state.taking()).awaitsOnlyRow() ? STORE : COORDINATOR;
     } else if (!state.entry.loaded() || state.sent() != null) {
       return STORE;
     }

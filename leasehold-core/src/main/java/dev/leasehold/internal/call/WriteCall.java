@@ -465,6 +465,7 @@ public final class WriteCall extends PendingCall {
   /** The request has a receipt now, so a copy that is still on its way changes nothing. */
   private void endWithOutcome() {
     hasLostCopy = false;
+    router.flow.committed(this);
     router.end(this);
   }
 

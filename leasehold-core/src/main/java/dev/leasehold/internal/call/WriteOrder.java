@@ -103,9 +103,7 @@ final class WriteOrder implements Lines.Line {
     this.lines = lines;
   }
 
-  /** Adds a new write, and returns where it is admitted: behind an earlier one that is held. */
-  Admission add(WriteCall write, Admission usual) {
-    Admission admission = usual;
+  void add(WriteCall write) {
     for (int i = 0; i < write.places.length; i++) {
       Place place = new Place(write.keys.get(i), write.thread, write);
       write.places[i] = place;
@@ -113,12 +111,37 @@ final class WriteOrder implements Lines.Line {
       if (place.earlier != null) {
         place.earlier.later = place;
         place.lane = place.earlier.lane != null ? place.earlier.lane : new Lane();
-        if (place.earlier.isAt(Step.HELD)) {
-          admission = Objects.requireNonNull(write(place.earlier).admission);
-        }
       }
     }
-    return admission;
+  }
+
+  /**
+   * Returns a write just before this one that has not started, and if possible one that waits for a
+   * shard. This one must wait with it, or it could take the room that the other needs.
+   */
+  @Nullable WriteCall heldBefore(WriteCall write) {
+    WriteCall held = null;
+    for (Place place : write.places) {
+      if (place.earlier != null
+          && place.earlier.isAt(Step.HELD)
+          && (held == null || held.outage == null)) {
+        held = write(place.earlier);
+      }
+    }
+    return held;
+  }
+
+  /** Has a write that is blocked, or that waits for a shard, looked at again in this turn. */
+  void reconsider(WriteCall write) {
+    unblocked.add(write);
+    lines.add(this);
+  }
+
+  /** Does that for those that may wait for a shard only because this one did. */
+  void reconsiderLater(WriteCall write) {
+    for (Place place : write.places) {
+      unblock(place.later);
+    }
   }
 
   /**
@@ -251,9 +274,8 @@ final class WriteOrder implements Lines.Line {
   }
 
   private void unblock(@Nullable Place place) {
-    if (place != null && write(place).step() == Step.BLOCKED) {
-      unblocked.add(write(place));
-      lines.add(this);
+    if (place != null && (write(place).step() == Step.BLOCKED || write(place).outage != null)) {
+      reconsider(write(place));
     }
   }
 
@@ -270,6 +292,9 @@ final class WriteOrder implements Lines.Line {
         any = true;
         write.goOnFrom(Step.BLOCKED);
         write.attempt();
+      } else if (write.outage != null) {
+        any = true;
+        write.router.flow.place(write);
       }
     }
     return any;

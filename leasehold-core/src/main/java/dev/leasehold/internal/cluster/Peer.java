@@ -14,6 +14,9 @@ public final class Peer extends Timer {
   long heardNanos;
   long nextPingNanos;
 
+  /** Until when it is left alone, because it has just answered a ping. */
+  long trustedUntilNanos = Long.MIN_VALUE;
+
   /** When the oldest ping that has no answer was sent; 0 if none is out. */
   long pingedNanos;
 

@@ -3,6 +3,7 @@ package dev.leasehold.internal.cluster;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.protocol.Timing;
@@ -106,7 +107,7 @@ public final class Peers {
     if (peer.awaited++ == 0) {
       peer.awaitedSinceNanos = nowNanos;
       peer.quietLooks = 0;
-      context.timers.setBy(peer, nowNanos + Tuning.PING_NANOS);
+      lookLater(peer, nowNanos);
     }
     if (!peer.deferred.isEmpty()) {
       sendDeferred(peer);
@@ -158,6 +159,9 @@ public final class Peers {
           Math.min(peer.heardNanos - peer.pingedNanos, Tuning.LONGEST_ROUND_TRIP_NANOS);
       roundTripNanos = usualNanos + (tookNanos - usualNanos) / 8;
       peer.pingedNanos = 0;
+      // It lives, and waits for something else. To ask again at once would only add to its load.
+      peer.trustedUntilNanos =
+          TimerWheel.looselyBefore(peer.heardNanos + Tuning.LONGEST_PING_GAP_NANOS);
     }
     boolean wasSilent = member != 0 && peer.silentMember == member;
     if (wasSilent) {
@@ -206,21 +210,26 @@ public final class Peers {
   }
 
   void watch(Peer peer, long nowNanos) {
-    if (peer.awaited > 0) {
+    if (peer.awaited > 0 && nowNanos >= peer.trustedUntilNanos) {
       long patienceNanos = Tuning.SILENT_NANOS + slownessNanos(nowNanos);
       peer.quietLooks++;
-      if (probe(peer, peer.awaitedSinceNanos, nowNanos) > patienceNanos
+      if (probe(peer, Math.max(peer.awaitedSinceNanos, peer.trustedUntilNanos), nowNanos)
+              > patienceNanos
           && peer.quietLooks >= LEAST_QUIET_LOOKS) {
         onSilence.accept(peer);
       }
     }
     if (peer.awaited > 0) {
-      context.timers.setBy(peer, nowNanos + Tuning.PING_NANOS);
+      lookLater(peer, nowNanos);
     }
     if (peer.silentMember != 0 && nowNanos - peer.missedNanos < Tuning.RESEND_NANOS) {
       ping(peer, nowNanos);
       context.timers.setBy(peer, peer.nextPingNanos);
     }
+  }
+
+  private void lookLater(Peer peer, long nowNanos) {
+    context.timers.setBy(peer, Math.max(nowNanos, peer.trustedUntilNanos) + Tuning.PING_NANOS);
   }
 
   /**

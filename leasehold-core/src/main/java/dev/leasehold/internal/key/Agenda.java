@@ -6,6 +6,7 @@ import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.member.Quota;
+import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.receipt.Ledger;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -123,6 +124,11 @@ public final class Agenda {
     if (isUnderWay(state)) {
       context.timers.setBy(state, nanos);
     }
+  }
+
+  /** Gives a key that has already waited long another look, with all others that wait. */
+  public void lookAgainAfter(KeyState state, long nanos) {
+    lookBy(state, TimerWheel.looselyAfter(nanos));
   }
 
   void timeOut(KeyState state, long nowNanos) {

@@ -69,15 +69,19 @@ public final class Loans {
     if (newest.isEmpty() || !context.joined()) {
       return;
     }
+    // A loan stays here for as long as the store is down, but its lender waits no longer than this.
+    long lapsedNanos = Tuning.LONGEST_LOAN_NANOS + 2 * context.settings.timeoutNanos();
     Set<Address> told = new HashSet<>();
     for (Borrowed borrowed : newest.values()) {
-      if (nowNanos - borrowed.sinceNanos >= Tuning.PING_NANOS / 2
-          && !context.isSelf(borrowed.lender)
-          && told.add(borrowed.lender)) {
+      long ageNanos = nowNanos - borrowed.sinceNanos;
+      if (context.isSelf(borrowed.lender) || (borrowed.batch != null && ageNanos > lapsedNanos)) {
+        continue;
+      }
+      if (ageNanos >= Tuning.PING_NANOS / 2 && told.add(borrowed.lender)) {
         context.send(borrowed.lender, new PeerMessage.Ping());
       }
+      context.timers.setBy(reminder, nowNanos + Tuning.PING_NANOS);
     }
-    context.timers.set(reminder, nowNanos + Tuning.PING_NANOS);
   }
 
   /** Returns the newest state of a key that is on loan here, whether or not it may be shared. */

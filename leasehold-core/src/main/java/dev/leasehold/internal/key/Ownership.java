@@ -274,7 +274,7 @@ public final class Ownership {
     if (nowNanos - taking.acquiredNanos > Tuning.ABANDON_NANOS && state.queue.isEmpty()) {
       release(state.key, state.entry, Reason.ABANDONED);
     } else {
-      agenda.lookBy(state, nowNanos + Tuning.SLOW_SERVER_NANOS);
+      agenda.lookAgainAfter(state, nowNanos + Tuning.SLOW_SERVER_NANOS);
     }
   }
 

@@ -46,6 +46,11 @@ public final class Taking {
     return silentOwner;
   }
 
+  /** Whether the directory has said that the key is vacant, and only its row has yet to come. */
+  public boolean awaitsOnlyRow() {
+    return acquire == null && read != null;
+  }
+
   /** Returns for how long the store has owed an answer to the claim; 0 if it owes none. */
   public long claimAgeNanos(long nowNanos) {
     return claim == null ? 0 : nowNanos - claimedNanos;

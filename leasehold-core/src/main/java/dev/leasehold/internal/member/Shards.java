@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The parts of the store that can fail alone. Any store but the bundled one is a single shard. */
 public final class Shards {
   private @Nullable Supplier<RangeMap> source;
-  private @Nullable RangeMap map;
+  private volatile @Nullable RangeMap map;
   private int count = 1;
 
   /** Goes by the bundled store's map from now on. */
@@ -18,15 +18,22 @@ public final class Shards {
 
   /** Returns the number of the shard that is believed to have a key. */
   public int of(Key key) {
-    return count() == 1 || map == null ? 0 : map.groupOf(key);
+    count();
+    return lastKnownOf(key);
+  }
+
+  /** As {@link #of}, by the map that the engine has last used. Any thread may ask. */
+  public int lastKnownOf(Key key) {
+    RangeMap known = map;
+    return known == null || count == 1 ? 0 : known.groupOf(key);
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal map is only counted again.
   public int count() {
     RangeMap newest = source == null ? null : source.get();
     if (newest != null && newest != map) {
-      map = newest;
       count = newest.owners().size();
+      map = newest;
     }
     return count;
   }

@@ -11,6 +11,9 @@ public final class TimerWheel {
   /** A timer runs up to one tick late, and never early. */
   public static final long TICK_NANOS = 1L << 21;
 
+  /** Timers that need not be exact run together, at multiples of this, and share a wake-up. */
+  public static final long LOOSE_NANOS = 1L << 27;
+
   private static final int SLOTS = 2048;
 
   /** The oldest timer of each slot's circular list. */
@@ -21,6 +24,16 @@ public final class TimerWheel {
 
   /** The tick that is running, or ran last. All timers are within one turn of the wheel from it. */
   private long tick;
+
+  /** Returns the first shared wake-up after a time. */
+  public static long looselyAfter(long nanos) {
+    return looselyBefore(nanos) + LOOSE_NANOS;
+  }
+
+  /** Returns the last shared wake-up up to a time. */
+  public static long looselyBefore(long nanos) {
+    return nanos & -LOOSE_NANOS;
+  }
 
   /** Sets a timer, in place of any time that it had. */
   public void set(Timer timer, long dueNanos) {

@@ -14,6 +14,7 @@ public final class Tuning {
   /** A peer that owes an answer and has said nothing for this long is pinged. */
   public static final long PING_NANOS = 40 * MS;
 
+  /** The longest gap between pings, and how long a peer that has answered one is left alone. */
   public static final long LONGEST_PING_GAP_NANOS = 500 * MS;
 
   /** One that stays quiet for this long is silent: its callers wait for its lease to end. */
@@ -116,7 +117,7 @@ public final class Tuning {
   /** The same for keys that are taken. A longer round's claims would hold up the store's reads. */
   public static final long TAKING_ROUND_MILLIS = 10;
 
-  /** Reads move a key only if its shard has answered within this time. */
+  /** A shard in health answers within this time. Reads move a key only if its shard just has. */
   public static final long SHARD_HEARD_NANOS = 100 * MS;
 
   /** How often the owner of a busy key looks at how late its timers run. */

@@ -294,7 +294,7 @@ final class Dispatcher {
     }
     state.queue.prune();
     if (state.queue.hasReads()) {
-      agenda.lookBy(state, nowNanos + Tuning.DIRECT_READ_NANOS);
+      agenda.lookAgainAfter(state, nowNanos + Tuning.DIRECT_READ_NANOS);
     }
     agenda.wake(state);
   }

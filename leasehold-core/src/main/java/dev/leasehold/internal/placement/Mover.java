@@ -352,7 +352,7 @@ public final class Mover {
       return;
     }
     unhealthyUntilNanos = nowNanos + Tuning.UNHEALTHY_NANOS;
-    agenda.lookBy(state, nowNanos + Tuning.SLOW_SERVER_NANOS / 2);
+    agenda.lookAgainAfter(state, nowNanos + Tuning.SLOW_SERVER_NANOS / 4);
     if (waitedNanos > Tuning.STUCK_STORE_NANOS) {
       context.troubles.storeIsLate(state.key, nowNanos - waitedNanos, nowNanos);
       Member heir = wanting(state, nowNanos);

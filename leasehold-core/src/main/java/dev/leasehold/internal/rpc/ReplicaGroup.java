@@ -120,6 +120,11 @@ public final class ReplicaGroup {
     return start(Kind.PARKED, parked, body, reply);
   }
 
+  /** Whether no replica is known to lead, so that calls to the leader cannot be sent. */
+  boolean lacksLeader() {
+    return leader == null;
+  }
+
   /** Hears that a replica has just acted as the leader, which saves looking for it. */
   public void heardFromLeader(Address replica) {
     if (!replica.equals(leader) && replicas.all().contains(replica)) {
@@ -455,8 +460,11 @@ public final class ReplicaGroup {
 
   private long probeNanos() {
     // An outage that outlasts an election is not ended sooner by a thousand members probing.
-    if (probedNanos - Math.max(progressNanos, heardNanos) > OUTAGE_NANOS) {
-      return probedNanos + OUTAGE_SEARCH_NANOS;
+    long outageNanos = probedNanos - Math.max(progressNanos, heardNanos);
+    if (outageNanos > OUTAGE_NANOS) {
+      // Leases run out if their group is found late. Other calls only wait a little longer.
+      boolean slowly = outageNanos > 2 * OUTAGE_NANOS && !id.equals(GroupId.LEASES);
+      return probedNanos + (slowly ? 2 : 1) * OUTAGE_SEARCH_NANOS;
     }
     if (leader == null) {
       return probedNanos + SEARCH_NANOS;

@@ -22,6 +22,7 @@ import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.watch.Watches;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.time.Instant;
 import java.util.List;
@@ -181,8 +182,8 @@ public final class Assembly {
     }
 
     @Override
-    public int room(boolean writes) {
-      return supervisor.room(writes);
+    public int room(Key key, boolean writes) {
+      return supervisor.room(key, writes);
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.rpc.AddressBook;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.store.Key;
 import dev.leasehold.store.Store;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -124,9 +125,9 @@ final class Supervisor implements Actor {
   }
 
   /** Any thread may ask. */
-  int room(boolean writes) {
+  int room(Key key, boolean writes) {
     Engine current = engine;
-    return current == null ? 0 : current.router.room(writes);
+    return current == null ? 0 : current.router.room(key, writes);
   }
 
   Store bundledStore(Layout layout) {

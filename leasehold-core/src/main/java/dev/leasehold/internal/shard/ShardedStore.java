@@ -28,6 +28,11 @@ public final class ShardedStore extends RemoteStore {
     return shards.map();
   }
 
+  /** See {@link Routes#lacksLeader}. */
+  public boolean lacksLeader(Key key) {
+    return shards.lacksLeader(key);
+  }
+
   @Override
   public Call scan(Scan scan, Consumer<Scan.Page> reply) {
     return MergedScan.start(shards, scan, reply);

@@ -3,6 +3,7 @@ package dev.leasehold.internal.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.member.ByteBudget;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Observer;
 import dev.leasehold.internal.member.TestEnv;
@@ -43,7 +44,9 @@ class AdmissionTest {
       new Router(context, new OwnedKeys(context.counters, Observer.NONE), FEW_CALLERS);
   private final Deque<Sent> server = new ArrayDeque<>();
   private final List<Sent> lost = new ArrayList<>();
-  private final Admission admission = new Admission(context, this::send, FEW_CALLERS);
+  private final Admission admission =
+      new Admission(
+          context, this::send, FEW_CALLERS, new ByteBudget(context.settings.bytesUnderWay()));
   private long delayNanos;
   private long callBytes;
   private int luckyEvery;

@@ -48,6 +48,9 @@ final class Cluster implements AutoCloseable {
   /** The limit on calls of the members that start from now on, unless they are small. */
   int maxInFlight = 1000;
 
+  /** The same for their memory. */
+  long memoryBytes;
+
   final Network network;
   final Servers servers;
   final Expiries expiries;
@@ -73,6 +76,7 @@ final class Cluster implements AutoCloseable {
   Cluster(World world, Mix mix, int gateways) {
     this.world = world;
     this.mix = mix;
+    memoryBytes = mix.memoryBytes();
     // Once keys expire, an old member could not join.
     oldReleases = mix.oldReleases();
     requests = mix.bulky() ? Trails.FIRST_BULKY_REQUEST : 0;

@@ -90,7 +90,7 @@ final class Service implements Observer {
     MemberSettings settings =
         new MemberSettings(
             cluster.mix.timeoutNanos(),
-            small ? world.random().nextInt(100, 1000) : cluster.mix.memoryBytes(),
+            small ? world.random().nextInt(100, 1000) : cluster.memoryBytes,
             small ? world.random().nextInt(2, 10) : cluster.maxInFlight,
             cluster.mix.policy(),
             oldBuild ? List.of() : List.copyOf(Rules.ALL),
@@ -148,6 +148,11 @@ final class Service implements Observer {
   Service onThread(long thread) {
     nextThread = thread;
     return this;
+  }
+
+  /** As {@link #onThread}, for calls that a test makes on {@link #leasehold} itself. */
+  void callFromThread(long thread) {
+    engine.callFrom(thread);
   }
 
   long engineTurns() {

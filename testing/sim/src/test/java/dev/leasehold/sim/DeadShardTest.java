@@ -13,6 +13,8 @@ import dev.leasehold.Table;
 import dev.leasehold.Transfer;
 import dev.leasehold.sim.world.World;
 import dev.leasehold.store.Key;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -141,9 +143,37 @@ class DeadShardTest {
     }
   }
 
-  /** That they should be refused at once is an open bug. */
   @Test
-  void smallWritesThatItsMemoryCannotTakeWaitInLine() {
+  void itsCallsDoNotFillMaxInFlight() {
+    own(healthy.get(0), SMALL);
+    killShard();
+
+    for (String key : dead.subList(0, cluster.maxInFlight)) {
+      var unused = owner.put(key, SMALL);
+      world.runFor(MILLISECOND);
+    }
+
+    succeeds(owner.put(healthy.get(0), SMALL));
+  }
+
+  @Test
+  void tradesBetweenItAndAnotherShardHoldUpNoneWithinThatOne() {
+    healthy.subList(0, 52).forEach(key -> own(key, LARGE));
+    killShard();
+
+    for (int i = 0; i < 800; i++) {
+      cluster.services.get(0).callFromThread(1 + i);
+      var unused = trade(healthy.get(2 + i % 50), dead.get(i % 50));
+      world.runFor(10 * MILLISECOND);
+    }
+    CompletableFuture<?> trade = trade(healthy.get(0), healthy.get(1));
+    world.runFor(200 * MILLISECOND);
+
+    assertThat(trade).isCompleted();
+  }
+
+  @Test
+  void smallWritesThatItsMemoryCannotTakeFailAtOnce() {
     AsyncTable<byte[]> saves = withRoomForCalls();
     killShard();
     int refused = 0;
@@ -152,7 +182,7 @@ class DeadShardTest {
       world.runFor(MILLISECOND);
     }
 
-    KnownIssuesTest.expectedToFail("a lasting overload fails at once", refused > 200);
+    assertThat(refused).isGreaterThan(200);
     healthy.subList(0, 200).stream()
         .map(key -> saves.put(key, new byte[10_000]))
         .toList()
@@ -163,6 +193,32 @@ class DeadShardTest {
         .map(key -> saves.put(key, new byte[10_000]))
         .toList()
         .forEach(this::succeeds);
+  }
+
+  @Test
+  void aGetAllThatWaitsOutAPauseIsNotRefusedByItsOwnLine() {
+    List<String> keys = dead.subList(0, 1500);
+    keys.forEach(key -> succeeds(owner.put(key, new byte[12_000])));
+    AsyncTable<byte[]> reader = withRoomForCalls();
+    succeeds(reader.getAll(keys.subList(0, 50)));
+    cluster.slowStore(1600 * MILLISECOND, 3 * SECOND);
+
+    var all =
+        cluster
+            .services
+            .get(1)
+            .leasehold()
+            .table("blob", Codecs.bytes())
+            .withTimeout(Duration.ofSeconds(60))
+            .async();
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      reads.add(all.getAll(keys.subList(500 * i, 500 * (i + 1))));
+      world.runFor(750 * MILLISECOND);
+    }
+    world.runFor(10 * SECOND);
+
+    reads.forEach(this::succeeds);
   }
 
   @Test

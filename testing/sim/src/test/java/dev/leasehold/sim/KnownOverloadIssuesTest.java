@@ -14,7 +14,6 @@ import dev.leasehold.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,42 +43,26 @@ class KnownOverloadIssuesTest {
   /** {@link SlowStoreTest} shows that none fails if the store turns as slow at once. */
   @Test
   void aStoreThatSlowsByDegrees() {
-    expectedToFail("no call fails", allSucceed(tenth -> Math.min(1200, 20 * tenth), false));
+    expectedToFail("no call fails", allSucceed(500, tenth -> Math.min(1200, 20 * tenth), false));
+  }
+
+  @Test
+  void itFailsNoneAtHalfOfThatRate() {
+    assertThat(allSucceed(250, tenth -> Math.min(1200, 20 * tenth), false)).isTrue();
   }
 
   @Test
   void aStoreThatSuddenlyTakesMostOfTheTimeout() {
-    expectedToFail("no call fails", allSucceed(tenth -> 2500, true));
+    expectedToFail("no call fails", allSucceed(250, tenth -> 2500, true));
   }
 
-  @Test
-  void aDeadShardsCallsFillMaxInFlight() {
-    int[] dead = keysOfShard(0);
-    int healthy = keysOfShard(1)[0];
-    cluster.network.separate(
-        cluster.memberMachines(),
-        cluster.servers.storeMachines.stream()
-            .filter(each -> each.name().startsWith("s0."))
-            .toList(),
-        10 * SECOND);
-    assertThat(cluster.await(caller, put(healthy), null).settled()).isTrue();
-    for (int i = 0; i < cluster.maxInFlight; i++) {
-      caller.call(put(dead[i % dead.length]), null, answer -> {});
-      world.runFor(MILLISECOND);
-    }
-
-    boolean isWritten = cluster.await(caller, put(healthy), null).settled();
-
-    world.runFor(20 * SECOND);
-    expectedToFail("a healthy shard's key takes writes", isWritten);
-  }
-
-  /** Makes 250 calls a second for 10 s. The store's delay may change each tenth of a second. */
-  private boolean allSucceed(IntUnaryOperator delayMillis, boolean hasTransfers) {
+  /** Makes so many calls a second for 10 s. The store's delay may change each tenth of a second. */
+  private boolean allSucceed(int rate, IntUnaryOperator delayMillis, boolean hasTransfers) {
     List<Answer> answers = new ArrayList<>();
-    for (int call = 0; call < 2500; call++) {
-      if (call % 25 == 0) {
-        cluster.slowStore(delayMillis.applyAsInt(call / 25) * MILLISECOND, 100 * MILLISECOND);
+    for (int call = 0; call < 10 * rate; call++) {
+      if (call % (rate / 10) == 0) {
+        cluster.slowStore(
+            delayMillis.applyAsInt(call / (rate / 10)) * MILLISECOND, 100 * MILLISECOND);
       }
       int key = 2 * call % KEYS;
       Request request =
@@ -87,17 +70,11 @@ class KnownOverloadIssuesTest {
               ? cluster.request(Kind.TRANSFER, Temper.WILLING, key, key + 1)
               : put(key);
       caller.call(request, null, answers::add);
-      world.runFor(4 * MILLISECOND);
+      world.runFor(SECOND / rate);
     }
     world.runFor(5 * SECOND);
-    assertThat(answers).hasSize(2500);
+    assertThat(answers).hasSize(10 * rate);
     return answers.stream().allMatch(Answer::settled);
-  }
-
-  private int[] keysOfShard(int shard) {
-    return IntStream.range(0, KEYS)
-        .filter(key -> cluster.servers.layout.shardMap().groupOf(Request.key(key)) == shard)
-        .toArray();
   }
 
   private Request put(int key) {

@@ -48,6 +48,15 @@ class TimeoutScenarioTest extends Stage {
     assertThat(b.leasehold().stats().storeStallMillis()).isZero();
   }
 
+  @Test
+  void soDoesOneOfAWriteToAKeyThatTheCoordinatorHasFoundVacant() {
+    // Once a table's values are known to be small, a first write takes no key.
+    read(b);
+    cutOffStore(4 * SECOND);
+
+    assertThat(await(b, Kind.PUT, 2).text()).endsWith("waiting for the store");
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"COMMAND", "LAMBDA", "PUT"})
   void aTimeoutNamesTheCoordinator(Kind kind) {
