@@ -8,7 +8,7 @@ import dev.leasehold.AsyncTable;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Limits;
-import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
 import dev.leasehold.UpdateFailedException;
@@ -201,8 +201,9 @@ class TableTest extends ClusterTest {
   void futuresEndWhileAnUpdateBlocksTheEngine() {
     CompletableFuture<Long> unblocked = new CompletableFuture<>();
     CompletableFuture<Long> blocking = a.banks().async().update("k", old -> unblocked.join());
-    assertThatThrownBy(blocking::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(blocking::join).hasCauseInstanceOf(NotAppliedException.class);
     unblocked.complete(1L);
+    assertThat(a.banks().apply("k", ADD, 5L)).isEqualTo(5);
   }
 
   @Test

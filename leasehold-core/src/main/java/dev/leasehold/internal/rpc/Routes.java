@@ -85,6 +85,12 @@ public final class Routes {
     return groups[map.groupOf(key)];
   }
 
+  /** Whether no replica is known to lead a key's group, so that no call to it can be sent. */
+  public boolean lacksLeader(Key key) {
+    ReplicaGroup group = groupOf(key);
+    return group == null || group.lacksLeader();
+  }
+
   /** Hears that a replica has just acted as the leader for a key. */
   public void heardFromLeader(Key key, Address replica) {
     ReplicaGroup group = groupOf(key);

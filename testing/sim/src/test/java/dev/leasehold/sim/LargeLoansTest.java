@@ -46,10 +46,16 @@ class LargeLoansTest {
     List<CompletableFuture<?>> surveys = new ArrayList<>();
     long mostBytes = 0;
     for (int i = 1; i <= BORROWERS; i++) {
-      Service borrower = cluster.services.get(i);
-      borrower.slowSideThread(SECOND);
       finish(maps(lender).async().put("map" + i, new byte[MAP_BYTES]));
-      finish(maps(lender).async().prefer("map" + i));
+      finish(maps(lender).async().release("map" + i));
+    }
+    cluster.slowStore(100 * MILLISECOND, 3 * SECOND);
+    for (int i = 1; i <= BORROWERS; i++) {
+      Service borrower = cluster.services.get(i);
+      borrower.slowSideThread(3 * SECOND);
+      // The request for the loan comes while the map is being loaded, before it could be evicted.
+      var unused = maps(lender).async().prefer("map" + i);
+      world.runFor(20 * MILLISECOND);
       surveys.add(
           borrower
               .leasehold()
@@ -58,7 +64,7 @@ class LargeLoansTest {
                   SURVEY,
                   List.of(maps(borrower).key("notes" + i), maps(borrower).key("map" + i)),
                   0L));
-      world.runFor(100 * MILLISECOND);
+      world.runFor(300 * MILLISECOND);
       mostBytes = Math.max(mostBytes, lender.leasehold().stats().ownedBytes());
     }
 

@@ -4,6 +4,7 @@ import static dev.leasehold.sim.world.World.MILLISECOND;
 import static dev.leasehold.sim.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.sim.game.Answer;
 import dev.leasehold.sim.game.Answer.Outcome;
@@ -51,10 +52,13 @@ class TimeoutScenarioTest extends Stage {
   @Test
   void soDoesOneOfAWriteToAKeyThatTheCoordinatorHasFoundVacant() {
     // Once a table's values are known to be small, a first write takes no key.
-    read(b);
+    var banks = b.leasehold().table("bank", Codecs.int64()).async();
+    assertThat(finished(banks.put("first", 1L))).isCompleted();
+    assertThat(finished(banks.get("first"))).isCompleted();
     cutOffStore(4 * SECOND);
 
-    assertThat(await(b, Kind.PUT, 2).text()).endsWith("waiting for the store");
+    assertThat(finished(banks.put("second", 1L)).handle((done, e) -> e.getMessage()).join())
+        .endsWith("waiting for the store");
   }
 
   @ParameterizedTest

@@ -109,7 +109,7 @@ final class Generator implements Runnable, Traffic.Sink {
   /** Returns for how long after the next step no call arrives, and the rate stays the same. */
   private long emptyNanos(double gap, double perTick) {
     long nanos =
-        gap <= 0 ? 0 : (long) Math.min(TICKS_PER_SECOND, Math.ceil(gap / perTick)) * TICK_NANOS;
+        gap <= 0 ? 0 : (long) (Math.min(TICKS_PER_SECOND, Math.ceil(gap / perTick)) * TICK_NANOS);
     return rateChanges.isEmpty()
         ? nanos
         : Math.max(0, Math.min(nanos, rateChanges.firstKey() - dueNanos));
