@@ -11,8 +11,8 @@ import dev.leasehold.server.reshape.Plan;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -123,13 +123,24 @@ final class AddShardCommand implements Callable<Integer> {
   private static void awaitServers(
       ClusterFile cluster, SortedMap<Integer, List<Address>> shards, PrintWriter out)
       throws IOException {
-    try (ReplicaClient client = cluster.client()) {
-      for (Map.Entry<Integer, List<Address>> shard : shards.entrySet()) {
-        if (!shard.getValue().isEmpty()) {
-          out.printf("Waiting for shard %d at %s.%n", shard.getKey(), shard.getValue());
-          out.flush();
-          client.awaitLeader(shard.getValue(), LIMIT);
+    List<Group> groups =
+        cluster.groups().stream()
+            .filter(group -> group.kind() == Group.Kind.SHARD && shards.containsKey(group.index()))
+            .toList();
+    try (ReplicaClient client = cluster.client();
+        RegistryCalls registry = new RegistryCalls(cluster)) {
+      for (Group shard : groups) {
+        List<Address> registered = registry.announce(shard).replicas();
+        if (Collections.disjoint(registered, shard.replicas())) {
+          throw new IOException(
+              "An earlier add-shard has begun %s at %s. Put those in its line of the cluster file, and add them. If they are gone, start the new servers and run trust-disk with --gone first"
+                  .formatted(shard.name(), registered));
         }
+      }
+      for (Group shard : groups) {
+        out.printf("Waiting for shard %d at %s.%n", shard.index(), shard.replicas());
+        out.flush();
+        client.awaitLeader(shard.replicas(), LIMIT);
       }
       awaitPreferredLeaders(cluster, client, shards.keySet());
     }

@@ -5,6 +5,7 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Protection;
 import dev.leasehold.server.config.Survival;
 import dev.leasehold.server.config.Zones;
+import dev.leasehold.server.process.TicketFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -99,6 +100,9 @@ final class InitCommand implements Callable<Integer> {
     cluster.write(config);
     System.out.println("Wrote " + config + " for the new cluster " + cluster.clusterId());
     Survival.of(cluster).forEach(survival -> System.out.println(survival.sentence()));
+    TicketFile ticket = new TicketFile(config, cluster);
+    ticket.issue();
+    System.out.println(ticket.instructions());
     return 0;
   }
 

@@ -2,16 +2,12 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.protocol.Tier;
-import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
-import dev.leasehold.server.config.LiveGroups;
-import dev.leasehold.server.inspect.KnownCoordinators;
+import dev.leasehold.server.coordinator.Registration;
 import dev.leasehold.server.inspect.LostData;
 import dev.leasehold.server.inspect.MapCheck;
-import dev.leasehold.server.inspect.RememberedReplicas;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.replication.ReplicaStatus.State;
@@ -20,13 +16,15 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
- * What {@code trust-disk} does for one group. No replica can show that its disk is whole, so every
+ * What {@code trust-disk} does for a shard. No replica can show that its disk is whole, so every
  * order is taken for a loss: no member may run, and the group begins a new history, which never
- * overwrites the folder of a replica that was absent.
+ * overwrites the folder of a replica that was absent. The coordinator's registry says who the
+ * replicas are, and is told of the new history before they are.
  */
 final class LossOrder {
   /** Longer than an election, and than a leader goes on without a majority. */
@@ -39,9 +37,11 @@ final class LossOrder {
 
   private final ClusterFile cluster;
   private final ReplicaClient client;
+  private final RegistryCalls registry;
   private final Group group;
   private final Address named;
   private final List<Address> gone;
+  private final boolean asListed;
   private final PrintWriter out;
 
   private interface Condition {
@@ -51,15 +51,18 @@ final class LossOrder {
   LossOrder(
       ClusterFile cluster,
       ReplicaClient client,
-      Group group,
+      RegistryCalls registry,
       Address server,
       List<Address> gone,
+      boolean asListed,
       PrintWriter out) {
     this.cluster = cluster;
     this.client = client;
-    this.group = group;
-    this.named = group.replicaIn(server);
-    this.gone = gone.stream().map(group::replicaIn).toList();
+    this.registry = registry;
+    this.group = cluster.groupsOf(server).get(0);
+    this.named = server;
+    this.gone = gone;
+    this.asListed = asListed;
     this.out = out;
   }
 
@@ -75,38 +78,37 @@ final class LossOrder {
       say("%s has a leader, and needs no override.".formatted(group.name()));
       return false;
     }
-    List<Address> dropped = led ? List.of() : dropped(answers);
+    Optional<Registration> registered = led ? Optional.empty() : registry.find(group);
+    List<Address> dropped = led ? List.of() : dropped(answers, registered);
     if (!led) {
       requireAbleToGoOn(answers);
       requireGone(dropped);
       requireUpgraded(answers);
+      requireRecord(registered);
     }
-    say("%s: %s. %s.".formatted(group.name(), led ? missedMove() : loss(answers), sideEffect()));
+    say(
+        "%s: %s. Stop every member first. A lost transaction that spanned shards keeps its part on the others."
+            .formatted(group.name(), led ? missedMove() : loss(answers)));
     if (!dropped.isEmpty()) {
       say("%s will be dropped from it, and must never run again.".formatted(dropped));
     }
     if (!accepted) {
       return true;
     }
-    if (group.kind() == Group.Kind.LEASES) {
-      LostData.requireNoMemberHeard(cluster, addresses(answers));
-    } else {
-      LostData.requireNoMembers(cluster, group);
-    }
-    if (!led) {
-      // The coordinators, which have answered by now, may have been silent at first.
-      requireGone(dropped(answers));
-    }
-    // Nothing that waits may come between this look and the order.
+    LostData.requireNoMembers(cluster, group);
+    // Nothing that waits may come between this look and the entry in the registry.
     List<ReplicaStatus> now = settledAnswers();
-    if (isLed(now) != led || !absent(now).equals(absent(answers))) {
+    long term = ReplicaClient.nextHistory(registered.map(Registration::term).orElse(0L), now);
+    if (isLed(now) != led
+        || !absent(now).equals(absent(answers))
+        || (!led && !registry.trust(group, registered, term))) {
       say("%s has changed meanwhile.".formatted(group.name()));
       return give(true);
     }
     if (led) {
       client.acceptMissedMove(addresses(now));
     } else {
-      client.beginHistory(group.replicas(), now);
+      client.beginHistory(term, group.replicas(), addresses(now));
     }
     say("Waiting for %s to serve. If this lasts, see its servers' logs.".formatted(group.name()));
     if (!await(LIMIT, () -> serves(addresses(now)))) {
@@ -143,9 +145,10 @@ final class LossOrder {
   }
 
   /** Returns the replicas that the file lacks. The group will be as the file lists it. */
-  private List<Address> dropped(List<ReplicaStatus> answers) throws IOException {
+  private List<Address> dropped(List<ReplicaStatus> answers, Optional<Registration> registered)
+      throws IOException {
     List<Address> unlisted =
-        Stream.of(known(answers), knownElsewhere(), remembered())
+        Stream.of(known(answers), registered.map(Registration::possibleReplicas).orElse(List.of()))
             .flatMap(List::stream)
             .distinct()
             .filter(replica -> !group.replicas().contains(replica))
@@ -161,21 +164,13 @@ final class LossOrder {
     return unlisted.stream().filter(replica -> !running.containsKey(replica)).toList();
   }
 
-  /** The replicas that answer may all have missed a replacement, which other groups heard of. */
-  private List<Address> knownElsewhere() {
-    if (group.kind() != Group.Kind.SHARD) {
-      return KnownCoordinators.of(cluster).stream().map(group::replicaIn).toList();
+  /** The replicas that answer may all have missed a replacement, and so may the cluster file. */
+  private void requireRecord(Optional<Registration> registered) throws IOException {
+    if (registered.isEmpty() && !asListed) {
+      throw new IOException(
+          "%s was left as it is. It has had no leader since the coordinator was rebuilt or upgraded, so nothing shows that %s are still its replicas. If none of them has been replaced since this cluster file was written, add --as-listed"
+              .formatted(group.name(), group.replicas()));
     }
-    return LiveGroups.map(cluster, Tier.SHARDS)
-        .filter(map -> group.index() < map.groups().size())
-        .map(map -> map.replicas(group.index()))
-        .orElse(List.of());
-  }
-
-  /** Those groups may have restarted since, with a file as old as this one. */
-  private List<Address> remembered() {
-    GroupId id = group.kind() == Group.Kind.SHARD ? group.id() : GroupId.LEASES;
-    return RememberedReplicas.of(cluster, id).stream().map(group::replicaIn).toList();
   }
 
   /** Nothing here can tell a dead replica from one that is cut off, and goes on serving. */
@@ -209,7 +204,7 @@ final class LossOrder {
         addresses(answers).stream().filter(a -> !client.canBeginHistory(a)).toList();
     if (!old.isEmpty()) {
       throw new IOException(
-          "The replicas %s of %s run a release before 0.7.0, which cannot begin a new history. Restart their servers on this release, with the folders that they have, and run this command again"
+          "The replicas %s of %s run a release before 0.8.0, which does not go by the registry. Restart their servers on this release, with the folders that they have, and run this command again"
               .formatted(old, group.name()));
     }
   }
@@ -239,13 +234,6 @@ final class LossOrder {
     }
     return "it will go on from the newest disk of %s. Acknowledged writes that none of them now holds will be lost"
         .formatted(addresses(answers));
-  }
-
-  private String sideEffect() {
-    return "Stop every member first. "
-        + (group.kind() == Group.Kind.SHARD
-            ? "A lost transaction that spanned shards keeps its part on the others"
-            : "Epochs may be used twice; rebuild-coordinator has no such risk, and lets members run");
   }
 
   private List<ReplicaStatus> answers() throws IOException {

@@ -33,6 +33,7 @@ import picocli.CommandLine;
     subcommands = {
       InitCommand.class,
       ServerCommand.class,
+      BeginCommand.class,
       StatusCommand.class,
       MembersCommand.class,
       ExplainCommand.class,

@@ -55,6 +55,9 @@ final class ReplaceCommand implements Callable<Integer> {
       for (Group partition : led ? partitionsWith(first, cluster) : List.<Group>of()) {
         Replacement.of(client, partition, old, successor).check(Duration.ZERO);
       }
+      if (first.kind() == Group.Kind.SHARD && led) {
+        announce(cluster, first);
+      }
       if (!cluster.equals(read)) {
         read.edit(config.path, present -> editedAsChecked(present, first));
       }
@@ -62,9 +65,7 @@ final class ReplaceCommand implements Callable<Integer> {
           "%s now lists %s. Start a server there with this file and an empty folder.%n",
           config.path, successor);
       if (!led) {
-        System.out.printf(
-            "%s has no leader to fill it. If most of its hosts are gone, stop this command, replace the others too, and run trust-disk with --gone.%n",
-            first.name());
+        awaitRescue(Replacement.of(client, first, old, successor), cluster);
       }
       make(client, first);
       for (Group partition : partitionsWith(first, cluster)) {
@@ -73,6 +74,27 @@ final class ReplaceCommand implements Callable<Integer> {
     }
     System.out.println("Done. Give the other servers this file before their next start.");
     return 0;
+  }
+
+  /** The registry must know of a server before the shard takes it, or trust-disk could miss it. */
+  private static void announce(ClusterFile cluster, Group shard) throws IOException {
+    try (RegistryCalls registry = new RegistryCalls(cluster)) {
+      registry.announce(shard);
+    }
+  }
+
+  private static void awaitRescue(Replacement replacement, ClusterFile cluster) throws IOException {
+    Group group = replacement.wanted();
+    boolean shard = group.kind() == Group.Kind.SHARD;
+    System.out.printf(
+        "%s has no leader to fill it. If most of its hosts are gone, stop this command, replace the others too, and run %s.%n",
+        group.name(), shard ? "trust-disk with --gone" : "rebuild-coordinator");
+    if (!replacement.check(LIMIT)) {
+      throw new IOException(group.name() + " has had no leader for an hour");
+    }
+    if (shard) {
+      announce(cluster, group);
+    }
   }
 
   private ClusterFile edited(ClusterFile cluster) {

@@ -39,7 +39,9 @@ record Replacement(ReplicaClient client, Group wanted, Address old, Address succ
   boolean check(Duration patience) throws IOException {
     long deadlineNanos = Clock.SYSTEM.nanos() + patience.toNanos();
     Optional<ReplicaStatus> leader = leader();
-    while (leader.isEmpty() && Clock.SYSTEM.nanos() < deadlineNanos) {
+    while (leader.isEmpty()
+        && Clock.SYSTEM.nanos() < deadlineNanos
+        && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(POLL.toNanos());
       leader = leader();
     }

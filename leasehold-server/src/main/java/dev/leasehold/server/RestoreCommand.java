@@ -1,7 +1,10 @@
 package dev.leasehold.server;
 
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Group;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -14,6 +17,8 @@ import picocli.CommandLine.Parameters;
             + " It is safe to run again.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 final class RestoreCommand implements Callable<Integer> {
+  private static final Duration BEGINNING = Duration.ofMinutes(1);
+
   @Mixin ConfigOption config;
 
   @Parameters(paramLabel = "BACKUP", description = "A file that backup wrote.")
@@ -21,7 +26,14 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (ShardCalls shards = new ShardCalls(config.read())) {
+    ClusterFile cluster = config.read();
+    try (RegistryCalls registry = new RegistryCalls(cluster);
+        ShardCalls shards = new ShardCalls(cluster)) {
+      for (Group group : cluster.groups()) {
+        if (group.kind() == Group.Kind.SHARD && group.index() < cluster.foundingShards()) {
+          registry.awaitBegun(group, BEGINNING);
+        }
+      }
       System.out.printf("Restored %d rows. Members may start.%n", shards.backups().restore(file));
     }
     return 0;

@@ -7,6 +7,7 @@ import dev.leasehold.server.gateway.Gateway;
 import dev.leasehold.server.monitor.Monitor;
 import dev.leasehold.server.monitor.StandardError;
 import dev.leasehold.server.process.Server;
+import dev.leasehold.server.process.TicketFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -81,7 +82,8 @@ final class ServerCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "Give this server a folder with --data; only a gateway needs none");
     }
-    Server server = Server.start(cluster, listen, data, bindHost, audit, config.path);
+    Server server =
+        Server.start(cluster, listen, data, bindHost, audit, new TicketFile(config.path, cluster));
     if (monitor != null) {
       monitor.watch(server);
     }

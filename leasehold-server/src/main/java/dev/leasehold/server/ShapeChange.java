@@ -2,19 +2,11 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.net.Node;
-import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
-import dev.leasehold.internal.rpc.Envelopes;
-import dev.leasehold.internal.rpc.GroupId;
-import dev.leasehold.internal.rpc.ReplicaGroup;
-import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
-import dev.leasehold.server.coordinator.LeaseRole;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.reshape.Move;
 import dev.leasehold.server.reshape.Plan;
@@ -27,9 +19,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 
@@ -46,21 +35,13 @@ final class ShapeChange implements AutoCloseable {
   private final ClusterFile cluster;
   private final Tier tier;
   private final PrintWriter out;
-  private final Node node;
-  private final ReplicaGroup leases;
+  private final LeaseGroupCalls leases;
 
   ShapeChange(ClusterFile cluster, Tier tier, PrintWriter out) {
     this.cluster = cluster;
     this.tier = tier;
     this.out = out;
-    this.node =
-        Node.bind(
-            new NodeSettings("reshape", Envelopes.reader(LeaseRole.READER))
-                .clusterId(cluster.clusterId())
-                .security(cluster.protection().load()));
-    Rpc rpc = Rpc.following(node.env(), cluster.coordinators());
-    this.leases = rpc.group(GroupId.LEASES, cluster.coordinators());
-    node.start(rpc);
+    this.leases = new LeaseGroupCalls(cluster);
   }
 
   /** Returns the coordinator's plan, once it has a leader. */
@@ -176,20 +157,14 @@ final class ShapeChange implements AutoCloseable {
   }
 
   private Progress ask(SortedMap<Integer, List<Address>> changes) throws IOException {
-    CompletableFuture<Message> reply = new CompletableFuture<>();
-    node.env().execute(() -> leases.call(new Reshape(tier, changes), reply::complete));
-    try {
-      return (Progress) reply.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
-    } catch (CompletionException e) {
-      throw new IOException(
-          "The coordinator did not answer within %d s. It needs a majority, and all of its servers must have run release 0.4 or later. A change that it has begun goes on; run this command again to follow it"
-              .formatted(PATIENCE.toSeconds()),
-          e);
-    }
+    String otherwise =
+        "The coordinator did not answer within %d s. It needs a majority, and all of its servers must have run release 0.4 or later. A change that it has begun goes on; run this command again to follow it"
+            .formatted(PATIENCE.toSeconds());
+    return (Progress) leases.call(new Reshape(tier, changes), PATIENCE, otherwise);
   }
 
   @Override
   public void close() {
-    node.abort();
+    leases.close();
   }
 }

@@ -18,9 +18,9 @@ import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
 import dev.leasehold.server.config.LiveGroups;
-import dev.leasehold.server.process.ShardCount;
 import dev.leasehold.server.replication.ReplicaClient;
-import dev.leasehold.server.replication.StartedGroups;
+import dev.leasehold.server.replication.ServerFacts;
+import dev.leasehold.server.replication.ServerFacts.AskFacts;
 import dev.leasehold.server.store.Backups;
 import dev.leasehold.server.store.ShardRole;
 import java.io.IOException;
@@ -57,7 +57,7 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
             new NodeSettings(
                     "shard-client",
                     Envelopes.reader(
-                        ShardRole.READER.or(StartedGroups.READER).or(CoordinatorMessages.READER)))
+                        ShardRole.READER.or(ServerFacts.READER).or(CoordinatorMessages.READER)))
                 .clusterId(cluster.clusterId())
                 .security(cluster.protection().load()));
     this.rpc = Rpc.following(node.env(), cluster.coordinators());
@@ -91,9 +91,8 @@ final class ShardCalls implements Backups.Shards, AutoCloseable {
         LockSupport.parkNanos(POLL_NANOS);
       }
     }
-    if (await(send(replicas, shard, new StartedGroups(List.of())), "Shard " + shard, replicas)
-            instanceof StartedGroups heard
-        && ShardCount.differs(cluster.foundingShards(), heard.names())) {
+    Message answer = await(send(replicas, shard, new AskFacts()), "Shard " + shard, replicas);
+    if (ServerFacts.in(answer).orElseThrow().file().foundingShards() != cluster.foundingShards()) {
       throw new IOException(
           "The cluster file lists %d shards, but the servers at %s have another number. Use the servers' own file"
               .formatted(cluster.foundingShards(), replicas));

@@ -2,8 +2,6 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
-import dev.leasehold.server.config.Group;
-import dev.leasehold.server.config.LiveGroups;
 import dev.leasehold.server.replication.ReplicaClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -19,7 +17,7 @@ import picocli.CommandLine.Spec;
 @CommandLine.Command(
     name = "trust-disk",
     description =
-        "Has a server's group go on from the newest disk of the replicas that answer, without those that it is waiting for.")
+        "Has a server's shard go on from the newest disk of the replicas that answer, without those that it is waiting for.")
 @SuppressWarnings("NullAway.Init") // picocli sets the options
 final class TrustDiskCommand implements Callable<Integer> {
   @Mixin ConfigOption config;
@@ -45,23 +43,29 @@ final class TrustDiskCommand implements Callable<Integer> {
           "Servers of the group that the cluster file no longer lists, and that will never run again.")
   List<Address> gone = new ArrayList<>();
 
+  @Option(
+      names = "--as-listed",
+      description =
+          "Takes your word that the cluster file is current, if the coordinator has no record of the shard.")
+  boolean asListed;
+
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = config.read();
     if (cluster.groupsOf(server).isEmpty()) {
       throw new IllegalArgumentException(server + " is not one of " + cluster.servers());
     }
+    if (cluster.coordinators().contains(server)) {
+      throw new IllegalArgumentException(
+          server
+              + " is a coordinator, which holds no values. Stop every coordinator and run rebuild-coordinator, which loses nothing");
+    }
     PrintWriter out = command.commandLine().getOut();
     boolean needed;
-    try (ReplicaClient client = cluster.client()) {
-      Group first = cluster.groupsOf(server).get(0);
-      needed = new LossOrder(cluster, client, first, server, gone, out).give(acceptLoss);
-      if (first.kind() == Group.Kind.LEASES) {
-        // Only a lease group that has a leader knows which partitions there are.
-        for (Group partition : LiveGroups.ask(cluster).of(Group.Kind.DIRECTORY)) {
-          needed |= new LossOrder(cluster, client, partition, server, gone, out).give(acceptLoss);
-        }
-      }
+    try (ReplicaClient client = cluster.client();
+        RegistryCalls registry = new RegistryCalls(cluster)) {
+      needed =
+          new LossOrder(cluster, client, registry, server, gone, asListed, out).give(acceptLoss);
     }
     if (acceptLoss) {
       out.println(needed ? "Done." : "Nothing was changed.");

@@ -33,7 +33,7 @@ class EditedDirectoriesTest {
 
   @ParameterizedTest
   @CsvSource({"1,true", "3,true", "1,false"})
-  void anEmptyCoordinatorWithAnotherNumberStops(int number, boolean hasRun) throws IOException {
+  void anEmptyCoordinatorWithAnotherNumberNeverServes(int number, boolean hasRun) throws Exception {
     List<Address> coordinators = TestPorts.servers(3);
     Address odd = coordinators.get(0);
     ClusterFile cluster = ClusterFile.create(coordinators, 2, List.of());
@@ -49,10 +49,16 @@ class EditedDirectoriesTest {
     }
 
     Server edited = start(ClusterFile.read(file), odd, "empty");
-    assertThat(edited.ready()).failsWithin(PATIENCE);
-    assertThat(edited.failure().join())
-        .hasMessageContaining(
-            "directories=" + number + ", but most coordinators have directories=2");
+    if (hasRun) {
+      assertThat(edited.ready()).failsWithin(PATIENCE);
+      assertThat(edited.failure().join())
+          .hasMessageContaining(
+              "directories=" + number + ", but another coordinator's has directories=2");
+    } else {
+      // No folder says yet which file is right. A new group elects its leader sooner than this.
+      Thread.sleep(4000);
+      assertThat(servers.values()).noneMatch(server -> server.ready().isDone());
+    }
 
     start(cluster, odd, "empty again");
     assertThat(servers.values())

@@ -76,7 +76,7 @@ class EditedShardsTest {
   void anAddedShardDoesNotBeginWhileThoseThatKnowBetterAreDown() throws Exception {
     stopAll();
     ClusterFile edited = edited(0, 1, 2);
-    start(edited, coordinator, "empty").ready().join();
+    start(edited.nextGeneration(), coordinator, "empty").ready().join();
     Server added = start(edited, shards.get(2), "own");
     Thread.sleep(2500);
     assertThat(added.ready()).isNotDone();

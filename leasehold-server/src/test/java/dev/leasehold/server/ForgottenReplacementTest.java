@@ -5,33 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Group;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.replication.ReplicaClient;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two of a group's three servers are replaced, and then all that runs has the file from before. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ForgottenReplacementTest extends ServersOnFolders {
   private static final Duration LIMIT = Duration.ofSeconds(60);
 
-  @ParameterizedTest(name = "of coordinators: {0}")
-  @ValueSource(booleans = {true, false})
-  void trustDiskNamesTheSuccessorsAfterEveryServerHasRestarted(boolean coordinators)
-      throws Exception {
+  @Test
+  void trustDiskNamesTheSuccessorsAfterEveryServerHasRestarted() throws Exception {
     List<Address> group = TestPorts.servers(3);
     List<Address> other = TestPorts.servers(1);
-    ClusterFile old =
-        ClusterFile.create(coordinators ? group : other, 1, List.of(coordinators ? other : group));
-    old.write(root.resolve("cluster"));
+    ClusterFile old = ClusterFile.create(other, 1, List.of(group));
     cluster = old;
+    writeFileAndTicket();
     start(cluster.servers());
     servers.values().forEach(server -> server.ready().join());
     Address survivor = group.get(0);
@@ -42,10 +37,14 @@ class ForgottenReplacementTest extends ServersOnFolders {
 
     List<Address> successors = TestPorts.servers(2);
     replaceAllButFirst(group, successors);
-    Path memory = data(other.get(0)).resolve("last-replicas");
-    while (!Files.exists(memory) || !Files.readString(memory).contains("" + successors.get(1))) {
-      Thread.sleep(20);
+    // No command announced them, so the registry has only the word of the shard's leader.
+    try (RegistryCalls registry = new RegistryCalls(cluster)) {
+      Group replaced = cluster.groupsOf(survivor).get(0);
+      while (!registry.find(replaced).orElseThrow().replicas().containsAll(successors)) {
+        Thread.sleep(20);
+      }
     }
+
     stopAll();
     swapFolders(List.of(survivor));
     cluster = old;
@@ -58,6 +57,26 @@ class ForgottenReplacementTest extends ServersOnFolders {
     assertThat(output.toString())
         .contains("only be cut off", "" + successors.get(0), "" + successors.get(1));
     assertThat(servers.get(survivor).ready()).isNotDone();
+  }
+
+  @Test
+  void replaceRegistersASuccessorBeforeTheShardCanTakeIt() throws Exception {
+    startCluster(3, 0);
+    Address successor = TestPorts.servers(1).get(0);
+    Thread replace =
+        new Thread(() -> run("replace", "--old=" + shard.get(2), "--new=" + successor));
+    replace.start();
+    while (!ClusterFile.read(root.resolve("cluster")).servers().contains(successor)) {
+      Thread.sleep(20);
+    }
+    stop(shard);
+    replace.interrupt();
+    replace.join();
+
+    cluster.overwrite(root.resolve("cluster"));
+    start(shard.subList(0, 2));
+    assertThat(run("trust-disk", "--server=" + shard.get(0), "--accept-loss")).isOne();
+    assertThat(output.toString()).contains("also has the replicas [" + successor + "]");
   }
 
   private void replaceAllButFirst(List<Address> group, List<Address> successors)

@@ -8,10 +8,8 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.disk.Folders;
-import dev.leasehold.server.process.Server;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,7 +142,7 @@ class LostGroupTest extends ServersOnFolders {
     List<Address> coordinators = TestPorts.servers(3);
     coordinator = coordinators.get(2);
     cluster = ClusterFile.create(coordinators, 1, List.of());
-    cluster.write(root.resolve("cluster"));
+    writeFileAndTicket();
     start(coordinators);
     servers.values().forEach(server -> server.ready().join());
     restartOnOtherFolders(coordinators.subList(0, 2));
@@ -209,62 +207,21 @@ class LostGroupTest extends ServersOnFolders {
   }
 
   @Test
-  void anotherShardRemembersWhenTheCoordinatorIsLostToo() throws Exception {
+  void aShardThatIsLostWithTheCoordinatorWaitsForTheOperatorsWord() throws Exception {
     startCluster(1, 1);
-    wipe(List.of(coordinator, shard.get(0)));
-    servers.get(coordinator).ready().join();
-    assertRefuses("shard-0");
-  }
-
-  @Test
-  void theNoteBesideTheClusterFileRemembersWhenEveryFolderIsEmpty() throws Exception {
-    startNotedCluster();
-    put("value");
-    stopAll();
-    swapFolders(cluster.servers());
-    startFromFile();
-    assertRefuses("shard-0");
-    assertThat(output.toString()).contains("Every replica of leases is empty");
-
-    for (Address server : List.of(shard.get(0), coordinator)) {
-      stop(List.of(server));
-      swapFolders(List.of(server));
-      startFromFile(server);
-      servers.get(server).ready().join();
-    }
-    assertThat(get()).isEqualTo("value");
-  }
-
-  @Test
-  void theNoteHoldsBackNoCoordinatorThatAShardRemembersOrThatIsRebuilt() throws Exception {
-    startNotedCluster();
-    Path marks = data(shard.get(0)).resolve("commit-marks");
-    while (!Files.exists(marks) || !Files.readString(marks).contains("committed leases")) {
-      Thread.sleep(20);
-    }
     stop(List.of(coordinator));
-    Folders.delete(data(coordinator));
-    startFromFile(coordinator);
+    wipe(shard);
+    rebuildCoordinator();
+    start(List.of(coordinator));
     servers.get(coordinator).ready().join();
+    assertRefuses("shard-0");
 
-    stopAll();
-    swapFolders(cluster.servers());
-    cluster = cluster.nextGeneration();
-    startFromFile();
-    servers.get(coordinator).ready().join();
-  }
-
-  @Test
-  void anUnreadableNoteStopsOnlyAServerWhoseFolderIsEmpty() throws Exception {
-    startCluster(1, 0);
-    stopAll();
-    Files.createDirectory(root.resolve("cluster.started"));
-    startFromFile();
-    servers.values().forEach(server -> server.ready().join());
-
-    stopAll();
-    swapFolders(shard);
-    assertThatThrownBy(() -> startFromFile(shard.get(0))).hasMessageContaining("cluster.started");
+    String server = "--server=" + shard.get(0);
+    assertThat(run("trust-disk", server, "--accept-loss")).isOne();
+    assertThat(output.toString()).contains("add --as-listed");
+    assertThat(run("trust-disk", server, "--accept-loss", "--as-listed")).isZero();
+    put("value");
+    assertThat(get()).isEqualTo("value");
   }
 
   @Test
@@ -286,44 +243,10 @@ class LostGroupTest extends ServersOnFolders {
 
     Folders.delete(data(coordinator));
     cluster = old.nextGeneration();
+    ticket().issue();
     start(List.of(coordinator));
     servers.get(coordinator).ready().join();
     assertThat(get()).isEqualTo("value");
-  }
-
-  private void startNotedCluster() throws Exception {
-    startCluster(1, 0);
-    stopAll();
-    startFromFile();
-    Path note = root.resolve("cluster.started");
-    while (!Files.readString(note).contains("generation-1")) {
-      Thread.sleep(20);
-    }
-  }
-
-  @Test
-  void aNewClusterIsNotHeldBackByTheNoteOfAnEarlierOne() throws Exception {
-    Path note = Files.writeString(root.resolve("cluster.started"), "earlier shard-0\ntor");
-    startCluster(1, 0);
-    stopAll();
-    cluster = ClusterFile.create(List.of(coordinator), 1, List.of(shard));
-    swapFolders(cluster.servers());
-    startFromFile();
-    put("value");
-    while (!Files.readAllLines(note).contains(cluster.clusterId() + " shard-0")) {
-      Thread.sleep(20);
-    }
-  }
-
-  private void startFromFile() throws IOException {
-    for (Address server : cluster.servers()) {
-      startFromFile(server);
-    }
-  }
-
-  private void startFromFile(Address server) throws IOException {
-    servers.put(
-        server, Server.start(cluster, server, data(server), null, null, root.resolve("cluster")));
   }
 
   @Test
@@ -345,19 +268,6 @@ class LostGroupTest extends ServersOnFolders {
     start(cluster.servers());
     awaitRemembered();
     wipe(shard);
-    assertRefuses("shard-0");
-  }
-
-  @Test
-  void aListOfFormatOneIsReadAndALaterOneIsRefused() throws Exception {
-    startCluster(1, 0);
-    stopAll();
-    Folders.delete(data(shard.get(0)));
-    Path file = data(coordinator).resolve(MEMORY);
-    Files.writeString(file, "format=2\nshard-0\n");
-    assertThatThrownBy(() -> start(List.of(coordinator))).hasMessageContaining(MEMORY);
-    Files.writeString(file, "format=1\ndirectory-0\nshard-0\n");
-    start(cluster.servers());
     assertRefuses("shard-0");
   }
 }

@@ -8,24 +8,21 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.LeaseholdBuilder;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.net.Node;
-import dev.leasehold.internal.net.NodeSettings;
-import dev.leasehold.internal.rpc.Envelopes;
-import dev.leasehold.internal.rpc.GroupId;
-import dev.leasehold.internal.rpc.ReplicaGroup;
-import dev.leasehold.internal.rpc.Rpc;
-import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
+import dev.leasehold.server.inspect.ServerSurvey;
 import dev.leasehold.server.process.Server;
+import dev.leasehold.server.process.Ticket;
+import dev.leasehold.server.process.TicketFile;
 import dev.leasehold.server.replication.ReplicaClient;
 import dev.leasehold.server.replication.ReplicaStatus;
-import dev.leasehold.server.replication.StartedGroups;
+import dev.leasehold.server.replication.ServerFacts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,29 +63,32 @@ class ReplaceCommandTest {
         member.table("gold", Codecs.int64()).put("ada", round);
         long committed = client.status(shard).orElseThrow().appliedIndex();
         for (Address coordinator : cluster.coordinators()) {
-          try (MarkReader marks = new MarkReader(cluster, coordinator, GroupId.LEASES)) {
-            until(() -> marks.committedIndex("shard-0") >= committed);
-          }
+          until(
+              () ->
+                  factsOf(coordinator).marks().stream()
+                      .anyMatch(
+                          mark -> mark.group().isShard() && mark.position().index() >= committed));
         }
       }
     }
   }
 
   @Test
-  void retiredCoordinatorsThatBeginWhileNoShardAnswersAdmitNobody() throws Exception {
+  void retiredCoordinatorsThatStartWhileNoShardAnswersAdmitNobody() throws Exception {
     ClusterFile retired = replaceEveryCoordinator();
     servers.remove(shard).abort();
     for (Address host : coordinators) {
-      servers.put(host, Server.start(retired, host, root.resolve("again-" + host.port())));
+      Ticket none = new TicketFile(root.resolve("cluster"), retired);
+      Path empty = root.resolve("again-" + host.port());
+      servers.put(host, Server.start(retired, host, empty, null, null, none));
     }
-    coordinators.forEach(host -> servers.get(host).ready().join());
     assertAdmitsNobody(coordinators.get(0));
 
     start(shard);
     servers.get(shard).ready().join();
     assertAdmitsNobody(coordinators.get(0));
 
-    // Had the shard passed on the rival's marks, the real ones would seem rolled back.
+    // Had they begun, and the shard passed their marks on, the real ones would seem rolled back.
     cluster.coordinators().forEach(real -> servers.remove(real).abort());
     for (Address real : cluster.coordinators()) {
       start(real);
@@ -112,16 +112,7 @@ class ReplaceCommandTest {
     for (Address dead : coordinators) {
       assertThat(run("replace", "--old", dead, "--new", startSuccessorOf(dead))).isZero();
     }
-    try (MarkReader witness = new MarkReader(cluster, shard, GroupId.shard(0))) {
-      until(
-          () ->
-              witness.lines().stream()
-                  .anyMatch(
-                      line ->
-                          line.startsWith("coordinators ")
-                              && coordinators.stream()
-                                  .noneMatch(old -> (line + ",").contains(old + ","))));
-    }
+    until(() -> Collections.disjoint(factsOf(shard).coordinators(), coordinators));
     return retired;
   }
 
@@ -300,38 +291,9 @@ class ReplaceCommandTest {
     return Main.commandLine().execute(args.toArray(String[]::new));
   }
 
-  /** Asks one server what it remembers of the others. */
-  private static final class MarkReader implements AutoCloseable {
-    private final Node node;
-    private final ReplicaGroup server;
-
-    MarkReader(ClusterFile cluster, Address address, GroupId group) {
-      node =
-          Node.bind(
-              new NodeSettings("marks", Envelopes.reader(StartedGroups.READER))
-                  .clusterId(cluster.clusterId()));
-      Rpc rpc = new Rpc(node.env());
-      server = rpc.group(group, List.of(address));
-      node.start(rpc);
-    }
-
-    List<String> lines() {
-      CompletableFuture<Message> reply = new CompletableFuture<>();
-      node.env().execute(() -> server.callAny(new StartedGroups(List.of()), reply::complete));
-      return ((StartedGroups) reply.join()).names();
-    }
-
-    long committedIndex(String group) {
-      return lines().stream()
-          .filter(line -> line.startsWith("committed " + group + " "))
-          .mapToLong(line -> Long.parseLong(line.split(" ", -1)[3]))
-          .findAny()
-          .orElse(0);
-    }
-
-    @Override
-    public void close() {
-      node.abort();
+  private ServerFacts factsOf(Address server) {
+    try (ServerSurvey survey = new ServerSurvey(cluster)) {
+      return survey.ask().get(server);
     }
   }
 }

@@ -200,7 +200,13 @@ class ServerCommandsTest {
 
   @Test
   void trustDiskChangesNothingUntilTheLossIsAccepted() throws IOException {
-    startCoordinators(3);
+    addresses = TestPorts.servers(3);
+    ClusterFile cluster = ClusterFile.create(TestPorts.servers(1), 1, List.of(addresses));
+    cluster.write(config());
+    for (Address address : cluster.servers()) {
+      start(address, data(address));
+    }
+    servers.values().forEach(each -> each.ready().join());
     Address restarted = addresses.get(1);
     servers.remove(addresses.get(0)).abort();
     servers.remove(restarted).abort();
@@ -265,31 +271,6 @@ class ServerCommandsTest {
               () -> run("rebuild-coordinator"), task -> new Thread(task).start());
       coordinator.accept().close();
       return rebuild;
-    }
-  }
-
-  @Test
-  void aCoordinatorThatIsWipedWithoutARebuildReusesNoMemberId() throws Exception {
-    addresses = TestPorts.servers(2);
-    Address coordinator = addresses.get(0);
-    ClusterFile.create(List.of(coordinator), 1, List.of(addresses.subList(1, 2))).write(config());
-    for (Address address : addresses) {
-      start(address, data(address)).ready().join();
-    }
-    try (Leasehold old = Leasehold.builder().coordinators(coordinator.toString()).start()) {
-      Table<String> before = old.table("t", Codecs.string());
-      putPatiently(before, "before");
-      long oldMember = before.owner("key").orElseThrow().member();
-
-      servers.remove(coordinator).abort();
-      start(coordinator, root.resolve("empty")).ready().join();
-      try (Leasehold fresh = Leasehold.builder().coordinators(coordinator.toString()).start()) {
-        Table<String> after = fresh.table("t", Codecs.string());
-        putPatiently(after, "after");
-
-        assertThat(before.get("key")).isEqualTo("after");
-        assertThat(after.owner("key").orElseThrow().member()).isGreaterThan(oldMember);
-      }
     }
   }
 

@@ -7,8 +7,10 @@ import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Group;
 import dev.leasehold.server.disk.Folders;
 import dev.leasehold.server.process.Server;
+import dev.leasehold.server.process.TicketFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -25,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Real servers in this process, whose folders a test can empty, copy and swap. */
 abstract class ServersOnFolders {
-  static final String MEMORY = "started-groups";
+  static final String MEMORY = "commit-marks";
 
   @TempDir Path root;
   final Map<Address, Server> servers = new HashMap<>();
@@ -45,18 +47,39 @@ abstract class ServersOnFolders {
     List<List<Address>> shards = new ArrayList<>(List.of(shard));
     TestPorts.servers(moreShards).forEach(other -> shards.add(List.of(other)));
     cluster = ClusterFile.create(List.of(coordinator), 1, shards);
-    cluster.write(root.resolve("cluster"));
+    writeFileAndTicket();
     start(cluster.servers());
     awaitRemembered();
   }
 
+  void writeFileAndTicket() throws IOException {
+    cluster.write(root.resolve("cluster"));
+    ticket().issue();
+  }
+
+  TicketFile ticket() {
+    return new TicketFile(root.resolve("cluster"), cluster);
+  }
+
+  /** Empties the stopped coordinators' folders, and runs the command. */
+  void rebuildCoordinator() throws IOException {
+    for (Address each : cluster.coordinators()) {
+      Folders.delete(data(each));
+    }
+    assertThat(run("rebuild-coordinator")).as("%s", output).isZero();
+    cluster = ClusterFile.read(root.resolve("cluster"));
+  }
+
   void awaitRemembered() throws Exception {
     servers.values().forEach(server -> server.ready().join());
+    try (RegistryCalls registry = new RegistryCalls(cluster)) {
+      for (Group group : cluster.groups().subList(1, cluster.groups().size())) {
+        registry.awaitBegun(group, Duration.ofMinutes(1));
+      }
+    }
     for (Address server : cluster.servers()) {
       Path file = data(server).resolve(MEMORY);
-      String last = server.equals(coordinator) ? "directory-0" : "shard-0";
-      while (!Files.exists(file)
-          || !Files.readAllLines(file).containsAll(List.of(last, "shard-0"))) {
+      while (!Files.exists(file) || !Files.readString(file).contains("shard-0")) {
         Thread.sleep(20);
       }
     }
@@ -64,7 +87,7 @@ abstract class ServersOnFolders {
 
   void start(List<Address> which) throws IOException {
     for (Address address : which) {
-      servers.put(address, Server.start(cluster, address, data(address)));
+      servers.put(address, Server.start(cluster, address, data(address), null, null, ticket()));
     }
   }
 

@@ -172,12 +172,14 @@ class TrustDiskTest {
     Folders.copy(data(a), root.resolve("before"));
     start(a);
     servers.get(a).ready().join();
-    try (ReplicaClient client = cluster.client()) {
+    try (ReplicaClient client = cluster.client();
+        RegistryCalls registry = new RegistryCalls(cluster)) {
       List<Address> replicas = new ArrayList<>(shard);
       for (int i = 0; i < 2; i++) {
         Address replaced = replicas.set(i + 1, fresh.get(i));
         cluster = cluster.replacing(replaced, fresh.get(i));
         start(fresh.get(i));
+        registry.announce(cluster.groupsOf(a).get(0));
         client.setReplicas(replicas, Duration.ofSeconds(60));
         client.awaitCaughtUp(fresh.get(i), Duration.ofSeconds(60));
         stop(replaced);

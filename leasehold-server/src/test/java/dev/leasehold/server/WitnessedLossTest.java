@@ -19,8 +19,11 @@ import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.replication.LogPosition;
 import dev.leasehold.server.replication.ReplicaClient;
-import dev.leasehold.server.replication.StartedGroups;
+import dev.leasehold.server.replication.ServerFacts;
+import dev.leasehold.server.replication.ServerFacts.CommitMark;
+import dev.leasehold.server.replication.ServerFacts.FileNumbers;
 import dev.leasehold.store.Key;
 import java.io.IOException;
 import java.time.Duration;
@@ -55,12 +58,14 @@ class WitnessedLossTest extends ServersOnFolders {
   }
 
   @Test
-  void aRunningMemberKeepsEmptyServersFromBeginningANewCluster() throws Exception {
+  void aRunningMemberKeepsEmptyServersFromBeginningByACopyOfTheTicket() throws Exception {
     startCluster(1, 0);
     try (Leasehold member = join()) {
       Table<String> table = member.table("t", Codecs.string());
       patiently(() -> table.update("key", old -> "value"));
       table.release("key");
+
+      ticket().issue();
       restartOnOtherFolders(cluster.servers());
       assertThatThrownBy(() -> table.get("key")).isInstanceOf(LeaseholdException.class);
       Thread.sleep(5000);
@@ -81,8 +86,7 @@ class WitnessedLossTest extends ServersOnFolders {
       awaitRefusal("directory-0");
 
       stop(List.of(coordinator));
-      Folders.delete(data(coordinator));
-      cluster = cluster.nextGeneration();
+      rebuildCoordinator();
       start(cluster.servers());
       assertThat(patiently(() -> table.update("key", old -> old + "!"))).isEqualTo("value!");
     }
@@ -128,11 +132,12 @@ class WitnessedLossTest extends ServersOnFolders {
   }
 
   @Test
-  void aLateWitnessHaltsAShardThatBeganFromEmptyFoldersUnlessThatWasOrdered() throws Exception {
+  void aLateWitnessHaltsAShardThatBeganAgainByACopyOfTheTicket() throws Exception {
     startCluster(1, 0);
     put("value");
     try (Witness witness = new Witness()) {
       witness.read().join();
+      ticket().issue();
       wipe(cluster.servers());
       assertThat(get()).isNull();
       CompletableFuture<Message> read = witness.read();
@@ -171,7 +176,7 @@ class WitnessedLossTest extends ServersOnFolders {
       patiently(() -> "" + member.transact(mark, first, second, 2L));
       // No server may remember more than these folders hold.
       stop(List.of(coordinator));
-      Folders.delete(data(coordinator));
+      rebuildCoordinator();
       restartOnOtherFolders(store);
       start(List.of(coordinator));
       awaitRefusal("shard-0");
@@ -208,7 +213,9 @@ class WitnessedLossTest extends ServersOnFolders {
       patiently(() -> table.update("key", old -> "4"));
       idle.tellCoordinator();
       idle.read().join();
-      wipe(List.of(coordinator));
+      stop(List.of(coordinator));
+      rebuildCoordinator();
+      start(List.of(coordinator));
       assertThat(patiently(() -> table.update("key", old -> "5"))).isEqualTo("5");
     }
     assertThat(get()).isEqualTo("5");
@@ -219,13 +226,15 @@ class WitnessedLossTest extends ServersOnFolders {
     startCluster(3, 0);
     put("value");
     try (Witness trader = new Witness()) {
-      trader.send(new StartedGroups(List.of("committed shard-0 8000000000000000000 7"))).join();
+      var later = new CommitMark(GroupId.shard(0), new LogPosition(8000000000000000000L, 7));
+      var file = new FileNumbers(1, 1, 1);
+      trader.send(new ServerFacts(1, true, file, true, List.of(), List.of(later), null)).join();
     }
     awaitRefusal("shard-0");
   }
 
   @Test
-  void theLeaseGroupTakesNoOrderWhileItHearsAMember() throws Exception {
+  void coordinatorsThatWereRolledBackAreRebuiltAndNeverTrusted() throws Exception {
     startCluster(1, 0);
     snapshot(List.of(coordinator));
     try (Leasehold member = join()) {
@@ -233,9 +242,11 @@ class WitnessedLossTest extends ServersOnFolders {
       restartOnOtherFolders(List.of(coordinator));
       awaitRefusal("leases");
       assertThat(run("trust-disk", "--server=" + coordinator, "--accept-loss")).isOne();
-      assertThat(output.toString()).contains("leases was left as it is");
+      assertThat(output.toString()).contains("run rebuild-coordinator");
     }
-    assertThat(run("trust-disk", "--server=" + coordinator, "--accept-loss")).isZero();
+    stop(List.of(coordinator));
+    rebuildCoordinator();
+    start(List.of(coordinator));
     assertThat(get()).isEqualTo("value");
   }
 
@@ -288,7 +299,7 @@ class WitnessedLossTest extends ServersOnFolders {
     private final Node node =
         Node.bind(
             new NodeSettings(
-                    "witness", Envelopes.reader(ShardMessages.READER.or(StartedGroups.READER)))
+                    "witness", Envelopes.reader(ShardMessages.READER.or(ServerFacts.READER)))
                 .clusterId(cluster.clusterId()));
     private final Rpc rpc = new Rpc(node.env());
     private final ReplicaGroup replicas = rpc.group(GroupId.shard(0), shard);

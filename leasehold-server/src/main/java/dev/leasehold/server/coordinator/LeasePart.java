@@ -6,6 +6,7 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.AddressBook;
+import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Figure;
@@ -70,6 +71,11 @@ public interface LeasePart {
 
   /** At the leader, whether a member may be admitted now. If not, it is told to ask again. */
   default boolean admits(Address member) {
+    return true;
+  }
+
+  /** At the leader, whether a move of keys to a shard or a partition may begin now. */
+  default boolean mayGetKeys(GroupId group) {
     return true;
   }
 

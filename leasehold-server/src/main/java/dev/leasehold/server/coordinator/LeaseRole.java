@@ -50,6 +50,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -345,7 +346,9 @@ public final class LeaseRole implements Role<Runnable> {
   @Override
   public void startedLeading() {
     leader = new LeaseLeader(env, log, this::layout, mandate, table, groupClock, () -> renewals++);
-    shapeLeader = new ShapeLeader(env, log, shape, book);
+    shapeLeader =
+        new ShapeLeader(
+            env, log, shape, book, to -> parts.stream().allMatch(part -> part.mayGetKeys(to)));
     serverNews = new ServerNews(env, log, book, this::layout);
     for (LeasePart part : parts) {
       part.startedLeading(shapeLeader.rpc);

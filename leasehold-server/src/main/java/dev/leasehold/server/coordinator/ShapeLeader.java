@@ -1,9 +1,11 @@
 package dev.leasehold.server.coordinator;
 
+import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.rpc.AddressBook;
+import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
@@ -12,6 +14,7 @@ import dev.leasehold.server.reshape.PlanMessages.Reshape;
 import dev.leasehold.server.reshape.Reshaper;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The lease leader's part in changes of shape. */
 final class ShapeLeader {
@@ -20,19 +23,25 @@ final class ShapeLeader {
   private final ReplicatedLog<Runnable> log;
   private final List<Reshaper> reshapers = new ArrayList<>();
 
-  ShapeLeader(Env env, ReplicatedLog<Runnable> log, Shape shape, AddressBook book) {
+  ShapeLeader(
+      Env env,
+      ReplicatedLog<Runnable> log,
+      Shape shape,
+      AddressBook book,
+      Predicate<GroupId> mayGetKeys) {
     this.env = env;
     this.log = log;
     this.rpc = new Rpc(env, book);
     for (Tier tier : Tier.values()) {
       reshapers.add(
           new Reshaper(
-              env,
-              rpc,
-              tier,
-              shape.listed,
-              () -> shape.plan(tier),
-              (plan, then) -> log.append(Shape.entry(tier, plan), then)));
+                  env,
+                  rpc,
+                  tier,
+                  shape.listed,
+                  () -> shape.plan(tier),
+                  (plan, then) -> log.append(Shape.entry(tier, plan), then))
+              .movingOnlyTo(mayGetKeys));
     }
   }
 

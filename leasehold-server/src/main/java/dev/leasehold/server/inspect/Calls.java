@@ -23,7 +23,7 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.coordinator.RosterMessages;
-import dev.leasehold.server.replication.StartedGroups;
+import dev.leasehold.server.replication.ServerFacts;
 import dev.leasehold.server.reshape.PlanMessages;
 import dev.leasehold.store.Key;
 import java.io.IOException;
@@ -91,7 +91,7 @@ final class Calls implements AutoCloseable {
                 .or(ShardMessages.READER)
                 .or(InspectMessages.READER)
                 .or(PlanMessages.READER)
-                .or(StartedGroups.READER));
+                .or(ServerFacts.READER));
     node =
         Node.bind(
             new NodeSettings("inspect", reader)

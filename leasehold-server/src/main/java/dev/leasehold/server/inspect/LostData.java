@@ -1,14 +1,11 @@
 package dev.leasehold.server.inspect;
 
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.Member;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
-import dev.leasehold.server.process.HeardMember;
 import dev.leasehold.server.replication.ReplicaStatus;
-import dev.leasehold.server.replication.StartedGroups;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +24,9 @@ public final class LostData {
     String problem;
     if (empty == size) {
       problem =
-          "Every replica of %s is empty. Either it is new and waits for every coordinator, or it has lost its data.";
+          group.kind() == Group.Kind.LEASES
+              ? "Every replica of %s is empty. Either it is new or rebuilt and waits for the command begin, or it has lost its data."
+              : "Every replica of %s is empty. Either it is new and waits for the coordinator's order, or it has lost its data.";
     } else if (empty > size / 2) {
       problem =
           "Most replicas of %s are empty, and the rest may lack acknowledged writes, so it elects nobody. Are their volumes mounted?";
@@ -55,8 +54,7 @@ public final class LostData {
 
   /**
    * Refuses to go on while a member runs, since it would go on showing the lost values that it
-   * owns, or keys whose grants are lost. The lease of one that was killed a moment ago is waited
-   * out.
+   * owns. The lease of one that was killed a moment ago is waited out.
    */
   public static void requireNoMembers(ClusterFile cluster, Group group) throws IOException {
     List<Member> members;
@@ -80,33 +78,6 @@ public final class LostData {
           "%s was left as it is. Stop every member first, or they would go on showing lost values. %d still run, one at %s"
               .formatted(group.name(), members.size(), members.get(0).address()));
     }
-  }
-
-  /** The same for the lease group, which has no leader to list members, but still hears them. */
-  public static void requireNoMemberHeard(ClusterFile cluster, List<Address> coordinators)
-      throws IOException {
-    try (Calls calls = new Calls(cluster)) {
-      long endNanos = Clock.SYSTEM.nanos() + 2 * Timing.LEASE_NANOS;
-      for (Address coordinator : coordinators) {
-        for (Optional<String> host = memberHeardBy(calls, coordinator);
-            host.isPresent();
-            host = memberHeardBy(calls, coordinator)) {
-          if (Clock.SYSTEM.nanos() >= endNanos) {
-            throw new IOException(
-                "leases was left as it is. Stop every member first, or run rebuild-coordinator instead. One still runs on "
-                    + host.get());
-          }
-          LockSupport.parkNanos(100 * Timing.MILLISECOND_NANOS);
-        }
-      }
-    }
-  }
-
-  private static Optional<String> memberHeardBy(Calls calls, Address coordinator)
-      throws IOException {
-    Group alone = new Group(Group.Kind.LEASES, 0, List.of(coordinator));
-    return HeardMember.in(
-        calls.leader(alone, new StartedGroups(List.of())).await(StartedGroups.class).names());
   }
 
   private static boolean isCatchingUp(ReplicaStatus status) {

@@ -5,11 +5,12 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.LiveGroups;
-import dev.leasehold.server.process.KnownShardMap;
-import dev.leasehold.server.replication.StartedGroups;
+import dev.leasehold.server.replication.ServerFacts;
+import dev.leasehold.server.replication.ServerFacts.AskFacts;
 import dev.leasehold.server.reshape.PlanMessages;
 import dev.leasehold.server.reshape.PlanMessages.Survey;
 import java.io.IOException;
@@ -40,9 +41,8 @@ public final class MapCheck {
   static MapCheck of(Inquiry inquiry, Tier tier, List<Group> groups) throws IOException {
     RangeMap newest = coordinatorsMap(inquiry.cluster, tier);
     for (Group group : tier == Tier.SHARDS ? groups : List.<Group>of()) {
-      StartedGroups answer =
-          inquiry.calls.leader(group, new StartedGroups(List.of())).await(StartedGroups.class);
-      RangeMap known = KnownShardMap.in(answer.names());
+      Message answer = inquiry.calls.leader(group, new AskFacts()).await(Message.class);
+      RangeMap known = ServerFacts.in(answer).orElseThrow().shardMap();
       newest = known != null && known.version() > newest.version() ? known : newest;
     }
     return new MapCheck(inquiry, tier, newest);
@@ -79,8 +79,9 @@ public final class MapCheck {
     for (Group group : groups) {
       if (isOutdated(group)) {
         problems.add(
-            "%s has lost the record of a move, so its map differs from the cluster's. Start its servers on the right folders, or run trust-disk."
-                .formatted(group.name()));
+            "%s has lost the record of a move, so its map differs from the cluster's. Start its servers on the right folders, or run %s."
+                .formatted(
+                    group.name(), tier == Tier.SHARDS ? "trust-disk" : "rebuild-coordinator"));
       }
     }
     return problems;

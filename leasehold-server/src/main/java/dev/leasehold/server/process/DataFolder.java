@@ -90,7 +90,7 @@ final class DataFolder implements Closeable {
   /** An empty folder would get the server started, but it mends no edit of the cluster file. */
   private static String remedy(String line) {
     return switch (line.substring(0, line.indexOf('='))) {
-      case "shards" -> ShardCount.REMEDY;
+      case "shards" -> Agreement.SHARDS_REMEDY;
       case "group", "replicas", "directories" ->
           "Give it its own folder. If the cluster file's lines have been changed or reordered, put them back as they were";
       default -> "Give it its own folder, or an empty one";

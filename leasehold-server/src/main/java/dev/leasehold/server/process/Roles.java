@@ -12,6 +12,8 @@ import dev.leasehold.server.coordinator.AuditFile;
 import dev.leasehold.server.coordinator.DirectoryMemory;
 import dev.leasehold.server.coordinator.DirectoryRole;
 import dev.leasehold.server.coordinator.LeaseRole;
+import dev.leasehold.server.coordinator.Registrar;
+import dev.leasehold.server.coordinator.RegistryMessages;
 import dev.leasehold.server.replication.Network;
 import dev.leasehold.server.replication.Replica;
 import dev.leasehold.server.replication.ReplicaSettings;
@@ -69,7 +71,7 @@ final class Roles {
   CompletableFuture<Void> start(Group first, Address server, Path data, List<Replica<?>> replicas)
       throws IOException {
     if (first.kind() == Group.Kind.SHARD) {
-      replicas.add(remembered(startShard(first.index(), settings(first, server, data))));
+      replicas.add(startShard(first.index(), settings(first, server, data)));
       return replicas.get(0).ready();
     }
     Audit audit = auditFile == null ? Audit.NONE : opened(AuditFile.open(auditFile));
@@ -111,7 +113,7 @@ final class Roles {
                           coordinators = present;
                           hosted.followCoordinators();
                         })
-                    .vouchedForBy(this.memory::isVouchedFor)
+                    .with(context -> new Registrar(context, this.memory))
                     .expectingGateways(!cluster.gateways().isEmpty())
                     .whenSuperseded(reason -> onFailure.accept(new IOException(reason)))
                     .using(book));
@@ -155,12 +157,8 @@ final class Roles {
 
   private Replica<?> startInCoordinator(
       ReplicaSettings settings, Replica.RoleFactory<Runnable> role) throws IOException {
-    return remembered(Replica.start(settings, network, memory, LeaseRole.READER, role, onFailure));
-  }
-
-  private Replica<?> remembered(Replica<?> replica) {
-    var unused = replica.ready().thenRun(() -> memory.sawStart(replica.group()));
-    return replica;
+    return Replica.start(
+        settings, network, memory, LeaseRole.READER.or(RegistryMessages.READER), role, onFailure);
   }
 
   private Replica<?> startShard(int shard, ReplicaSettings settings) throws IOException {

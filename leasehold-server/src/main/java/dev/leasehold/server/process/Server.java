@@ -2,10 +2,14 @@ package dev.leasehold.server.process;
 
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.replication.Network;
 import dev.leasehold.server.replication.Replica;
+import dev.leasehold.server.replication.ServerFacts;
 import dev.leasehold.server.replication.Vitals;
 import java.io.Closeable;
 import java.io.IOException;
@@ -35,9 +39,12 @@ public final class Server implements AutoCloseable {
     this.security = security;
   }
 
-  /** Starts a server that listens on the host that it is listed with, and keeps no audit. */
+  /**
+   * Starts a server for a caller that is its own operator, and so has a {@link Ticket} at each
+   * start. It listens on the host that it is listed with, and keeps no audit.
+   */
   public static Server start(ClusterFile cluster, Address self, Path data) throws IOException {
-    return start(cluster, self, data, null, null, null);
+    return start(cluster, self, data, null, null, Ticket.inMemory());
   }
 
   /**
@@ -45,7 +52,7 @@ public final class Server implements AutoCloseable {
    *
    * @param bindHost the interface to listen on, if not the host in {@code self}
    * @param audit a file to which every grant, claim and commit is added
-   * @param clusterFile where the settings were read, beside which the started shards are noted
+   * @param ticket lets the coordinators begin, if it is valid and all of them are empty
    */
   public static Server start(
       ClusterFile cluster,
@@ -53,7 +60,7 @@ public final class Server implements AutoCloseable {
       Path data,
       @Nullable String bindHost,
       @Nullable Path audit,
-      @Nullable Path clusterFile)
+      Ticket ticket)
       throws IOException {
     List<Group> groups = cluster.groupsOf(self);
     if (groups.isEmpty()) {
@@ -67,18 +74,22 @@ public final class Server implements AutoCloseable {
     try {
       DataFolder folder = DataFolder.take(data, identity(cluster, self, groups.get(0)));
       server.files.push(folder);
-      StartedNote note =
-          clusterFile == null ? null : new StartedNote(clusterFile, cluster.clusterId());
+      Node memoryNode =
+          Node.bind(
+              new NodeSettings("memory", Envelopes.reader(ServerFacts.READER))
+                  .clusterId(cluster.clusterId())
+                  .security(network.security())
+                  .onFailure(server.failure::complete));
+      server.files.push(memoryNode::abort);
       ServerMemory memory =
-          new ServerMemory(cluster, self, folder.path, note, server.failure::complete);
-      server.files.push(memory);
+          new ServerMemory(memoryNode.env(), cluster, self, new MemoryFiles(folder.path), ticket);
       Roles roles =
           new Roles(cluster, network, memory, audit, server.files::push, server.failure::complete);
 
       server.stopChanges = roles::stop;
       server.ready = roles.start(groups.get(0), self, folder.path, server.replicas);
-      memory.start();
-      var unused = memory.refusal.thenAcceptAsync(server::refuse);
+      memoryNode.start(memory);
+      var unused = memory.agreement.refusal.thenAcceptAsync(server::refuse);
       return server;
     } catch (IOException | RuntimeException e) {
       server.abort();

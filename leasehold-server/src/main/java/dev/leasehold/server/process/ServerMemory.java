@@ -2,52 +2,48 @@ package dev.leasehold.server.process;
 
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.net.Node;
-import dev.leasehold.internal.net.NodeSettings;
+import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.AddressBook;
-import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
 import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
+import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.replication.GroupMemory;
 import dev.leasehold.server.replication.LogPosition;
-import dev.leasehold.server.replication.StartedGroups;
-import java.io.Closeable;
+import dev.leasehold.server.replication.ServerFacts;
+import dev.leasehold.server.replication.ServerFacts.BeginGroup;
+import dev.leasehold.server.replication.ServerFacts.CommitMark;
+import dev.leasehold.server.replication.ServerFacts.FileNumbers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the names of the groups that have started, their {@link CommitMarks} and {@link
- * LastReplicas}, and the {@link KnownShardMap} in a server's folder. It trades them with the other
- * servers, so that the loss of a group's disks does not take the memory of it along.
+ * Trades {@link ServerFacts} with the other servers and keeps them, so that the loss of a group's
+ * disks does not take the memory of it along. It also holds the orders to begin a group, and gives
+ * the {@link FirstOrder} if it has the {@link Ticket}.
  */
-final class ServerMemory implements GroupMemory, Actor, Closeable {
-  private static final String FILE = "started-groups";
-  private static final String LEASES = GroupId.LEASES.toString();
+public final class ServerMemory implements GroupMemory, Actor {
   private static final long TRADE_NANOS = 5000 * Timing.MILLISECOND_NANOS;
   private static final long PROGRESS_NANOS = 1000 * Timing.MILLISECOND_NANOS;
   private static final long ASK_NANOS = 200 * Timing.MILLISECOND_NANOS;
@@ -58,163 +54,128 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
   /** A running member tells the coordinators what it has seen twice in this time, at least. */
   private static final long WAIT_FOR_WITNESSES_NANOS = 1000 * Timing.MILLISECOND_NANOS;
 
+  private static final long AT_ONCE = Long.MIN_VALUE;
   private static final Logger LOG = LoggerFactory.getLogger(ServerMemory.class);
 
-  /**
-   * Completes with the reason if this server's cluster file has the wrong number of shards or
-   * partitions.
-   */
-  final CompletableFuture<IOException> refusal = new CompletableFuture<>();
-
   final KnownShardMap shardMap;
+  final Agreement agreement = new Agreement();
 
   /** Where the other servers are by now. This server's roles keep it up to date. */
-  final AddressBook book;
+  public final AddressBook book;
 
+  private final Env env;
   private final ClusterFile cluster;
-  private final ShardCount shardCount;
-  private final DirectoryCount directoryCount;
-  private final RivalCoordinator rival;
-  private final EmptyCluster emptyCluster;
-  private final HeardMember heardMember = new HeardMember();
-  private final Address self;
-  private final Path data;
-  private final Path file;
-  private final @Nullable StartedNote note;
-  private final Node node;
+  private final boolean coordinator;
+  private final long start;
   private final CommitMarks marks;
-  private final LastReplicas lastReplicas;
 
-  /** Empty coordinators are safe, whatever anyone has seen of those before them. */
+  /** Empty coordinators owe nothing to what anyone has seen of those before them. */
   private final boolean awaitsWitnesses;
-
-  private final Pattern remembered;
-  private final List<String> own;
 
   /** The lease group and the shards, whose replicas are the cluster's servers. */
   private final List<Group> witnesses;
 
-  private final Set<String> started = new ConcurrentSkipListSet<>();
-  private final Set<Address> answered = ConcurrentHashMap.newKeySet();
+  private final Set<GroupId> ordered = ConcurrentHashMap.newKeySet();
+  private final Map<String, LogPosition> logEnds = new ConcurrentSkipListMap<>();
   private final Set<Address> connected = new HashSet<>();
-  private volatile long waitEndNanos = Long.MAX_VALUE;
   private final AtomicBoolean progressed = new AtomicBoolean();
-  private final AtomicBoolean warned = new AtomicBoolean();
+  private volatile boolean hasLog;
   private volatile long marksWaitEndNanos = Long.MAX_VALUE;
   private volatile long witnessWaitEndNanos = Long.MAX_VALUE;
-  private int saved;
-  private boolean tellAll;
-  private long sendNanos;
 
-  ServerMemory(
-      ClusterFile cluster,
-      Address self,
-      Path data,
-      @Nullable StartedNote note,
-      Consumer<Throwable> onFailure)
+  /** Null once this server has tried to use it. */
+  private @Nullable Ticket ticket;
+
+  private @Nullable FirstOrder firstOrder;
+  private boolean tellAll;
+  private long sendNanos = AT_ONCE;
+
+  /** Reads the disk. It calls the servers, this one among them, from its first turn on. */
+  public ServerMemory(Env env, ClusterFile cluster, Address self, MemoryDisk disk, Ticket ticket)
       throws IOException {
+    this.env = env;
     this.cluster = cluster;
+    this.ticket = ticket;
+    this.coordinator = cluster.coordinators().contains(self);
+    // Zero stands for a server that takes no order.
+    this.start = env.random().nextLong() | 1;
     this.book = new AddressBook(cluster.coordinators());
-    this.rival = new RivalCoordinator(cluster, self, book);
-    this.shardCount = new ShardCount(cluster, self);
-    this.directoryCount = new DirectoryCount(cluster, self);
-    this.self = self;
-    this.data = data;
-    this.file = data.resolve(FILE);
-    this.note = note;
-    // A coordinator may start again from nothing, provided that all of it does. So nobody vouches
-    // for the lease group, and only the coordinators do for the partitions.
-    boolean coordinator = cluster.coordinators().contains(self);
-    this.remembered =
-        Pattern.compile(coordinator ? "(shard|directory)-\\d{1,9}" : "shard-\\d{1,9}");
-    this.own = cluster.groupsOf(self).stream().map(Group::name).filter(this::remembers).toList();
     this.witnesses =
         cluster.groups().stream().filter(group -> group.kind() != Group.Kind.DIRECTORY).toList();
-    this.marks = new CommitMarks(data);
-    this.lastReplicas = LastReplicas.load(data);
-    this.emptyCluster = new EmptyCluster(() -> !marks.of(LEASES).equals(LogPosition.NONE));
-    load();
-    this.awaitsWitnesses = !coordinator || !marks.lines().isEmpty();
+    this.marks = new CommitMarks(disk);
+    this.awaitsWitnesses = !coordinator || !marks.all().isEmpty();
     if (!coordinator) {
       book.sightings().keep();
     }
-    this.shardMap = new KnownShardMap(data, this::heardMostCoordinators, this::tradeNow);
-    this.node =
-        Node.bind(
-            new NodeSettings("memory", Envelopes.reader(StartedGroups.READER))
-                .clusterId(cluster.clusterId())
-                .security(cluster.protection().load())
-                .onFailure(onFailure));
+    this.shardMap =
+        new KnownShardMap(
+            disk, this::heardMostCoordinators, () -> env.execute(() -> sendNanos = AT_ONCE));
   }
 
-  /** A group may have been added since this server's cluster file was written. */
-  private boolean remembers(String group) {
-    return remembered.matcher(group).matches();
+  static FileNumbers numbersOf(ClusterFile cluster) {
+    return new FileNumbers(cluster.generation(), cluster.foundingShards(), cluster.directories());
   }
 
-  private void load() throws IOException {
-    started.addAll(TextFile.read(file, lines -> lines.stream().allMatch(this::remembers)));
-    saved = started.size();
-    if (note == null) {
-      return;
-    }
-    note.add(started);
-    try {
-      List<String> noted = note.read();
-      noted.stream().filter(this::remembers).forEach(started::add);
-      emptyCluster.noted(StartedNote.showsUse(noted, cluster.generation()));
-    } catch (IOException unreadable) {
-      // A folder that remembers needs no note, and the failure to add to it has been logged.
-      if (started.isEmpty()) {
-        throw new IOException(
-            note + " cannot be read, and only it can say whether this empty folder is a new one",
-            unreadable);
-      }
+  @Override
+  public ServerFacts facts() {
+    return new ServerFacts(
+        start,
+        coordinator,
+        numbersOf(cluster),
+        hasLog,
+        book.coordinators(),
+        marks.all(),
+        shardMap.newest());
+  }
+
+  @Override
+  public void heardOrder(BeginGroup order) {
+    if (order.start() == start && ordered.add(order.group())) {
+      env.execute(() -> sendNanos = AT_ONCE);
     }
   }
 
-  /** Begins to call the servers, this one among them. */
-  void start() {
-    marksWaitEndNanos = Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS;
-    rival.startAsking();
-    node.start(this);
+  /**
+   * A shard that is known to have committed is not new, whatever a coordinator believes. The marks
+   * of a coordinator's groups may be those of the one before a rebuild.
+   */
+  @Override
+  public boolean isOrderedToBegin(String group) {
+    GroupId id = GroupId.named(group);
+    return ordered.contains(id) && (!id.isShard() || marks.of(id).equals(LogPosition.NONE));
   }
 
-  void sawStart(String group) {
-    if (GroupId.named(group).equals(GroupId.LEASES)) {
-      rival.leasesCaughtUp();
-      if (note != null) {
-        node.env().execute(() -> note.add(namesToNote()));
-      }
-    }
-    if (remembers(group) && started.add(group)) {
-      tradeNow();
+  @Override
+  public void sawLog() {
+    hasLog = true;
+  }
+
+  @Override
+  public void sawLogsEnd(String group, @Nullable LogPosition end) {
+    if (end == null) {
+      logEnds.remove(group);
+    } else {
+      logEnds.put(group, end);
     }
   }
 
-  private void tradeNow() {
-    node.env().execute(() -> sendNanos = 0);
+  @Override
+  public List<String> rolledBackGroups() {
+    List<String> groups = new ArrayList<>();
+    logEnds.forEach(
+        (group, end) -> {
+          LogPosition mark = marks.of(GroupId.named(group));
+          if (mark.isOfSameHistoryAs(end)
+              && (mark.term() > end.term() || mark.index() > end.index())) {
+            groups.add(group);
+          }
+        });
+    return groups;
   }
 
   @Override
   public void acceptLoss() {
     shardMap.acceptLoss();
-  }
-
-  @Override
-  public Past pastOf(String group) {
-    Past beside = rival.past();
-    if (beside == Past.NEW && rival.isInDoubt()) {
-      beside = emptyCluster.past(!rival.awaitsShard());
-    }
-    if (beside != Past.NEW || !remembers(group)) {
-      return beside;
-    }
-    // Read first, since an answer's names are taken in before it counts as an answer.
-    boolean heardAll =
-        (heardAllServers() || Clock.SYSTEM.nanos() >= waitEndNanos)
-            && (cluster.coordinators().contains(self) || shardCount.awaited().isEmpty());
-    return started.contains(group) ? Past.STARTED : heardAll ? Past.NEW : Past.UNKNOWN;
   }
 
   /**
@@ -224,234 +185,184 @@ final class ServerMemory implements GroupMemory, Actor, Closeable {
    */
   @Override
   public @Nullable LogPosition committedBy(String group) {
-    return isAskingForMarks() ? null : marks.of(group);
+    return isAskingForMarks() ? null : marks.of(GroupId.named(group));
   }
 
   @Override
   public boolean isAgreed() {
-    return directoryCount.lines.isEmpty() || heardMostCoordinators();
-  }
-
-  /** See {@link RivalCoordinator#isVouchedFor}. */
-  boolean isVouchedFor() {
-    return rival.isVouchedFor();
+    return (hasLog || !ordered.isEmpty() || agreement.isVouchedFor(coordinator))
+        && (!coordinator || heardMostCoordinators());
   }
 
   private boolean isAskingForMarks() {
+    long now = env.clock().nanos();
     return !heardMostCoordinators()
-        || (awaitsWitnesses && Clock.SYSTEM.nanos() < witnessWaitEndNanos)
-        || (Clock.SYSTEM.nanos() < marksWaitEndNanos && !heardAllServers());
+        || (awaitsWitnesses && now < witnessWaitEndNanos)
+        || (now < marksWaitEndNanos && !heardAllServers());
   }
 
   private boolean heardAllServers() {
-    return witnesses.stream().allMatch(group -> answered.containsAll(serversOf(group)));
+    return agreement.answersOf(servers()).size() == servers().size();
+  }
+
+  private List<Address> servers() {
+    return witnesses.stream().flatMap(group -> serversOf(group).stream()).toList();
   }
 
   private List<Address> serversOf(Group group) {
     return book.of(group.id(), group.replicas());
   }
 
+  /** It stays true, since their marks have been taken in, whatever becomes of them later. */
   private boolean heardMostCoordinators() {
-    List<Address> coordinators = book.coordinators();
-    return coordinators.stream().filter(answered::contains).count() > coordinators.size() / 2;
+    return witnessWaitEndNanos != Long.MAX_VALUE;
+  }
+
+  /** A coordinator on an empty folder has forgotten what a shard told it, so it is no witness. */
+  private boolean haveMostCoordinatorsAnswered() {
+    List<Address> all = book.coordinators();
+    return agreement.answersOf(all).stream().filter(each -> coordinator || each.hasLog()).count()
+        > all.size() / 2;
   }
 
   @Override
   public void sawCommit(String group, LogPosition position) {
-    boolean laterTerm = marks.raise(group, position);
+    boolean laterTerm = marks.raise(GroupId.named(group), position);
     if (laterTerm || !progressed.getAndSet(true)) {
-      node.env()
-          .execute(
-              () -> {
-                tellAll |= laterTerm;
-                sendNanos =
-                    laterTerm ? 0 : Math.min(sendNanos, Clock.SYSTEM.nanos() + PROGRESS_NANOS);
-              });
+      env.execute(
+          () -> {
+            tellAll |= laterTerm;
+            sendNanos =
+                laterTerm ? AT_ONCE : Math.min(sendNanos, env.clock().nanos() + PROGRESS_NANOS);
+          });
     }
-  }
-
-  @Override
-  public void sawReplicas(String group, long term, List<Address> replicas) {
-    GroupId id = GroupId.named(group);
-    if (id.isShard() || id.equals(GroupId.LEASES)) {
-      lastReplicas.report(group, term, replicas);
-      node.env()
-          .execute(
-              () -> {
-                tellAll = true;
-                sendNanos = 0;
-              });
-    }
-  }
-
-  @Override
-  public void heardMember(Address member) {
-    heardMember.heard(member);
   }
 
   @Override
   public void heardWitness(GroupId group, LogPosition position) {
-    String name = group.toString();
-    LogPosition known = marks.of(name);
-    if (group.isShard() && !started.contains(name)) {
-      sawStart(name);
-    }
-    // A coordinator that has begun again owes nothing to the one before, whose terms may be higher.
+    LogPosition known = marks.of(group);
+    // A coordinator that was rebuilt owes nothing to the one before, whose terms may be higher.
     if (position.isAheadOf(known) && (group.isShard() || position.isOfSameHistoryAs(known))) {
-      sawCommit(name, position);
+      sawCommit(group.toString(), position);
     }
   }
 
-  /** A server that has seen no group start vouches for no coordinator. */
-  private StartedGroups known() {
-    List<String> marked = marks.lines();
-    return new StartedGroups(
-        Stream.of(
-                shardCount.addedTo(started),
-                directoryCount.lines,
-                marked,
-                lastReplicas.lines(),
-                shardMap.lines(),
-                started.isEmpty() && marked.isEmpty() ? List.<String>of() : List.of(rival.line()))
-            .flatMap(List::stream)
-            .toList());
+  /** A shard's cluster file may be from before most of the coordinators were replaced. */
+  @Override
+  public void heardNews(ServersAre news) {
+    if (!coordinator) {
+      book.take(news);
+    }
   }
 
   @Override
-  public StartedGroups exchange(StartedGroups heard) {
-    if (heard.names().isEmpty()) {
-      // Only a command asks without telling anything.
-      return new StartedGroups(
-          Stream.concat(known().names().stream(), heardMember.lines().stream()).toList());
-    }
-    takeIn(heard.names());
+  public void heard(ServerFacts facts) {
+    takeIn(facts);
     // The marks of a new term are saved at once, on this actor's thread.
-    node.env().execute(() -> {});
-    return known();
+    env.execute(() -> {});
   }
 
-  /** Returns whether the names came from a server with the same number of shards. */
-  private boolean takeIn(List<String> lines) {
-    List<String> others = lastReplicas.takeFrom(marks.takeFrom(rival.takeFrom(lines)));
-    List<String> names = DirectoryCount.without(KnownShardMap.without(others));
-    if (!ShardCount.differs(cluster.foundingShards(), names)) {
-      names.forEach(this::sawStart);
-      Optional.ofNullable(KnownShardMap.in(lines)).ifPresent(shardMap::saw);
-      return true;
+  /** Returns whether the facts are of a server whose cluster file agrees with this one's. */
+  private boolean takeIn(ServerFacts heard) {
+    if (!agreement.check(facts(), heard)) {
+      return false;
     }
-    String difference =
-        "This server's cluster file lists %d shards, but another server of the cluster has %s. "
-            .formatted(cluster.foundingShards(), names);
-    if (ShardCount.outranks(names, started)) {
-      refusal.complete(
-          new IOException(
-              difference + ShardCount.REMEDY + ", and start the server on the folder that it had"));
-    } else if (!warned.getAndSet(true)) {
-      LOG.warn("{}That server is ignored. Give every server the same file", difference);
+    // Retired hosts of 0.7.2 begin with no order. A shard must not pass their marks on.
+    boolean ofOurCoordinator =
+        coordinator || !Collections.disjoint(heard.coordinators(), book.coordinators());
+    for (CommitMark mark : heard.marks()) {
+      if (ofOurCoordinator || mark.group().isShard()) {
+        marks.raise(mark.group(), mark.position());
+      }
     }
-    return false;
+    Optional.ofNullable(heard.shardMap()).ifPresent(shardMap::saw);
+    return true;
   }
 
   @Override
   public void receive(Address from, Message message) {
-    if (message instanceof Reply reply
-        && reply.body() instanceof StartedGroups heard
-        && agreesOnPartitions(from, heard.names())
-        && takeIn(heard.names())) {
-      shardCount.agreed(from);
-      rival.answered(from, node.env().level(from), heard.names());
-      connected.add(from);
-      if (answered.add(from) && answered.containsAll(book.coordinators())) {
-        waitEndNanos = Math.min(waitEndNanos, Clock.SYSTEM.nanos() + WAIT_FOR_SHARDS_NANOS);
-      }
-      if (witnessWaitEndNanos == Long.MAX_VALUE && heardMostCoordinators()) {
-        witnessWaitEndNanos = Clock.SYSTEM.nanos() + WAIT_FOR_WITNESSES_NANOS;
-      }
+    if (message instanceof Reply reply) {
+      ServerFacts.in(reply.body()).filter(this::takeIn).ifPresent(facts -> answered(from, facts));
     }
-    rival.tried(from);
   }
 
-  private boolean agreesOnPartitions(Address server, List<String> lines) {
-    boolean agrees = directoryCount.agrees(server, lines);
-    directoryCount.outvoted(book.coordinators()).ifPresent(refusal::complete);
-    return agrees;
+  private void answered(Address server, ServerFacts facts) {
+    connected.add(server);
+    agreement.answered(server, facts);
+    if (!heardMostCoordinators() && haveMostCoordinatorsAnswered()) {
+      witnessWaitEndNanos = env.clock().nanos() + WAIT_FOR_WITNESSES_NANOS;
+    }
   }
 
   @Override
   public void disconnected(Address peer) {
-    rival.tried(peer);
     if (connected.remove(peer)) {
       // Its disk may come back older, and this server may be the next to stop.
       marks.saveSoon();
     }
     // A coordinator that comes back empty, or with another file, must hear from this one at once.
-    sendNanos = Math.min(sendNanos, Clock.SYSTEM.nanos() + ASK_NANOS);
+    sendNanos = Math.min(sendNanos, env.clock().nanos() + ASK_NANOS);
   }
 
   @Override
   public long endTurn() {
-    long now = Clock.SYSTEM.nanos();
+    long now = env.clock().nanos();
+    marksWaitEndNanos = Math.min(marksWaitEndNanos, now + WAIT_FOR_SHARDS_NANOS);
     try {
       marks.save(now);
-      lastReplicas.save(data);
       if (now >= sendNanos) {
         shardMap.save();
+        boolean asking = !hasLog || isAskingForMarks();
+        trade(asking || tellAll);
+        tendTicket();
+        tellAll = false;
+        sendNanos = now + (asking ? ASK_NANOS : TRADE_NANOS);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (now >= sendNanos) {
-      progressed.set(false);
-      save(List.copyOf(started));
-      StartedGroups known = known();
-      boolean asking = !started.containsAll(own) || isAskingForMarks() || rival.awaitsShard();
-      for (Group group : witnesses) {
-        if (asking || tellAll || group.kind() == Group.Kind.LEASES) {
-          serversOf(group).forEach(to -> node.env().send(to, new Request(0, group.id(), known)));
-        }
-      }
-      RangeMap map = shardMap.newest();
-      if (map != null && rival.awaitsShard()) {
-        // The cluster file's shards may all have been removed.
-        for (int i = 0; i < map.groups().size(); i++) {
-          Request question = new Request(0, GroupId.shard(i), known);
-          book.of(GroupId.shard(i), map.replicas(i)).forEach(to -> node.env().send(to, question));
-        }
-      }
-      if (map != null) {
-        // A coordinator that was rebuilt with an old cluster file has no other way to hear of it.
-        book.coordinators().forEach(to -> node.env().send(to, new MapIs(Tier.SHARDS, map)));
-      }
-      tellAll = false;
-      sendNanos = now + (asking ? ASK_NANOS : TRADE_NANOS);
-    }
     return sendNanos;
   }
 
-  private void save(List<String> names) {
-    if (names.size() > saved) {
-      try {
-        TextFile.write(file, names);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+  private void trade(boolean withShards) {
+    progressed.set(false);
+    ServerFacts own = facts();
+    for (Group group : witnesses) {
+      if (withShards || group.kind() == Group.Kind.LEASES) {
+        serversOf(group).forEach(to -> env.send(to, new Request(0, group.id(), own)));
       }
-      saved = names.size();
-      if (note != null) {
-        note.add(namesToNote());
-      }
+    }
+    RangeMap map = shardMap.newest();
+    if (map != null) {
+      // A coordinator that was rebuilt with an old cluster file has no other way to hear of it.
+      book.coordinators().forEach(to -> env.send(to, new MapIs(Tier.SHARDS, map)));
     }
   }
 
-  private List<String> namesToNote() {
-    List<String> names = new ArrayList<>(started);
-    if (cluster.coordinators().contains(self) && !rival.isInDoubt()) {
-      names.add(StartedNote.nameOf(cluster.generation()));
+  /** Each host may have been given a copy of the ticket, and none may outlast the beginning. */
+  private void tendTicket() {
+    Ticket held = ticket;
+    if (held != null && hasCoordinatorBegun()) {
+      ticket = null;
+      if (held.use()) {
+        LOG.info("{} has been deleted, since the coordinator that it is for has begun", held);
+      }
+    } else if (held != null && coordinator && !isAskingForMarks() && held.isValid()) {
+      List<Address> present = cluster.coordinators().stream().filter(connected::contains).toList();
+      Optional<FirstOrder> order = FirstOrder.of(cluster, agreement.answersOf(present));
+      if (order.isPresent()) {
+        ticket = null;
+        firstOrder = held.use() ? order.get() : null;
+      }
     }
-    return names;
+    if (firstOrder != null && !hasLog) {
+      firstOrder.send(env::send);
+    }
   }
 
-  @Override
-  public void close() {
-    node.abort();
+  private boolean hasCoordinatorBegun() {
+    return ordered.contains(GroupId.LEASES)
+        || Stream.concat(Stream.of(facts()), agreement.answersOf(servers()).stream())
+            .anyMatch(facts -> facts.showBeginningOf(cluster.generation()));
   }
 }

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.server.replication.log.VoteFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,12 @@ final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
   private static final long POLL_NANOS = 40 * Timing.MILLISECOND_NANOS;
   private static final long EXPLAIN_NANOS = 5000 * Timing.MILLISECOND_NANOS;
-  private static final String REMEDY =
-      " Start the servers on their own, newest folders: nothing has been overwritten. If those are"
-          + " lost, restore a backup for a shard, or run rebuild-coordinator for the coordinator. To"
-          + " go on with what is left, stop every member and run trust-disk on one of these servers";
+  private static final String OWN_FOLDERS =
+      " Start the servers on their own, newest folders: nothing has been overwritten.";
+  private static final String SHARD_REMEDY =
+      " If those are lost, restore a backup. To go on with what is left, stop every member and run"
+          + " trust-disk on one of these servers";
+  private static final String COORDINATOR_REMEDY = " If those are lost, run rebuild-coordinator";
 
   static final String OTHER_HISTORY =
       "its data and its peers' are of different histories, since the group has begun again"
@@ -58,6 +61,9 @@ final class CatchUp {
     // A lone replica asks nobody for a vote, so only its own can be withheld.
     withholding = settings.replicas().size() == 1;
     votes.withhold(withholding);
+    if (rule.hasLog()) {
+      memory.sawLog();
+    }
   }
 
   /** Whether this replica has no log, and has not been allowed to begin one. */
@@ -122,10 +128,11 @@ final class CatchUp {
     if (done) {
       return Long.MAX_VALUE;
     }
-    // Read first, since the wait for the marks is also that for a witness of the group's start.
+    memory.sawLogsEnd(settings.group(), rule.endOfEveryLog());
+    // Read first, since the marks that it waits for decide the other two.
     LogPosition committed = memory.committedBy(settings.group());
-    GroupMemory.Past past = memory.pastOf(settings.group());
-    rule.remembered(past, committed);
+    rule.remembered(
+        memory.isOrderedToBegin(settings.group()), sharesOldFolder() ? null : committed);
     if (isEmpty() && rule.mayBeginLog()) {
       if (Terms.history(votes.getTerm()) == 0) {
         beginHistory();
@@ -145,6 +152,8 @@ final class CatchUp {
     }
     if (rule.caughtUp()) {
       done = true;
+      memory.sawLog();
+      memory.sawLogsEnd(settings.group(), null);
       applier.caughtUp();
       return Long.MAX_VALUE;
     }
@@ -155,38 +164,64 @@ final class CatchUp {
     }
     if (now >= explainNanos) {
       explainNanos = now + EXPLAIN_NANOS;
-      explain(past);
+      explain();
     }
     return pollNanos;
   }
 
-  private void explain(GroupMemory.Past past) {
+  /**
+   * A coordinator's groups share a folder. If one of them shows that the folders are old copies, an
+   * election of another would make its part of the true folders look old in turn.
+   */
+  private boolean sharesOldFolder() {
+    List<String> rolledBack = memory.rolledBackGroups();
+    return !rolledBack.isEmpty() && !rolledBack.contains(settings.group());
+  }
+
+  private void explain() {
     RestartRule.Loss loss = rule.loss();
-    if (loss == null) {
-      String awaited =
-          memory.isAgreed()
-              ? rule.awaited()
-              : "most coordinators in its cluster file to answer, with the same number of directories";
-      LOG.info("{} is waiting for {}", settings.name(), awaited);
-    } else if (loss == RestartRule.Loss.ALL_EMPTY && past == GroupMemory.Past.UNKNOWN) {
-      LOG.info(
-          "{} is empty, and waits for every coordinator, and a shard also for a server of every"
-              + " other shard, to say that it is new",
-          settings.name());
-    } else {
+    if (loss == RestartRule.Loss.ALL_EMPTY) {
+      LOG.warn("{} does not serve: {}", settings.name(), describe(loss));
+    } else if (loss != null) {
       LOG.error("{} does not serve: {}", settings.name(), describe(loss));
+    } else if (sharesOldFolder()) {
+      LOG.error(
+          "{} does not serve: these folders are older than what {} had committed.{}",
+          settings.name(),
+          memory.rolledBackGroups(),
+          remedy());
+    } else if (memory.isAgreed()) {
+      LOG.info("{} is waiting for {}", settings.name(), rule.awaited());
+    } else {
+      LOG.info(
+          "{} is waiting for most coordinators in its cluster file to answer, with the same numbers of shards and directories",
+          settings.name());
     }
   }
 
   private String describe(RestartRule.Loss loss) {
     return switch (loss) {
       case ALL_EMPTY ->
-          "the group has run before, but every replica's data folder is empty." + REMEDY;
+          "every replica's data folder is empty, and there is no order to begin. "
+              + whoOrders()
+              + " Has it run before?"
+              + remedy();
       case MOST_EMPTY ->
-          "most replicas' data folders are empty, and the rest may lack writes." + REMEDY;
+          "most replicas' data folders are empty, and the rest may lack writes." + remedy();
       case ROLLED_BACK ->
-          "the group had committed " + rule.committed() + ", but no replica has it now." + REMEDY;
+          "the group had committed " + rule.committed() + ", but no replica has it now." + remedy();
       case OTHER_HISTORY -> OTHER_HISTORY;
     };
+  }
+
+  private String whoOrders() {
+    return GroupId.named(settings.group()).equals(GroupId.LEASES)
+        ? "Just after init or rebuild-coordinator, run begin."
+        : "A new group is ordered by the coordinator, once that has a leader.";
+  }
+
+  private String remedy() {
+    return OWN_FOLDERS
+        + (GroupId.named(settings.group()).isShard() ? SHARD_REMEDY : COORDINATOR_REMEDY);
   }
 }

@@ -79,6 +79,11 @@ final class GroupLevel {
     return probeNanos;
   }
 
+  /** Returns an entry that changes nothing. */
+  byte[] restated() {
+    return entry(level);
+  }
+
   private static byte[] entry(Level level) {
     byte[] entry = Arrays.copyOf(MARK, MARK.length + 1);
     entry[MARK.length] = (byte) level.ordinal();

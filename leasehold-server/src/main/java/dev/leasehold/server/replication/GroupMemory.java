@@ -1,23 +1,21 @@
 package dev.leasehold.server.replication;
 
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
+import dev.leasehold.server.replication.ServerFacts.BeginGroup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the cluster's servers remember of each other. A group whose replicas are all empty cannot
- * tell its first start from the loss of all its disks, so it asks here. Any thread may call.
+ * What a replica's server knows beyond the replica's own folder: what other servers remember, and
+ * which orders it has been given. Any thread may call.
  */
 public interface GroupMemory {
-  /** Whether a group has ever had a leader. */
-  enum Past {
-    UNKNOWN,
-    NEW,
-    STARTED
-  }
+  /** Whether this server has been ordered to begin a group, since it started. */
+  boolean isOrderedToBegin(String group);
 
-  Past pastOf(String group);
+  /** Takes such an order, which counts only if it names this start of the server. */
+  default void heardOrder(BeginGroup order) {}
 
   /** Returns the furthest that a group is known to have committed, or null while that is asked. */
   @Nullable LogPosition committedBy(String group);
@@ -25,14 +23,24 @@ public interface GroupMemory {
   /** Takes a leader's word that its group has committed this far. */
   void sawCommit(String group, LogPosition position);
 
-  /** Takes a leader's word on its group's replicas, when it is elected and when they change. */
-  default void sawReplicas(String group, long term, List<Address> replicas) {}
+  /** Hears that a replica here has a log of its group, and not just part of a copy. */
+  default void sawLog() {}
+
+  /**
+   * Hears that no log of a group that has restarted goes beyond a position. Null takes that back.
+   */
+  default void sawLogsEnd(String group, @Nullable LogPosition end) {}
+
+  /** Returns the groups here of which no replica has what they are known to have committed. */
+  default List<String> rolledBackGroups() {
+    return List.of();
+  }
 
   /** Takes the word of a member, or another caller, that it was answered from this position. */
   default void heardWitness(GroupId group, LogPosition position) {}
 
-  /** Hears that a member runs, which a lease group with no leader has no other way to know. */
-  default void heardMember(Address member) {}
+  /** Takes news of where servers are, for a replica whose role gets no messages yet. */
+  default void heardNews(ServersAre news) {}
 
   /** Whether enough other servers agree with this one's cluster file for its replicas to serve. */
   default boolean isAgreed() {
@@ -42,6 +50,8 @@ public interface GroupMemory {
   /** Hears that an operator has given this server trust-disk. */
   default void acceptLoss() {}
 
-  /** Takes in what another server knows, and returns all that this one does. */
-  StartedGroups exchange(StartedGroups heard);
+  /** Takes in what another server knows. */
+  default void heard(ServerFacts facts) {}
+
+  ServerFacts facts();
 }

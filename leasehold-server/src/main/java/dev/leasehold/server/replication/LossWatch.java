@@ -43,9 +43,7 @@ final class LossWatch {
     this.shard = GroupId.named(settings.group()).isShard();
   }
 
-  /**
-   * Says whether this replica has begun its group's log, with no operator's order then or since.
-   */
+  /** Says whether this replica has begun its group's log, with no trust-disk then or since. */
   void setFounder(boolean is) {
     founder = is;
   }
@@ -83,7 +81,7 @@ final class LossWatch {
 
   /** Takes a caller's mark. A leader that lacks it is halted from now on. */
   void check(LogMark shown) {
-    if (term != 0 && !reigns.holds(shown) && !isGivenUp(shown) && !isHalted()) {
+    if (term != 0 && !holds(shown) && !isGivenUp(shown) && !isHalted()) {
       missing = shown;
       LOG.warn(
           "{} lacks {}, which a caller has seen. Either it no longer leads, or data is lost",
@@ -92,9 +90,16 @@ final class LossWatch {
     }
   }
 
+  /** A mark with no index is the registry's, and names only the history that is to serve. */
+  private boolean holds(LogMark shown) {
+    return shown.index() == 0
+        ? Terms.history(shown.term()) == Terms.history(term)
+        : reigns.holds(shown);
+  }
+
   /**
-   * The coordinator's groups may begin again at any time, and by a clock that has gone back. A
-   * shard's earlier history is given up only by an operator's order.
+   * The coordinator's groups may be rebuilt, and by a clock that has gone back. A shard's earlier
+   * history is given up only by trust-disk.
    */
   private boolean isGivenUp(LogMark shown) {
     long own = Terms.history(term);

@@ -23,7 +23,7 @@ public record Network(
                     .or(ReplicaOrder.READER)
                     .or(BeginHistory.READER)
                     .or(ReplicaStatus.READER)
-                    .or(StartedGroups.READER)),
+                    .or(ServerFacts.READER)),
             replica.self())
         .clusterId(clusterId)
         .admitNewcomers();

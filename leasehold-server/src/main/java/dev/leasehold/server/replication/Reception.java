@@ -14,10 +14,14 @@ import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.rpc.ServerMessages.Halted;
 import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
+import dev.leasehold.internal.rpc.ServerMessages.ServersAre;
 import dev.leasehold.internal.rpc.ServerMessages.Sighting;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.replication.ServerFacts.AskFacts;
+import dev.leasehold.server.replication.ServerFacts.BeginGroup;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +57,9 @@ final class Reception implements Actor {
   private final ArrayDeque<Runnable> held = new ArrayDeque<>();
   private long heldBytes;
   private boolean leaving;
+  private @Nullable BeginGroup refusedOrder;
   private LogPosition told = LogPosition.NONE;
-  private List<Address> toldReplicas = List.of();
-  private long toldReplicasTerm;
+
   private long tellNanos;
   private long compareNanos;
 
@@ -79,15 +83,20 @@ final class Reception implements Actor {
       return;
     }
     if (message instanceof Request request && request.body() instanceof ReplicaOrder order) {
+      if (request.seen() != null) {
+        host.check(request.seen());
+      }
       obey(order, () -> env.send(from, new Reply(request.call(), host.status())));
     } else if (message instanceof Request request && request.body() instanceof BeginHistory order) {
-      memory.acceptLoss();
-      beginHistory.accept(order);
-      env.send(from, new Reply(request.call(), host.status()));
-    } else if (message instanceof Request request
-        && request.body() instanceof StartedGroups heard) {
-      env.send(from, new Reply(request.call(), memory.exchange(heard)));
-    } else if (message instanceof Reply reply && reply.body() instanceof ReplicaStatus status) {
+      obey(from, request.call(), order);
+    } else if (message instanceof Request request && request.body() instanceof BeginGroup order) {
+      obey(order);
+    } else if (message instanceof Request request && isForFacts(request.body())) {
+      ServerFacts.in(request.body()).ifPresent(memory::heard);
+      env.send(from, new Reply(request.call(), memory.facts()));
+    } else if (message instanceof Reply reply
+        && reply.body() instanceof ReplicaStatus status
+        && status.group().equals(host.group())) {
       host.succession.answered(reply.call(), status);
     } else if (message instanceof HaveSeen seen) {
       heard(from, seen);
@@ -98,12 +107,18 @@ final class Reception implements Actor {
       } else {
         pass(from, message);
       }
+    } else if (message instanceof ServersAre news) {
+      memory.heardNews(news);
     } else {
       if (message instanceof Request request && request.seen() != null) {
         remember(group, request.seen());
       }
       refuse(from, message, host.leader());
     }
+  }
+
+  private static boolean isForFacts(Message body) {
+    return body instanceof ServerFacts || body instanceof AskFacts || body instanceof StartedGroups;
   }
 
   private void hold(Address from, Message call) {
@@ -119,9 +134,7 @@ final class Reception implements Actor {
   }
 
   private void heard(Address from, HaveSeen seen) {
-    if (seen.byMember()) {
-      memory.heardMember(from);
-    }
+
     for (Sighting each : seen.marks()) {
       remember(each.group(), each.mark());
       if (each.group().equals(group)) {
@@ -156,6 +169,30 @@ final class Reception implements Actor {
     }
   }
 
+  private void obey(BeginGroup order) {
+    if (Set.copyOf(order.replicas()).equals(Set.copyOf(host.replicas()))) {
+      memory.heardOrder(order);
+    } else if (!order.equals(refusedOrder)) {
+      refusedOrder = order;
+      LOG.warn(
+          "{} is ordered to begin as {}, but this server knows it as {}. Give every server the same cluster file",
+          host.group(),
+          order.replicas(),
+          host.replicas());
+    }
+  }
+
+  /** The command of an earlier release has not entered the new history in the registry. */
+  private void obey(Address from, long call, BeginHistory order) {
+    if (env.level(from).has(Level.V0_8)) {
+      memory.acceptLoss();
+      beginHistory.accept(order);
+      env.send(from, new Reply(call, host.status()));
+    } else {
+      LOG.warn("{} obeys only a trust-disk of release 0.8.0 or later", host.group());
+    }
+  }
+
   private void obey(ReplicaOrder order, Runnable answer) {
     switch (order.kind()) {
       case STATUS -> answer.run();
@@ -163,13 +200,13 @@ final class Reception implements Actor {
         if (host.hasCaughtUp()) {
           memory.acceptLoss();
           answer.run();
-        } else {
-          LOG.warn("{} obeys only a trust-disk of release 0.7.0 or later", host.group());
         }
       }
       case SET_REPLICAS -> {
         if (!order.replicas().isEmpty()) {
           host.changeReplicas(order.replicas(), answer);
+          // JRaft 1.4.1 can miss that a new replica has caught up, until that takes another entry.
+          host.append(host.groupLevel.restated(), null);
         }
       }
     }
@@ -204,7 +241,7 @@ final class Reception implements Actor {
       }
     }
     compareHistories();
-    reportReplicas();
+
     long nextNanos = Math.min(host.endTurn(), reportCommit());
     boolean waitsForElection = host.leader() == null && (leaving || !held.isEmpty()) && holding;
     return waitsForElection ? Math.min(nextNanos, electionEndNanos()) : nextNanos;
@@ -224,16 +261,6 @@ final class Reception implements Actor {
     LogPosition own = host.committed();
     if (marked != null && marked.isAheadOf(own) && !marked.isOfSameHistoryAs(own)) {
       host.check(new LogMark(marked.term(), 0, marked.index()));
-    }
-  }
-
-  private void reportReplicas() {
-    long term = host.committed().term();
-    boolean leads = term != LogPosition.NONE.term();
-    if (leads && (term != toldReplicasTerm || !host.replicas().equals(toldReplicas))) {
-      toldReplicasTerm = term;
-      toldReplicas = host.replicas();
-      memory.sawReplicas(host.group(), term, toldReplicas);
     }
   }
 

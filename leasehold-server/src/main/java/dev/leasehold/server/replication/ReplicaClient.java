@@ -89,25 +89,30 @@ public final class ReplicaClient implements AutoCloseable {
                 .flatMap(l -> ask(l, ReplicaOrder.Kind.SET_REPLICAS, replicas).join()));
   }
 
+  /** Returns the first term of a history that is later than a term's, and than these replicas'. */
+  public static long nextHistory(long term, List<ReplicaStatus> present) {
+    long highest = present.stream().mapToLong(ReplicaStatus::term).reduce(term, Math::max);
+    return Terms.beginHistory(Clock.SYSTEM.wallMillis(), highest);
+  }
+
   /**
    * Has a majority of a group begin a new history from the newest of their logs. Acknowledged
    * writes that none of them holds are lost.
    *
+   * @param term what {@link #nextHistory} gave
    * @param replicas the group from now on
-   * @param present the status of each replica that is to take part
+   * @param present the replicas that are to take part
    */
-  public void beginHistory(List<Address> replicas, List<ReplicaStatus> present) throws IOException {
-    long highest = present.stream().mapToLong(ReplicaStatus::term).max().orElse(0);
-    List<Address> addresses = present.stream().map(ReplicaStatus::replica).toList();
-    long term = Terms.beginHistory(Clock.SYSTEM.wallMillis(), highest);
-    order(addresses, new BeginHistory(term, replicas, addresses));
+  public void beginHistory(long term, List<Address> replicas, List<Address> present)
+      throws IOException {
+    order(present, new BeginHistory(term, replicas, present));
   }
 
-  /** Whether a replica that has just answered is of a release that knows {@link #beginHistory}. */
+  /** Whether a replica that has just answered is of a release that goes by the registry. */
   public boolean canBeginHistory(Address replica) {
     return CompletableFuture.supplyAsync(() -> node.env().level(replica), node.env())
         .join()
-        .has(Level.V0_7);
+        .has(Level.V0_8);
   }
 
   /** Lets the replicas of a shard that has missed a move give up the keys that are elsewhere. */

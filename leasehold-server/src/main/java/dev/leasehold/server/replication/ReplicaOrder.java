@@ -12,10 +12,14 @@ import java.util.List;
  * @param replicas the group's new replicas, for {@link Kind#SET_REPLICAS}
  */
 @Tag(116)
-record ReplicaOrder(Kind kind, List<Address> replicas) implements Message {
+public record ReplicaOrder(Kind kind, List<Address> replicas) implements Message {
   static final Message.Reader READER = Messages.declaredIn(ReplicaOrder.class);
 
-  enum Kind {
+  /** Asks only for the status. */
+  public static final ReplicaOrder STATUS = new ReplicaOrder(Kind.STATUS, List.of());
+
+  /** What is ordered. */
+  public enum Kind {
     STATUS,
     /** Lets a shard that has missed a move give up keys. See also {@link BeginHistory}. */
     TRUST_DISK,

@@ -2,6 +2,7 @@ package dev.leasehold.server.replication;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.server.replication.ServerFacts.BeginGroup;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * more are, the replica waits for the right disks or for an operator; {@link Loss} lists the signs.
  * The operator's order is a {@link BeginHistory}. No replica with a log enters a later history
  * without the order for that history, whether or not it has restarted.
+ *
+ * <p>A group in which no replica has a log elects a leader only if each has a {@link BeginGroup}.
  */
 final class RestartRule {
   private final Address self;
@@ -42,7 +45,7 @@ final class RestartRule {
   /** Where the log of the first leader that it could follow ended. It has forgotten none beyond. */
   private @Nullable LogPosition bound;
 
-  private GroupMemory.Past past = GroupMemory.Past.UNKNOWN;
+  private boolean orderedToBegin;
   private @Nullable LogPosition committed;
   private LogPosition bestCandidate = LogPosition.NONE;
   private long floorTerm;
@@ -75,7 +78,7 @@ final class RestartRule {
 
   /** A sign that an election or a copy could destroy committed entries. */
   enum Loss {
-    /** Every replica is blank, and the {@link GroupMemory} does not say that the group is new. */
+    /** Every replica is blank, and this one has no order to begin. */
     ALL_EMPTY,
     /** A majority is blank, so it may have committed entries that the rest never saw. */
     MOST_EMPTY,
@@ -111,9 +114,12 @@ final class RestartRule {
     return caughtUp || early ? List.of() : peers();
   }
 
-  /** Takes what the other servers remember; {@code committed} is null while they are asked. */
-  void remembered(GroupMemory.Past past, @Nullable LogPosition committed) {
-    this.past = past;
+  /**
+   * Takes what the {@link GroupMemory} says; {@code committed} is null while other servers are
+   * asked.
+   */
+  void remembered(boolean orderedToBegin, @Nullable LogPosition committed) {
+    this.orderedToBegin = orderedToBegin;
     this.committed = committed;
   }
 
@@ -240,23 +246,40 @@ final class RestartRule {
       return ofOtherHistory.isEmpty() ? null : Loss.OTHER_HISTORY;
     } else if (awaitsDisks()) {
       return Loss.MOST_EMPTY;
-    } else if (disk.isBlank() && !seesLog()) {
-      return past == GroupMemory.Past.NEW && disk.lastIndex() == 0 ? null : Loss.ALL_EMPTY;
+    } else if (!hasLog() && !seesLog()) {
+      return orderedToBegin && disk.lastIndex() == 0 ? null : Loss.ALL_EMPTY;
     }
     boolean led = leader != null && mayFollow(leader.term());
     return !led && committed().isAheadOf(bestCandidate) ? Loss.ROLLED_BACK : null;
   }
 
-  /** Whether this replica, if it has no log, may stand for its group's first election. */
+  /** Whether this replica, if it has no log, may take part in its group's first election. */
   boolean mayBeginLog() {
-    return polled
-        && !seesLog()
-        && (isExcused() || (past == GroupMemory.Past.NEW && committed != null));
+    return polled && !seesLog() && (isExcused() || (orderedToBegin && committed != null));
   }
 
   /** Whether a replica that has no peers may elect itself. */
   boolean mayLeadAlone() {
     return isExcused() || (disk.lastIndex() == 0 ? mayBeginLog() : mayElect(bestCandidate));
+  }
+
+  boolean hasLog() {
+    return disk.lastIndex() > 0 && !disk.isBlank();
+  }
+
+  /** Returns what no log goes beyond, if every replica has restarted and has said so. */
+  @Nullable LogPosition endOfEveryLog() {
+    List<RaftMessages.Report> heard = heard();
+    if (isExcused()
+        || heard.size() < peers().size()
+        || heard.stream().anyMatch(RaftMessages.Report::caughtUp)) {
+      return null;
+    }
+    long index =
+        heard.stream()
+            .mapToLong(RaftMessages.Report::lastIndex)
+            .reduce(disk.lastIndex(), Math::max);
+    return index == 0 ? null : new LogPosition(Math.max(disk.term(), highestReported()), index);
   }
 
   boolean polled() {
@@ -306,7 +329,7 @@ final class RestartRule {
       return polled;
     }
     return last.index() == 0
-        ? !seesLog()
+        ? mayBeginLog()
         : (countsInFull(last) || mayJoinLog()) && committed != null && !committed.isAheadOf(last);
   }
 

@@ -23,6 +23,7 @@ import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ public final class Reshaper {
   private final PeerGroups peers;
   private final List<Call> calls = new ArrayList<>();
   private final Map<Integer, Report> reports = new HashMap<>();
+  private Predicate<GroupId> mayGetKeys = group -> true;
   private boolean logging;
   private long nextSurveyNanos;
   private long nextTellNanos;
@@ -77,6 +79,12 @@ public final class Reshaper {
     this.plans = plans;
     this.log = log;
     this.peers = new PeerGroups(rpc, tier, addresses);
+  }
+
+  /** Has it begin no move to a group until that group may hold keys. */
+  public Reshaper movingOnlyTo(Predicate<GroupId> allowed) {
+    mayGetKeys = allowed;
+    return this;
   }
 
   /** Returns each group's replicas as a cluster file has them, or none. */
@@ -184,7 +192,8 @@ public final class Reshaper {
             ? now.next(group -> Objects.requireNonNull(reports.get(group)).needed())
             : now;
     endSurvey();
-    if (!next.equals(now)) {
+    Move move = next.move();
+    if (!next.equals(now) && (move == null || mayGetKeys.test(GroupId.of(tier, move.to())))) {
       decide(next, () -> {});
     }
   }

@@ -46,7 +46,6 @@ class OldFileTest {
       Address live = cluster.file.coordinators().get(0);
       ClusterFile old =
           cluster.file.edit(file, present -> present.replacing(live, TestPorts.servers(1).get(0)));
-      TestCluster.until(() -> KnownCoordinators.of(old).size() == 2);
 
       assertThat(cluster.run("rebuild-coordinator").err()).contains("still answer: [" + live + "]");
       assertThat(ClusterFile.read(file)).isEqualTo(old);

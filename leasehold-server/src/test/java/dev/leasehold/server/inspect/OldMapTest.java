@@ -121,18 +121,19 @@ class OldMapTest {
   }
 
   @Test
-  void aRolledBackPartitionGivesUpTheKeysThatHaveMovedSince() throws IOException {
+  void aRebuildMendsAPartitionThatHasMissedAMove() throws IOException {
     assertThat(cluster.run("set-partitions", "3").status()).isZero();
     cluster.servers.get(coordinator).abort();
     Path partition = data(coordinator).resolve("directory-0");
     Folders.delete(partition);
     Folders.copy(folder.resolve("old-coordinator/directory-0"), partition);
     restart(coordinator, data(coordinator));
-    TestCluster.until(
-        () -> {
-          cluster.run("trust-disk", "--server=" + coordinator, "--accept-loss");
-          return cluster.run("status").status() == 0;
-        });
+    TestCluster.until(() -> cluster.run("status").out().contains("Every replica of directory-0"));
+
+    cluster.servers.remove(coordinator).abort();
+    ClusterFile rebuilt = ClusterFile.read(folder.resolve("cluster.properties")).nextGeneration();
+    cluster.servers.put(coordinator, Server.start(rebuilt, coordinator, folder.resolve("rebuilt")));
+    TestCluster.until(() -> cluster.run("status").status() == 0);
     putAll(3);
     assertThat(member().getAll(KEYS).values()).hasSize(KEYS.size()).containsOnly(3L);
   }
@@ -157,7 +158,11 @@ class OldMapTest {
   private void acceptLoss(Address server) {
     // An order that comes before the server has heard of the loss only lets it vote.
     TestCluster.until(() -> cluster.run("status").out().contains("Every replica of shard-0"));
-    assertThat(cluster.run("trust-disk", "--server=" + server, "--accept-loss").status()).isZero();
+    assertThat(
+            cluster
+                .run("trust-disk", "--server=" + server, "--accept-loss", "--as-listed")
+                .status())
+        .isZero();
     cluster.servers.get(server).ready().join();
   }
 

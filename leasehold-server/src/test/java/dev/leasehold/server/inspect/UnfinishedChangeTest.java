@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.Main;
+import dev.leasehold.server.RegistryCalls;
 import dev.leasehold.server.TestPorts;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Protection;
@@ -80,8 +81,8 @@ class UnfinishedChangeTest {
   }
 
   @Test
-  void anAdditionThatIsForgottenIsNotDone() {
-    cluster.servers.get(second).ready().join();
+  void anAdditionThatIsForgottenIsNotDone() throws IOException {
+    beginSecond();
     cluster.servers.remove(first).abort();
     assertUnfinished(interrupted(this::rebuildCoordinator, "add-shard", second.toString()));
   }
@@ -141,8 +142,8 @@ class UnfinishedChangeTest {
   }
 
   @Test
-  void aShardThatIsListedButWasNeverAddedHoldsUpNoBackup() {
-    cluster.servers.get(second).ready().join();
+  void aShardThatIsListedButWasNeverAddedHoldsUpNoBackup() throws IOException {
+    beginSecond();
     assertThat(cluster.run("backup", folder + "/running").status()).isZero();
     cluster.servers.remove(second).abort();
     assertThat(cluster.run("backup", folder + "/stopped").status()).isZero();
@@ -152,6 +153,14 @@ class UnfinishedChangeTest {
     assertThat(outcome.out()).doesNotContain("Done", "delete");
     assertThat(outcome.err()).contains("was not finished", "Keep every server");
     assertThat(outcome.status()).isOne();
+  }
+
+  /** Takes only the first step of add-shard. */
+  private void beginSecond() throws IOException {
+    try (RegistryCalls registry = new RegistryCalls(cluster.file)) {
+      registry.announce(ClusterFile.read(file).groupsOf(second).get(0));
+    }
+    cluster.servers.get(second).ready().join();
   }
 
   private void addSecond() {

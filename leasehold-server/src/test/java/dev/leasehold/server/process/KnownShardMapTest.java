@@ -48,6 +48,6 @@ class KnownShardMapTest {
 
   private KnownShardMap open(String text) throws IOException {
     Files.writeString(data.resolve("shard-map"), text);
-    return new KnownShardMap(data, () -> true, () -> {});
+    return new KnownShardMap(new MemoryFiles(data), () -> true, () -> {});
   }
 }

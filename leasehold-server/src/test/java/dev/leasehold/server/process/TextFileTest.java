@@ -3,6 +3,7 @@ package dev.leasehold.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.server.Damage;
 import dev.leasehold.server.replication.LogPosition;
 import java.io.IOException;
@@ -22,19 +23,22 @@ class TextFileTest {
   }
 
   private void assertRefused() {
-    assertThatThrownBy(() -> new CommitMarks(data)).hasMessageContaining("commit-marks is damaged");
+    assertThatThrownBy(() -> new CommitMarks(new MemoryFiles(data)))
+        .hasMessageContaining("commit-marks is damaged");
   }
 
   @Test
   void theStoredSampleOpens() throws IOException {
     file(SAMPLE);
-    assertThat(new CommitMarks(data).of("shard-0")).isEqualTo(new LogPosition(4194306, 90));
+    assertThat(new CommitMarks(new MemoryFiles(data)).of(GroupId.named("shard-0")))
+        .isEqualTo(new LogPosition(4194306, 90));
   }
 
   @Test
   void aFileOfFormatOneOpensAndGetsItsChecksum() throws IOException {
     Path file = file("format=1\n" + LINES);
-    assertThat(new CommitMarks(data).of("shard-0")).isEqualTo(new LogPosition(4194306, 90));
+    assertThat(new CommitMarks(new MemoryFiles(data)).of(GroupId.named("shard-0")))
+        .isEqualTo(new LogPosition(4194306, 90));
     assertThat(file).hasContent(SAMPLE);
   }
 

@@ -33,8 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DamagedDataFolderTest {
   /** A server learns these again from the others, or from its cluster file. */
-  private static final List<String> MAY_BE_ABSENT =
-      List.of("commit-marks", "started-groups", "last-replicas", "group");
+  private static final List<String> MAY_BE_ABSENT = List.of("commit-marks", "group");
 
   @TempDir Path root;
   private final Map<Address, Server> servers = new HashMap<>();
@@ -82,10 +81,8 @@ class DamagedDataFolderTest {
     withTable(table -> table.put("ada", "a sword"));
     Address victim = three.get(2);
     takeSnapshots(victim);
-    for (String file : List.of("commit-marks", "started-groups", "last-replicas")) {
-      while (!Files.exists(data(victim).resolve(file))) {
-        Thread.sleep(10);
-      }
+    while (!Files.exists(data(victim).resolve("commit-marks"))) {
+      Thread.sleep(10);
     }
     servers.remove(victim).close();
 

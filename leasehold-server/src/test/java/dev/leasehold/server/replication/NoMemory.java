@@ -1,10 +1,13 @@
 package dev.leasehold.server.replication;
 
+import dev.leasehold.server.replication.ServerFacts.FileNumbers;
+import java.util.List;
+
 /** Takes every empty group for a new one. */
 final class NoMemory implements GroupMemory {
   @Override
-  public Past pastOf(String group) {
-    return Past.NEW;
+  public boolean isOrderedToBegin(String group) {
+    return true;
   }
 
   @Override
@@ -16,7 +19,7 @@ final class NoMemory implements GroupMemory {
   public void sawCommit(String group, LogPosition position) {}
 
   @Override
-  public StartedGroups exchange(StartedGroups heard) {
-    return heard;
+  public ServerFacts facts() {
+    return new ServerFacts(1, false, new FileNumbers(1, 0, 1), false, List.of(), List.of(), null);
   }
 }

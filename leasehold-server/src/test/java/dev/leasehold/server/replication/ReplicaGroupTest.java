@@ -264,7 +264,7 @@ class ReplicaGroupTest {
     do {
       answers = group.client.statuses(present);
     } while (answers.size() < present.size());
-    group.client.beginHistory(group.addresses, answers);
+    group.client.beginHistory(ReplicaClient.nextHistory(0, answers), group.addresses, present);
   }
 
   @Test

@@ -30,7 +30,7 @@ class RestartRuleTest {
 
   private RestartRule start() {
     RestartRule started = new RestartRule(A, group, disk, NONCE, 0);
-    started.remembered(GroupMemory.Past.STARTED, LogPosition.NONE);
+    started.remembered(false, LogPosition.NONE);
     return started;
   }
 
@@ -236,10 +236,10 @@ class RestartRuleTest {
   void aCandidateMustReachWhatOtherServersSawCommitted() {
     restarted(B, 4);
     restarted(C, 4);
-    rule.remembered(GroupMemory.Past.STARTED, null);
+    rule.remembered(false, null);
     assertThat(rule.mayVote(5, LOG)).as("while they are asked").isFalse();
     LogPosition committed = new LogPosition(LOG.term(), LOG.index() + 1);
-    rule.remembered(GroupMemory.Past.STARTED, committed);
+    rule.remembered(false, committed);
     assertThat(rule.mayVote(5, LOG)).isFalse();
     assertThat(rule.loss()).isEqualTo(RestartRule.Loss.ROLLED_BACK);
     assertThat(rule.mayVote(5, committed)).isTrue();

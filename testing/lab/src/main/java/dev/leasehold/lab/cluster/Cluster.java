@@ -12,6 +12,7 @@ import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.processes.Commands;
 import dev.leasehold.processes.Ports;
 import dev.leasehold.server.Main;
+import dev.leasehold.server.RegistryCalls;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.LiveGroups;
@@ -175,6 +176,12 @@ public final class Cluster implements AutoCloseable {
     }
     grown.overwrite(path);
     start(named, Build.OWN);
+    // This is add-shard's first step. Faults must find the new shards running during the rest.
+    try (RegistryCalls registry = new RegistryCalls(grown)) {
+      for (Group shard : grown.groups().subList(file.groups().size(), grown.groups().size())) {
+        registry.announce(shard);
+      }
+    }
     file = grown;
     lookAgain();
     awaitHealth();

@@ -1,0 +1,83 @@
+package dev.leasehold.server;
+
+import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.config.Group;
+import dev.leasehold.server.coordinator.Registration;
+import dev.leasehold.server.coordinator.RegistryMessages.AnnounceReplicas;
+import dev.leasehold.server.coordinator.RegistryMessages.AskRegistry;
+import dev.leasehold.server.coordinator.RegistryMessages.Registered;
+import dev.leasehold.server.coordinator.RegistryMessages.RegistryCall;
+import dev.leasehold.server.coordinator.RegistryMessages.TrustHistory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+
+/** A command's calls to the coordinator's registry of the shards. Calls block. */
+public final class RegistryCalls implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final LeaseGroupCalls leases;
+
+  public RegistryCalls(ClusterFile cluster) {
+    this.leases = new LeaseGroupCalls(cluster);
+  }
+
+  /** Returns nothing if the shard has had no leader since an upgrade or a rebuild. */
+  Optional<Registration> find(Group shard) throws IOException {
+    return call(new AskRegistry(shard.id()));
+  }
+
+  /**
+   * Logs that the shard is about to get its listed replicas. A new one is then ordered to begin.
+   */
+  public Registration announce(Group shard) throws IOException {
+    return await(new AnnounceReplicas(shard.id(), shard.replicas()), PATIENCE, registered -> true);
+  }
+
+  /** Waits until a shard's history has been logged, so that it can never begin again. */
+  void awaitBegun(Group shard, Duration limit) throws IOException {
+    await(new AskRegistry(shard.id()), limit, registered -> !registered.isUnborn());
+  }
+
+  private Registration await(RegistryCall call, Duration limit, Predicate<Registration> wanted)
+      throws IOException {
+    long endNanos = Clock.SYSTEM.nanos() + limit.toNanos();
+    while (Clock.SYSTEM.nanos() < endNanos && !Thread.currentThread().isInterrupted()) {
+      Optional<Registration> registered = call(call).filter(wanted);
+      if (registered.isPresent()) {
+        return registered.get();
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    throw new IOException(
+        "The coordinator has found no leader of %s within %d s. See status"
+            .formatted(call.group(), limit.toSeconds()));
+  }
+
+  /**
+   * Logs that the shard goes on with its listed replicas, in the history of a term.
+   *
+   * @return false if the registry no longer has what was seen
+   */
+  boolean trust(Group shard, Optional<Registration> seen, long term) throws IOException {
+    return call(new TrustHistory(shard.id(), seen.orElse(null), term, shard.replicas()))
+        .filter(now -> now.term() == term && now.replicas().equals(shard.replicas()))
+        .isPresent();
+  }
+
+  private Optional<Registration> call(RegistryCall call) throws IOException {
+    String otherwise =
+        "%s is registered with the coordinator, which did not answer. That needs a leader, and all of its servers must have run release 0.8.0 or later. So upgrade, start or rebuild them first, and run this command again"
+            .formatted(call.group());
+    return ((Registered) leases.call(call, PATIENCE, otherwise)).groups().stream().findFirst();
+  }
+
+  @Override
+  public void close() {
+    leases.close();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.leasehold.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Table;
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.disk.Folders;
+import dev.leasehold.server.process.Server;
+import dev.leasehold.server.process.Ticket;
+import dev.leasehold.server.process.TicketFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only an order begins a group, and a start on the wrong folders leaves the true ones usable. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BeginningTest extends ServersOnFolders {
+  @Test
+  void serversThatAreAllEmptyBeginNothingOnceTheTicketIsUsed() throws Exception {
+    startCluster(1, 0);
+    assertThat(root.resolve("cluster.begin")).doesNotExist();
+    put("value");
+
+    restartOnOtherFolders(cluster.servers());
+    assertRefuses("shard-0");
+    assertThat(output.toString()).contains("Every replica of leases is empty");
+    assertThat(run("begin")).isOne();
+    assertThat(output.toString()).contains("There is no ticket");
+
+    restartOnOtherFolders(shard);
+    restartOnOtherFolders(List.of(coordinator));
+    assertThat(get()).isEqualTo("value");
+  }
+
+  @Test
+  void emptyCoordinatorsTakeNoFirstOrderWhileAShardShowsThatTheClusterHasRun() throws Exception {
+    startCluster(1, 0);
+    put("value");
+
+    ticket().issue();
+    restartOnOtherFolders(List.of(coordinator));
+    assertRefuses("leases");
+    assertThat(ticket().isValid()).isFalse();
+    assertThat(run("begin", "--without-ticket")).isOne();
+    assertThat(output.toString()).contains("knows that this cluster has begun");
+
+    restartOnOtherFolders(List.of(coordinator));
+    assertThat(get()).isEqualTo("value");
+  }
+
+  @ParameterizedTest(name = "with the ticket: {0}")
+  @ValueSource(booleans = {true, false})
+  void theCommandBeginsAndRebuildsServersThatHaveNoTicket(boolean ticketed) throws Exception {
+    List<Address> coordinators = TestPorts.servers(3);
+    coordinator = coordinators.get(0);
+    cluster = ClusterFile.create(coordinators, 2, List.of(TestPorts.servers(1)));
+    writeFileAndTicket();
+    beginByCommand(cluster.servers(), ticketed);
+    put("value");
+    assertThat(run("begin")).isZero();
+    assertThat(output.toString()).contains("has begun already");
+
+    stop(coordinators);
+    rebuildCoordinator();
+    beginByCommand(coordinators, ticketed);
+    assertThat(get()).isEqualTo("value");
+  }
+
+  private void beginByCommand(List<Address> which, boolean ticketed) throws IOException {
+    Ticket none = new TicketFile(root.resolve("elsewhere"), cluster);
+    for (Address each : which) {
+      servers.put(each, Server.start(cluster, each, data(each), null, null, none));
+    }
+    if (!ticketed) {
+      assertThat(ticket().use()).isTrue();
+    }
+    assertThat(ticketed ? run("begin") : run("begin", "--without-ticket"))
+        .as("%s", output)
+        .isZero();
+    assertThat(ticket().isValid()).isFalse();
+  }
+
+  @Test
+  void noGroupOfTheCoordinatorElectsOnOldFoldersThatAnotherGroupSeesThrough() throws Exception {
+    startCluster(1, 0);
+    try (Leasehold member = Leasehold.builder().coordinators(coordinator.toString()).start()) {
+      Table<String> table = member.table("t", Codecs.string());
+      table.put("key", "value");
+      Folders.copy(data(coordinator).resolve("directory-0"), root.resolve("old-partition"));
+      for (int i = 0; i < 10; i++) {
+        table.prefer("key" + i);
+      }
+      stop(List.of(coordinator));
+      Folders.copy(data(coordinator), aside(coordinator));
+      Folders.delete(data(coordinator).resolve("directory-0"));
+      Files.move(root.resolve("old-partition"), data(coordinator).resolve("directory-0"));
+
+      start(List.of(coordinator));
+      assertRefusesSaying("Every replica of directory-0 answers, but none serves");
+      assertThat(output.toString()).contains("Every replica of leases answers, but none serves");
+
+      restartOnOtherFolders(List.of(coordinator));
+      assertThat(get()).isEqualTo("value");
+    }
+  }
+
+  @Test
+  void anEmptyCoordinatorDoesNotVouchForAShardsOldFolder() throws Exception {
+    startCluster(1, 0);
+    put("old");
+    stop(shard);
+    Folders.copy(data(shard.get(0)), aside(shard.get(0)));
+    start(shard);
+    put("new");
+
+    restartOnOtherFolders(cluster.servers());
+    assertRefusesSaying("Every replica of shard-0 answers, but none serves");
+
+    restartOnOtherFolders(cluster.servers());
+    assertThat(get()).isEqualTo("new");
+  }
+}
