@@ -81,7 +81,7 @@ final class Alterations {
           hasNameIndex = hasNameIndex || build(BY_NAME);
           hasIndex = hasIndex || build(BY_KEY);
         } catch (SQLException e) {
-          LOG.warn("Could not finish the migration, and will try again: {}", Session.reason(e));
+          LOG.warn("Could not finish the migration, and will try again: {}", Link.reason(e));
         } catch (RuntimeException | Error e) {
           // The heap may be full, so it is logged only after the pause.
           failure = e;

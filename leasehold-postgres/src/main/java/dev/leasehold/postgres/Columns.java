@@ -1,5 +1,7 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.protocol.Anchor;
+import java.util.stream.LongStream;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Row;
 import java.util.Arrays;
@@ -16,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Columns {
   private Columns() {}
+
+  /** Returns each call's lane and number in turn, as the function {@code lacks} takes them. */
+  static long[] pairs(List<Anchor.Call> calls) {
+    return calls.stream().flatMapToLong(call -> LongStream.of(call.lane(), call.number())).toArray();
+  }
 
   static <T> long[] numbers(List<T> rows, ToLongFunction<T> column) {
     long[] numbers = new long[rows.size()];

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Sends commits through the procedure {@code commit_2}. */
+/** Sends commits through the procedure {@code commit_3}. */
 final class Commits implements Lane.Work<Commits.Pending> {
   private final RowAges ages;
 
@@ -59,7 +59,7 @@ final class Commits implements Lane.Work<Commits.Pending> {
       throws SQLException {
     return session.call(
         String.class,
-        "commit_2",
+        "commit_3",
         Columns.numbers(parts, Part::number),
         Columns.numbers(parts, part -> part.commit.member()),
         Columns.numbers(parts, part -> part.commit.sequence()),

@@ -293,7 +293,7 @@ final class Connections {
    * Logs a failure unless it is the same as the last, and returns whether no connection is left.
    */
   private boolean failed(Exception failure) {
-    String reason = failure instanceof SQLException e ? Session.reason(e) : failure.toString();
+    String reason = failure instanceof SQLException e ? Link.reason(e) : failure.toString();
     lock.lock();
     try {
       if (!closed && !reason.equals(trouble)) {

@@ -1,5 +1,7 @@
 package dev.leasehold.postgres;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.UUID;
@@ -15,7 +17,6 @@ final class Database {
   final boolean preparesStatements;
   final Progress progress = new Progress();
   final RowAges ages = new RowAges(System::nanoTime);
-  final Standbys standbys;
 
   private volatile @Nullable Admission admission;
   private volatile @Nullable UUID lineage;
@@ -24,7 +25,6 @@ final class Database {
     this.preparesStatements = preparesStatements;
     this.connector = connector;
     this.durableWithout = durableWithout;
-    standbys = new Standbys(connector, durableWithout);
   }
 
   /** Returns what every call must pass, or null if these sessions belong to no store. */
@@ -50,9 +50,12 @@ final class Database {
   interface Connector {
     Connection connect() throws SQLException;
 
-    /** Asks the servers that it knows beside the primary. */
-    default Standbys.Found standbys() {
-      return Standbys.Found.NONE;
+    /** Returns the hosts among which it looks for the primary, if it knows them. */
+    default List<Host> hosts() {
+      return List.of();
     }
   }
+
+  /** One of a URL's hosts, and whether the last search for the primary ended there. */
+  record Host(Connector connector, BooleanSupplier isPrimary) {}
 }

@@ -52,17 +52,17 @@ final class IndexStatement {
       PGConnection driver = connection.unwrap(PGConnection.class);
       statement.execute(NO_TIMEOUTS.formatted(driver.getBackendPID()));
       connection.setNetworkTimeout(Runnable::run, 0);
-      Session.HELPERS.execute(() -> watch(driver));
+      Link.HELPERS.execute(() -> watch(driver));
       statement.execute(sql);
     } catch (SQLException e) {
       throw new SQLException(
           gaveWay
               ? "Another session wants the table of receipts, so this gave way: " + sql
-              : Session.reason(e) + ". If a timeout keeps ending it, run it with none: " + sql,
+              : Link.reason(e) + ". If a timeout keeps ending it, run it with none: " + sql,
           e);
     } finally {
       hasEnded = true;
-      Session.discard(connection);
+      Link.discard(connection);
     }
   }
 

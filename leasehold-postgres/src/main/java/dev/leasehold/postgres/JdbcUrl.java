@@ -41,7 +41,7 @@ final class JdbcUrl {
     // A deposed primary that still runs must not be the only host that is ever tried.
     settings.setProperty("loadBalanceHosts", "true");
     settings.setProperty("connectTimeout", "2");
-    settings.setProperty("socketTimeout", Integer.toString(Session.PATIENCE_SECONDS));
+    settings.setProperty("socketTimeout", Integer.toString(Link.PATIENCE_SECONDS));
     StringJoiner kept = new StringJoiner("&", "?", "").setEmptyValue("");
     for (String setting : parts.length == 1 ? new String[0] : parts[1].split("&", -1)) {
       String[] pair = setting.split("=", 2);

@@ -251,7 +251,9 @@ final class Lane<R extends Request> {
         sendOrSplit(session, batch.subList(0, batch.size() / 2));
         sendOrSplit(session, batch.subList(batch.size() / 2, batch.size()));
       } else {
-        LOG.warn("PostgreSQL refused {}: {}", batch.get(0), Session.reason(e));
+        // A refusal is an answer too, so it must be that of the server which the cluster uses.
+        session.heartbeat();
+        LOG.warn("PostgreSQL refused {}: {}", batch.get(0), Link.reason(e));
         batch.get(0).refused();
       }
     }

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends claims, reads and look-ups through the procedure {@code load_2}. */
+/** Sends claims, reads and look-ups through the procedure {@code load_3}. */
 final class Loads implements Lane.Work<Loads.Ask> {
   private final RowAges ages;
   private final Supplier<Duration> retention;
@@ -91,7 +91,7 @@ final class Loads implements Lane.Work<Loads.Ask> {
         new Buffer(
             session.call(
                 byte[].class,
-                "load_2",
+                "load_3",
                 Lane.BATCH_BYTES,
                 System.currentTimeMillis(),
                 retention.get().toMillis(),

@@ -1,7 +1,6 @@
 package dev.leasehold.postgres;
 
 import dev.leasehold.RequestId;
-import dev.leasehold.internal.protocol.Witnessed;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Key;
@@ -15,14 +14,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One process's store. Commits have a lane of their own, so a wave of claims delays no write. */
-final class OpenStore implements Store, Witnessed {
+final class OpenStore implements Store {
   private final Connections connections = new Connections();
   private final Lane<Commits.Pending> commits;
   private final Lane<Loads.Ask> loads;
   private final Lane<QuickReads.Read> reads;
   private final Lane<Scans.Ask> scans;
   private final Supplier<Duration> retention;
-  private final Witnesses witnesses;
+  private final Admission admission;
   private final Upkeep upkeep;
   private final Alterations alterations;
 
@@ -30,10 +29,10 @@ final class OpenStore implements Store, Witnessed {
       Database database,
       List<Session> sessions,
       Admission admission,
-      Supplier<Duration> retention,
       Executor engine)
       throws SQLException {
-    this.retention = retention;
+    this.admission = admission;
+    retention = admission::retention;
     alterations = new Alterations(database, sessions.get(0));
     commits = connections.lane(new Commits(database.ages), engine, Lane.Kind.COMMITS);
     loads = connections.lane(new Loads(database.ages, retention), engine, Lane.Kind.LOADS);
@@ -41,8 +40,7 @@ final class OpenStore implements Store, Witnessed {
         connections.lane(
             new QuickReads(database, retention, this::readDurably), engine, Lane.Kind.QUICK_READS);
     scans = connections.lane(new Scans(), engine, Lane.Kind.CHORES);
-    witnesses = new Witnesses(database);
-    upkeep = new Upkeep(database, connections, admission, witnesses, retention);
+    upkeep = new Upkeep(database, connections, admission);
     connections.start(sessions);
     upkeep.start();
   }
@@ -94,16 +92,6 @@ final class OpenStore implements Store, Witnessed {
   }
 
   @Override
-  public byte[] witness() {
-    return witnesses.witness();
-  }
-
-  @Override
-  public boolean holdTo(byte[] witness) {
-    return witnesses.holdTo(witness);
-  }
-
-  @Override
   public void flush() {
     connections.flush(commits);
     connections.flush(reads);
@@ -117,5 +105,6 @@ final class OpenStore implements Store, Witnessed {
     alterations.close();
     upkeep.close();
     connections.close();
+    admission.close();
   }
 }

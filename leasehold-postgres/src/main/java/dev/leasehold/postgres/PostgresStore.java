@@ -1,6 +1,6 @@
 package dev.leasehold.postgres;
 
-import dev.leasehold.internal.protocol.ToldRetention;
+import dev.leasehold.internal.protocol.AnchorKeeper;
 import dev.leasehold.store.ClusterMemory;
 import dev.leasehold.store.Store;
 import java.io.EOFException;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a cluster's data in PostgreSQL 15 or later, in the schema {@code leasehold}, which the
- * first member creates. Each member holds up to two connections, which may lead through PgBouncer.
+ * first member creates. Each member holds up to two connections to the primary and one to each standby, which may lead through PgBouncer.
  */
 public final class PostgresStore implements Store.Provider {
 
@@ -31,20 +31,17 @@ public final class PostgresStore implements Store.Provider {
 
   /**
    * No connection, a cancelled wait for the standby, a restart, a lock, a standby's refusal, no
-   * connection to spare, PgBouncer's one code for all its errors, or a change of server or of its
-   * senders.
+   * connection to spare, PgBouncer's one code for all its errors, or a change of server or of coordinator.
    */
   private static final Pattern OUTAGES =
-      Pattern.compile("0800[0136]|01...|57...|55P03|25006|53300|08P01|LH00[23]");
+      Pattern.compile("0800[0136]|01...|57...|55P03|25006|53300|08P01|LH002");
 
   private static final List<String> DECLARABLE =
-      List.of(
-          "fsync",
-          "full_page_writes",
-          Standbys.STANDBY_FSYNC,
-          Standbys.EVERY_STANDBY,
-          Standbys.STANDBY_NAMES,
-          Standbys.MINOR_RELEASE);
+      List.of("fsync", "full_page_writes", StandbyCheck.UNASKED);
+
+  /** These turned off checks that releases before 0.8.0 made, and programs may still name them. */
+  private static final List<String> IGNORED = List.of("every_standby", "standby_names", "minor_release");
+
   private static final int MOST_CONNECTIONS = 32;
 
   private final Database.Connector connector;
@@ -93,15 +90,13 @@ public final class PostgresStore implements Store.Provider {
    * acknowledged writes.
    *
    * @param settings {@code fsync} or {@code full_page_writes}, which may then be off; {@code
-   *     standby_fsync}, so that no standby is asked for that setting; {@code every_standby}, so
-   *     that a commit may wait for only some of the synchronous standbys; {@code standby_names}, so
-   *     that a wildcard may stand for them; {@code minor_release}, so that a server with a standby
-   *     may be from before May 2025
+   *     standby_fsync}, for a service whose synchronous standby cannot be reached, so that it is not asked whether it has each call on its disk. {@code fsync} includes that.
    */
   public PostgresStore durableWithout(String... settings) {
     List<String> names =
         Stream.of(settings)
             .map(name -> name.strip().toLowerCase(Locale.ROOT).replace('-', '_'))
+            .filter(name -> !IGNORED.contains(name))
             .toList();
     if (!DECLARABLE.containsAll(names)) {
       throw new IllegalArgumentException(
@@ -143,7 +138,7 @@ public final class PostgresStore implements Store.Provider {
   @Override
   public Store open(String clusterId, Duration retention, Executor engine, ClusterMemory memory) {
     Database database = new Database(connector, durableWithout, prepares);
-    Admission admission = new Admission(database, memory, clusterId);
+    Admission admission = new Admission(database, memory, keeperOf(memory, retention), clusterId);
     database.guardWith(admission);
     List<Session> sessions =
         Stream.generate(() -> new Session(database)).limit(connections).toList();
@@ -151,17 +146,15 @@ public final class PostgresStore implements Store.Provider {
     Session first = sessions.get(0);
     try {
       admission.require(first);
-      Supplier<Duration> current =
-          memory instanceof ToldRetention told
-              ? () -> told.retentionOr(retention)
-              : () -> retention;
-      return new OpenStore(database, sessions, admission, current, engine);
+      return new OpenStore(database, sessions, admission, engine);
     } catch (RuntimeException e) {
       first.close();
+      admission.close();
       throw e;
     } catch (SQLException e) {
       first.discard();
-      String reason = Session.reason(e);
+      admission.close();
+      String reason = Link.reason(e);
       String message = "Cannot keep data in PostgreSQL: " + reason;
       if (reason.contains("SSL") && !isBrokenConnection(e)) {
         throw new IllegalStateException(message + TLS_HINT, e);
@@ -170,6 +163,16 @@ public final class PostgresStore implements Store.Provider {
           ? new UncheckedIOException(message, new IOException(e))
           : new IllegalStateException(message, e);
     }
+  }
+
+  private static AnchorKeeper keeperOf(ClusterMemory memory, Duration retention) {
+    if (memory instanceof AnchorKeeper coordinator) {
+      return coordinator;
+    } else if (memory.equals(ClusterMemory.NONE)) {
+      return new LocalAnchor(retention);
+    }
+    throw new IllegalArgumentException(
+        "PostgresStore needs the ClusterMemory that Leasehold gave to its provider, not a wrapper");
   }
 
   /**

@@ -44,19 +44,12 @@ final class Primary implements Database.Connector {
     SQLException failure = new SQLException("None of the URL's hosts is a primary.", "08001");
     for (String host : order) {
       try {
-        Connection connection = new Driver().connect(host, settings);
-        boolean isPrimary = false;
-        try {
-          isPrimary = examine(connection);
-        } finally {
-          if (!isPrimary) {
-            connection.close();
-          }
-        }
-        if (isPrimary) {
+        Opened opened = open(host);
+        if (opened.takesWrites) {
           primaryHost = host;
-          return connection;
+          return opened.connection;
         }
+        opened.connection.close();
       } catch (SQLException e) {
         failure = e;
       }
@@ -65,24 +58,22 @@ final class Primary implements Database.Connector {
   }
 
   @Override
-  public Standbys.Found standbys() {
-    Map<String, Standby> standbys = new HashMap<>();
-    List<String> failures = new ArrayList<>();
-    for (String host : hosts) {
-      if (host.equals(primaryHost)) {
-        continue;
-      }
-      try (Connection connection = new Driver().connect(host, settings)) {
-        connection.setNetworkTimeout(Runnable::run, ANSWER_MILLIS);
-        Standby standby = Standby.at(connection);
-        if (standby != null) {
-          standbys.put(standby.server(), standby);
-        }
-      } catch (SQLException e) {
-        failures.add(Session.reason(e));
-      }
+  public List<Database.Host> hosts() {
+    return hosts.stream()
+        .map(host -> new Database.Host(() -> open(host).connection, () -> host.equals(primaryHost)))
+        .toList();
+  }
+
+  private record Opened(Connection connection, boolean takesWrites) {}
+
+  private Opened open(String host) throws SQLException {
+    Connection connection = new Driver().connect(host, settings);
+    try {
+      return new Opened(connection, examine(connection));
+    } catch (SQLException | RuntimeException | Error e) {
+      Link.discard(connection);
+      throw e;
     }
-    return new Standbys.Found(List.copyOf(standbys.values()), failures);
   }
 
   /** Returns whether the server takes writes, and prepares no statement if a pooler is between. */

@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.protocol.Anchor;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -13,19 +14,16 @@ final class Progress {
   /** Well short of the week after which the database drops an idle lane's last call. */
   static final long REMEMBER_MILLIS = Duration.ofDays(1).toMillis();
 
-  private final Map<Answered, Long> wallMillis = new HashMap<>();
+  private final Map<Anchor.Call, Long> wallMillis = new HashMap<>();
 
-  /** A call, by the session that made it and its number there. */
-  record Answered(long lane, long call) {}
-
-  synchronized List<Answered> answered() {
+  synchronized List<Anchor.Call> answered() {
     long oldestMillis = System.currentTimeMillis() - REMEMBER_MILLIS;
     wallMillis.values().removeIf(millis -> millis < oldestMillis);
     return List.copyOf(wallMillis.keySet());
   }
 
   /** Adds a call, which stands in from now on for those that it found in the database. */
-  synchronized void advance(List<Answered> found, Answered call) {
+  synchronized void advance(List<Anchor.Call> found, Anchor.Call call) {
     found.forEach(wallMillis::remove);
     wallMillis.put(call, System.currentTimeMillis());
   }

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads old rows through the function {@code read_old}, which waits for no disk and no standby. A
+ * Reads old rows through the function {@code read_old_3}, which waits for no disk, standby or coordinator. A
  * read that it cannot answer is passed on, to be answered by a call that does wait.
  */
 final class QuickReads implements Lane.Work<QuickReads.Read> {
@@ -38,18 +38,18 @@ final class QuickReads implements Lane.Work<QuickReads.Read> {
   public void send(Session session, List<Read> batch) throws SQLException {
     RowAges.Old old = database.ages.old();
     Buffer in = new Buffer(0);
-    if (database.ages.isStillPrimary(old)) {
+    if (database.ages.isStillAnchored(old)) {
       byte[] answer =
           session.query(
               byte[].class,
-              "SELECT leasehold.read_old(?, ?, ?, ?, ?, ?)",
+              "SELECT leasehold.read_old_3(?, ?, ?, ?, ?, ?)",
               database.lineage(),
               System.currentTimeMillis(),
               retention.get().toMillis(),
-              old.snapshot() + " " + Schema.KNOWS_EXPIRY,
+              old.snapshot(),
               MAX_ROW_BYTES,
               Columns.bytes(batch, read -> Schema.keyBytes(read.key)));
-      in = database.ages.isStillPrimary(old) ? new Buffer(answer) : in;
+      in = database.ages.isStillAnchored(old) ? new Buffer(answer) : in;
     }
     long horizonMillis = in.isReadable() ? in.readLong() : 0;
     for (Read read : batch) {

@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.protocol.Anchor;
 import dev.leasehold.internal.protocol.Timing;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
@@ -8,16 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells how old a row is at least, with no wall clock. A snapshot names the transactions that had
  * ended when it was taken. So a row that one of them wrote is older than the snapshot, whose age
- * this process has on its own monotonic clock. It also knows for how long the server is surely the
- * primary, which reads that do not wait for the standby depend on.
+ * this process has on its own monotonic clock. It also knows for how long the server is surely the only one
+ * that answers, which reads that are not recorded depend on.
  */
 final class RowAges {
   private static final long WANTED_NANOS =
       Timing.surelyAfter(Timing.SHOW_OLD_VALUE_MILLIS * Timing.MILLISECOND_NANOS);
   private static final long GAP_NANOS = 10 * Timing.MILLISECOND_NANOS;
-
-  /** Less than the 250 ms that the function {@code await_predecessor} surely waits. */
-  private static final long PRIMARY_NANOS = 200 * Timing.MILLISECOND_NANOS;
 
   private final LongSupplier clock;
   private final ArrayDeque<Seen> recent = new ArrayDeque<>();
@@ -28,7 +26,7 @@ final class RowAges {
   /** Both clocks, since the monotonic one stands still while a machine is suspended. */
   record Moment(long nanos, long wallMillis) {}
 
-  /** The newest call that the standby has taken. */
+  /** The newest call that the coordinator has recorded. */
   private record Confirmed(String snapshot, Moment sent) {}
 
   private record Seen(String snapshot, long atNanos) {}
@@ -67,17 +65,16 @@ final class RowAges {
   }
 
   /**
-   * Whether the server of that snapshot still has every commit. Its standby was following it a
-   * moment ago, and would commit nothing for longer than that after a promotion.
+   * Whether the server of that snapshot still has every commit. The anchor named it a moment ago, and no other server answers for longer than that after a move.
    */
-  synchronized boolean isStillPrimary(Old taken) {
+  synchronized boolean isStillAnchored(Old taken) {
     String snapshot = taken.snapshot;
     return snapshot != null
         && confirmed != null
-        && clock.getAsLong() - confirmed.sent.nanos < PRIMARY_NANOS
+        && clock.getAsLong() - confirmed.sent.nanos < Anchor.UNRECORDED_READS_NANOS
         && confirmed.snapshot.regionMatches(0, snapshot, 0, snapshot.indexOf(' ') + 1)
         && System.currentTimeMillis() - confirmed.sent.wallMillis
-            < PRIMARY_NANOS / Timing.MILLISECOND_NANOS;
+            < Anchor.UNRECORDED_READS_NANOS / Timing.MILLISECOND_NANOS;
   }
 
   private void age(long now) {

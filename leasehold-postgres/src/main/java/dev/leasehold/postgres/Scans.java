@@ -31,7 +31,7 @@ final class Scans implements Lane.Work<Scans.Ask> {
     Buffer in =
         new Buffer(
             session.call(
-                byte[].class, "scan", lowest, above, scan.limit(), Scan.PAGE_BYTES, scan.values()));
+                byte[].class, "scan_3", lowest, above, scan.limit(), Scan.PAGE_BYTES, scan.values()));
     int skipped = Schema.keyBytes(new Key(scan.table(), "")).length;
     byte[] last = Columns.getSized(in);
     List<Scan.Item> items = new ArrayList<>();
@@ -49,7 +49,7 @@ final class Scans implements Lane.Work<Scans.Ask> {
     String after = scan.after();
     byte[] lowest = after == null ? new byte[0] : above(Schema.keyBytes(new Key(after, "")));
     byte[] answer =
-        session.call(byte[].class, "scan", lowest, above(new byte[0]), 1, Scan.PAGE_BYTES, false);
+        session.call(byte[].class, "scan_3", lowest, above(new byte[0]), 1, Scan.PAGE_BYTES, false);
     byte[] key = Columns.getSized(new Buffer(answer));
     if (key == null) {
       return new Scan.Page(List.of(), null);

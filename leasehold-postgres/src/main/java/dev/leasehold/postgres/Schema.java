@@ -16,16 +16,13 @@ import java.util.stream.Stream;
 
 /** Creates or migrates the schema from the scripts beside it, and names a row in it. */
 final class Schema {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /**
    * Counts changes to the procedures that processes of the same format need not know of. They are
    * replaced by the first process with a higher revision, and earlier ones then call the new ones.
    */
-  private static final int REVISION = 5;
-
-  /** Tells the procedures that this process knows the header of a value with a time to live. */
-  static final String KNOWS_EXPIRY = "expiry";
+  private static final int REVISION = 6;
 
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
@@ -79,6 +76,17 @@ final class Schema {
     return session.query(Boolean.class, "SELECT " + hasTable("store"));
   }
 
+  /** Comes before {@link #install}, which would shut out another cluster's older processes. */
+  static void requireCluster(Session session, String clusterId) throws SQLException {
+    String owner =
+        session.query(String.class, "SELECT coalesce(max(cluster_id), ?) FROM leasehold.store", clusterId);
+    if (!owner.equals(clusterId)) {
+      throw new SQLException(
+          "This database holds the data of cluster %s, but this process belongs to cluster %s."
+              .formatted(owner, clusterId));
+    }
+  }
+
   static void install(Session session) throws SQLException {
     if (session.query(String.class, "SHOW standard_conforming_strings").equals("off")) {
       throw new SQLException(
@@ -93,9 +101,7 @@ final class Schema {
               FORMAT,
               REVISION,
               scripts(
-                  "calls.sql",
-                  "admission.sql",
-                  "coordinator.sql",
+                  "retired.sql", "coordinator.sql", "calls.sql", "admission.sql",
                   "expiry.sql",
                   "batches.sql",
                   "reads.sql",
@@ -111,7 +117,7 @@ final class Schema {
         throw e;
       }
       throw new SQLException(
-          Session.reason(e)
+          Link.reason(e)
               + ". The first process of this release creates or migrates the schema leasehold, so"
               + " its user must own that schema and what is in it.",
           e);

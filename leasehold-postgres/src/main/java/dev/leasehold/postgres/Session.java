@@ -1,6 +1,7 @@
 package dev.leasehold.postgres;
 
-import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.protocol.Anchor;
+import dev.leasehold.internal.protocol.AnchorKeeper.Coordinator;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -25,126 +26,100 @@ import org.postgresql.util.PSQLException;
 import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * One connection, made when it is needed and used by one thread. Unless it may prepare statements,
- * it leaves no state in the server between them, as a pooler in transaction mode requires.
- */
-final class Session implements AutoCloseable {
-  /** How long the server may be silent before it counts as gone. */
-  static final int PATIENCE_SECONDS = 5;
-
-  /** A statement up to this size fits a socket's empty buffer, so sending it cannot block. */
-  private static final long SMALL_BYTES = 32 << 10;
-
-  private static final long SLOWEST_BYTES_PER_SECOND = 2 << 20;
-
-  /** What a batch's small columns take for each element of a column of bytes, at most. */
-  private static final int ELEMENT_BYTES = 48;
-
-  /** Runs what may block for as long as the system keeps a dead connection. */
-  static final ExecutorService HELPERS =
-      Executors.newCachedThreadPool(
-          task -> {
-            Thread thread = new Thread(task, "leasehold-postgres-helper");
-            thread.setDaemon(true);
-            return thread;
-          });
-
+/** A connection to the primary, which numbers its calls of the schema's procedures. */
+final class Session extends Link {
   /** The code of a refusal that may end by itself, so that a start tries again. */
   static final String MAY_PASS = "08001";
 
   private static final String WRITES_LOST = "LH001";
-  private static final String OTHER_SENDERS = "LH003";
 
-  /** The function {@code only_in} says so, or is missing from a copy that an older release made. */
-  private static final Set<String> OTHER_SERVER = Set.of("LH002", "42883");
+  /** The function {@code only_in} says so, or a copy that an older release made lacks a procedure. */
+  private static final Set<String> NOT_ADMITTED = Set.of("LH002", "42883");
 
-  /** A firewall may drop an idle connection without a word, so such a one is tried before use. */
-  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  private static final long WARNING_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int CALLS_KEPT = 32;
-  private static final int PROBE_MILLIS = 500;
-
-  private static final Logger LOG = Logs.of(Session.class);
 
   private final Database database;
 
-  /** Names this session to the server, across its connections. */
-  private final long lane = ThreadLocalRandom.current().nextLong();
+  /** Names this session to one server, across its connections. */
+  private long lane = ThreadLocalRandom.current().nextLong();
 
-  private volatile @Nullable Connection connection;
+  private String laneServer = "";
   private long calls;
-  private long answeredCall;
   private long oldestKeptCall = 1;
   private long answeredNanos = System.nanoTime();
-  private long usedNanos;
-  private long quietUntilNanos = System.nanoTime();
 
   Session(Database database) {
+    super(database.connector, database.preparesStatements);
     this.database = database;
   }
 
   /** A procedure's last parameter, the call that gave it, and the calls that it found. */
-  record Answer<T>(T value, Progress.Answered call, List<Progress.Answered> found) {}
+  record Answer<T>(T value, Anchor.Call call, List<Anchor.Call> found) {}
 
-  /**
-   * Calls a procedure of the schema, and returns its last parameter once that is durable, on the
-   * one server that the cluster uses.
-   */
+  /** Calls a procedure, and returns its last parameter once that may be passed on. */
   <T> T call(Class<T> type, String procedure, @Nullable Object... arguments) throws SQLException {
     Admission admission = database.admission();
     if (admission == null) {
-      return accept(callIn(null, type, procedure, arguments));
+      return accept(callIn(null, Admission.ANY_COORDINATOR, type, procedure, arguments));
     }
-    Survey server = admission.require(this);
+    Admission.Pass pass = admission.require(this);
     Answer<T> answer;
     try {
-      admission.requireCoordinator(this, server);
-      answer = callIn(server, type, procedure, arguments);
+      answer = callIn(pass.server(), pass.coordinator(), type, procedure, arguments);
     } catch (SQLException e) {
-      if (OTHER_SENDERS.equals(e.getSQLState())) {
-        server = admission.resurvey(this, server);
-      } else if (OTHER_SERVER.contains(String.valueOf(e.getSQLState()))) {
-        server = admission.admit(this, server);
-      } else {
+      if (!NOT_ADMITTED.contains(String.valueOf(e.getSQLState()))) {
         throw e;
       }
-      answer = callIn(server, type, procedure, arguments);
+      pass = admission.admit(this, pass);
+      answer = callIn(pass.server(), pass.coordinator(), type, procedure, arguments);
     }
-    admission.confirm(this, server);
+    admission.confirm(pass, answer);
     return accept(answer);
   }
 
   private <T> T accept(Answer<T> answer) {
-    answeredCall = answer.call.call();
     answeredNanos = System.nanoTime();
     database.progress.advance(answer.found, answer.call);
     return answer.value;
   }
 
+  /** Makes a call that changes no data, and returns the database's time. */
+  long heartbeat() throws SQLException {
+    RowAges.Moment sent = database.ages.now();
+    String[] words = call(String.class, "heartbeat").split(" ", 2);
+    database.ages.saw(words[1], sent);
+    return Long.parseLong(words[0]);
+  }
+
   /**
-   * Calls a procedure on that server or not at all. The call does not count as answered, so no
-   * other server will be halted for lacking it.
+   * Calls a procedure on that server and under that coordinator, or not at all. The call is not
+   * recorded, so no other server will be refused for lacking it.
    */
   <T> Answer<T> callIn(
-      @Nullable Survey server, Class<T> type, String procedure, @Nullable Object... arguments)
+      @Nullable Server server,
+      Coordinator coordinator,
+      Class<T> type,
+      String procedure,
+      @Nullable Object... arguments)
       throws SQLException {
+    if (server != null && !server.name().equals(laneServer)) {
+      // In the former lane, this call's number would hide any earlier call that the server lacks.
+      lane = ThreadLocalRandom.current().nextLong();
+      laneServer = server.name();
+    }
     long number = ++calls;
-    List<Progress.Answered> known = database.progress.answered();
+    List<Anchor.Call> known = database.progress.answered();
     boolean tidies = number - oldestKeptCall >= CALLS_KEPT;
-    LongStream.Builder numbers =
-        LongStream.builder().add(lane).add(number).add(tidies ? oldestKeptCall : 0);
-    known.forEach(each -> numbers.add(each.lane()).add(each.call()));
-    long[] ticket = numbers.build().toArray();
+    LongStream head =
+        LongStream.of(
+            lane, number, tidies ? oldestKeptCall : 0, coordinator.generation(), coordinator.history());
+    long[] ticket = LongStream.concat(head, LongStream.of(Columns.pairs(known))).toArray();
     UUID lineage = database.lineage();
     String situation = server == null ? null : server.situation();
-    String senders =
-        server != null && database.standbys.dependsOnSenders(server) ? server.senders() : "";
-    String declared = String.join(",", database.durableWithout, Schema.KNOWS_EXPIRY, senders);
     @Nullable Object[] all =
-        Stream.concat(Stream.of(situation, ticket, lineage, declared), Stream.of(arguments))
+        Stream.concat(Stream.of(situation, ticket, lineage, database.durableWithout), Stream.of(arguments))
             .toArray();
     String sql =
         "CALL leasehold."
@@ -155,11 +130,11 @@ final class Session implements AutoCloseable {
     try {
       T value = query(type, sql, all);
       oldestKeptCall = tidies ? number : oldestKeptCall;
-      return new Answer<>(value, new Progress.Answered(lane, number), known);
+      return new Answer<>(value, new Anchor.Call(lane, number), known);
     } catch (SQLException e) {
       if (WRITES_LOST.equals(e.getSQLState())) {
         // Members that saw none of the lost writes cannot tell, and would build on what is left.
-        query(Boolean.class, "CALL leasehold.halt_if_behind(?, ?, NULL)", ticket, lineage);
+        query(Boolean.class, "CALL leasehold.halt_3(?, ?, NULL)", ticket, lineage);
       }
       throw e;
     }
@@ -167,188 +142,5 @@ final class Session implements AutoCloseable {
 
   boolean answeredSince(long nanos) {
     return answeredNanos - nanos > 0;
-  }
-
-  Progress.Answered lastAnswered() {
-    return new Progress.Answered(lane, answeredCall);
-  }
-
-  <T> T query(Class<T> answer, String sql, @Nullable Object... arguments) throws SQLException {
-    Connection open = connection();
-    long bytes = bytes(arguments);
-    if (bytes <= SMALL_BYTES) {
-      return answer.cast(run(open, sql, arguments));
-    }
-    // The driver's timeout covers only reading. A write to a server that has vanished would block
-    // until the system gives up, which takes a quarter of an hour.
-    Future<Object> result = HELPERS.submit(() -> run(open, sql, arguments));
-    try {
-      long seconds = 2L * PATIENCE_SECONDS + bytes / SLOWEST_BYTES_PER_SECOND;
-      return answer.cast(result.get(seconds, TimeUnit.SECONDS));
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof SQLException cause ? cause : new SQLException(e.getCause());
-    } catch (TimeoutException | InterruptedException e) {
-      if (e instanceof InterruptedException) {
-        Thread.currentThread().interrupt();
-      }
-      connection = null;
-      HELPERS.execute(() -> discard(open));
-      throw new SQLException("The server did not take a batch in time.", e);
-    }
-  }
-
-  private static long bytes(@Nullable Object[] arguments) {
-    long bytes = 0;
-    for (Object argument : arguments) {
-      if (argument instanceof byte[][] column) {
-        for (byte[] element : column) {
-          bytes += ELEMENT_BYTES + (element == null ? 0 : element.length);
-        }
-      }
-    }
-    return bytes;
-  }
-
-  private Object run(Connection open, String sql, @Nullable Object[] arguments)
-      throws SQLException {
-    try (PreparedStatement statement = open.prepareStatement(sql)) {
-      // A named statement would be lost when a pooler changes the server connection.
-      if (!database.preparesStatements) {
-        statement.unwrap(PGStatement.class).setPrepareThreshold(0);
-      }
-      for (int i = 0; i < arguments.length; i++) {
-        statement.setObject(i + 1, arguments[i]);
-      }
-      try (ResultSet result = statement.executeQuery()) {
-        checkWarnings(statement.getWarnings());
-        result.next();
-        return result.getObject(1);
-      }
-    }
-  }
-
-  void execute(String sql) throws SQLException {
-    try (Statement statement = connection().createStatement()) {
-      statement.execute(sql);
-    }
-  }
-
-  /**
-   * A commit whose wait for the standby was cancelled reports success, with a warning. Its text is
-   * translated and its code is the general one, so it is known by the server's source file. That
-   * warning makes the outcome unknown, as does one that names no file. Any other is only logged.
-   */
-  private void checkWarnings(@Nullable SQLWarning first) throws SQLException {
-    for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
-      if (String.valueOf(warning.getSQLState()).startsWith("01")) {
-        ServerErrorMessage said =
-            warning instanceof PSQLWarning w ? w.getServerErrorMessage() : null;
-        String file = said == null ? null : said.getFile();
-        if (file == null || file.endsWith("syncrep.c")) {
-          throw warning;
-        }
-        if (System.nanoTime() - quietUntilNanos >= 0) {
-          quietUntilNanos = System.nanoTime() + WARNING_GAP_NANOS;
-          LOG.warn("PostgreSQL warns: {}", warning.getMessage());
-        }
-      }
-    }
-  }
-
-  /** Connects, unless it is connected. */
-  void connect() throws SQLException {
-    if (connection == null) {
-      connection();
-    }
-  }
-
-  private Connection connection() throws SQLException {
-    Connection open = connection;
-    if (open != null && System.nanoTime() - usedNanos > IDLE_NANOS && !answers(open)) {
-      discard();
-      open = null;
-    }
-    if (open == null) {
-      open = database.connector.connect();
-      connection = open;
-      open.setAutoCommit(true);
-      waitAtMost(open, PATIENCE_SECONDS * 1000);
-    }
-    usedNanos = System.nanoTime();
-    return open;
-  }
-
-  private static boolean answers(Connection open) {
-    try {
-      waitAtMost(open, PROBE_MILLIS);
-      if (!open.isValid(0)) {
-        return false;
-      }
-      waitAtMost(open, PATIENCE_SECONDS * 1000);
-      return true;
-    } catch (SQLException e) {
-      LOG.debug("An idle connection is broken", e);
-      return false;
-    }
-  }
-
-  private static void waitAtMost(Connection open, int millis) throws SQLException {
-    open.setNetworkTimeout(Runnable::run, millis);
-  }
-
-  /** Returns the server's own sentence, without the place in a procedure that it came from. */
-  static String reason(SQLException failure) {
-    ServerErrorMessage said = failure instanceof PSQLException e ? e.getServerErrorMessage() : null;
-    return String.valueOf(said != null ? said.getMessage() : failure.getMessage());
-  }
-
-  /** From another thread: ends the statement that is waiting, if there is one. */
-  void abort() {
-    Connection open = connection;
-    if (open != null) {
-      HELPERS.execute(() -> abort(open));
-    }
-  }
-
-  /** With TLS, this waits for a write that is blocked. */
-  private static void abort(Connection open) {
-    try {
-      open.abort(Runnable::run);
-    } catch (SQLException e) {
-      LOG.debug("Could not abort a connection", e);
-    }
-  }
-
-  /** A pool counts a connection as taken until it is closed, even if it has been aborted. */
-  static void discard(Connection open) {
-    abort(open);
-    close(open);
-  }
-
-  /** Drops a connection that has failed, so that no pool hands it out again. */
-  void discard() {
-    Connection open = connection;
-    connection = null;
-    if (open != null) {
-      discard(open);
-    }
-  }
-
-  /** Drops the connection. The next statement makes a new one. */
-  @Override
-  public void close() {
-    Connection open = connection;
-    connection = null;
-    if (open != null) {
-      close(open);
-    }
-  }
-
-  private static void close(Connection open) {
-    try {
-      open.close();
-    } catch (SQLException e) {
-      LOG.debug("Could not close a connection", e);
-    }
   }
 }

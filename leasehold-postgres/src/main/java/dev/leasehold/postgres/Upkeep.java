@@ -17,9 +17,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
- * A thread that keeps the cluster's {@link Mark} fresh, looks at the standbys, and purges. Every
- * process checks the mark each second. It renews the mark only if no other has since its last
- * check, so one does at a time, or if members have brought it {@link Witnesses}.
+ * A thread that purges, and that reads the anchor and makes a call each second. That call shows the
+ * server to be in use, and takes the place of the anchor's oldest calls, so the anchor stays small.
  */
 final class Upkeep {
   static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,29 +29,24 @@ final class Upkeep {
   /** What arrives behind the horizon, or was locked, is found only by a purge from the start. */
   private static final long FULL_PURGE_GAP_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  private static final long STANDBY_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long LAST_MARK_MILLIS = 1000;
   private static final int PURGE_ROWS = 2000;
+
+  /** How many of the anchor's calls are looked for each second. Each costs a look-up. */
+  private static final int CALLS_TAKEN_OVER = 32;
 
   private final Database database;
   private final Connections connections;
   private final Admission admission;
-  private final Witnesses witnesses;
-  private final Supplier<Duration> retention;
   private final Lane<Chore<?>> chores;
   private final Thread thread = new Thread(this::run, "leasehold-postgres-upkeep");
 
-  private volatile boolean hasNoted;
   private volatile boolean closed;
 
-  /** The retention comes with the mark. A process that is cut off may have missed a raise. */
+  /** The retention comes with the anchor. A process that is cut off may have missed a raise. */
   private boolean knowsRetention;
 
-  private @Nullable Mark lastSeen;
-  private Future<?> standbyCheck = CompletableFuture.completedFuture(null);
   private @Nullable Throwable failure;
-  private long markAtNanos = System.nanoTime();
-  private long standbysAtNanos = markAtNanos + STANDBY_GAP_NANOS;
+  private long heartbeatAtNanos = System.nanoTime();
   private long purgedMillis = Long.MIN_VALUE;
   private long purgeAtNanos = System.nanoTime();
   private long fullPurgeAtNanos = purgeAtNanos;
@@ -60,14 +54,10 @@ final class Upkeep {
   Upkeep(
       Database database,
       Connections connections,
-      Admission admission,
-      Witnesses witnesses,
-      Supplier<Duration> retention) {
+      Admission admission) {
     this.database = database;
     this.connections = connections;
     this.admission = admission;
-    this.witnesses = witnesses;
-    this.retention = retention;
     chores =
         connections.lane(
             (session, batch) -> batch.get(0).run(session), Runnable::run, Lane.Kind.CHORES);
@@ -78,20 +68,8 @@ final class Upkeep {
     thread.start();
   }
 
-  /**
-   * Leaves a last mark if it can do so soon, so that no later process accepts less than this saw.
-   */
   void close() {
     closed = true;
-    LockSupport.unpark(thread);
-    try {
-      if (hasNoted) {
-        await(session -> noteUnmarkedUse(session, false), LAST_MARK_MILLIS);
-      }
-      thread.join(LAST_MARK_MILLIS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
     thread.interrupt();
   }
 
@@ -106,9 +84,6 @@ final class Upkeep {
           LockSupport.parkNanos(PERIOD_NANOS);
         }
       }
-      while (!mark(true)) {
-        LOG.debug("Another process replaced the mark first");
-      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -120,84 +95,30 @@ final class Upkeep {
       failure = null;
     }
     long now = System.nanoTime();
-    if (now - markAtNanos >= 0) {
-      markAtNanos = now + PERIOD_NANOS;
-      mark(false);
-    } else if (now - standbysAtNanos >= 0) {
-      standbysAtNanos = now + STANDBY_GAP_NANOS;
-      checkStandbys();
+    if (now - heartbeatAtNanos >= 0) {
+      heartbeatAtNanos = now + PERIOD_NANOS;
+      heartbeat();
     } else if (now - purgeAtNanos >= 0) {
       purge(now);
     } else {
-      LockSupport.parkNanos(Math.min(markAtNanos - now, purgeAtNanos - now));
+      LockSupport.parkNanos(Math.min(heartbeatAtNanos - now, purgeAtNanos - now));
     }
   }
 
-  /** Returns false if it lost a race to replace the mark. */
-  private boolean mark(boolean isLast) throws InterruptedException {
-    Permit.Look look = null;
+  private void heartbeat() throws InterruptedException {
     try {
-      look = admission.permit.look();
-    } catch (UncheckedIOException | SQLException e) {
-      LOG.debug("Could not read the cluster's mark", e);
-    }
-    knowsRetention = look != null;
-    if (look == null && !closed) {
-      hasNoted = true;
-      await(session -> noteUnmarkedUse(session, !closed));
-    } else if (hasNoted && !closed) {
-      hasNoted = await(session -> noteUnmarkedUse(session, false)) == null;
-    }
-    Mark last = look == null ? null : look.mark();
-    if (last != null) {
-      // Every call now looks for that one, and halts a database that lacks it.
-      database.progress.advance(List.of(), last.call());
-    }
-    Map<Long, Long> unmarked = witnesses.unmarked();
-    Mark here = await(session -> Mark.make(session, database.ages));
-    if (look == null || here == null) {
-      return true;
-    }
-    if (last != null && !last.hasPlaceOf(here)) {
-      // Only an admission moves the mark to another server, and that call has just passed one.
-      return false;
-    }
-    if (!isLast && unmarked.isEmpty() && last != null && !last.equals(lastSeen)) {
-      lastSeen = last;
-      return true;
-    }
-    lastSeen = here;
-    try {
-      boolean replaced = admission.permit.replace(look, here);
-      if (replaced) {
-        witnesses.marked(unmarked);
-      }
-      return replaced;
+      admission.refresh().stream()
+          .limit(CALLS_TAKEN_OVER)
+          .forEach(call -> database.progress.advance(List.of(), call));
+      knowsRetention = true;
     } catch (UncheckedIOException e) {
-      LOG.debug("Could not renew the cluster's mark", e);
-      return true;
+      LOG.debug("Could not read the cluster's anchor", e);
+      knowsRetention = false;
+      return;
     }
-  }
-
-  /** Unless the mark is much newer than the note, a copy that has it is refused. */
-  private boolean noteUnmarkedUse(Session session, boolean goesOn) throws SQLException {
-    return session.call(Boolean.class, "note_unmarked_use", admission.process, goesOn);
-  }
-
-  /** A standby can change its settings with no sign in the primary's calls. */
-  private void checkStandbys() throws InterruptedException {
-    Survey survey = standbyCheck.isDone() ? await(Survey::of) : null;
-    if (survey != null) {
-      // A host that is gone must not hold up the mark.
-      standbyCheck =
-          Session.HELPERS.submit(
-              () -> {
-                try {
-                  database.standbys.check(survey, false);
-                } catch (SQLException unsafe) {
-                  admission.revoke();
-                }
-              });
+    Long databaseMillis = await(Session::heartbeat);
+    if (databaseMillis != null) {
+      admission.sawTime(databaseMillis);
     }
   }
 
@@ -207,7 +128,7 @@ final class Upkeep {
       purgedMillis = Long.MIN_VALUE;
     }
     long fromMillis = purgedMillis;
-    Duration kept = retention.get();
+    Duration kept = admission.retention();
     Long done = knowsRetention ? await(session -> purge(session, kept, fromMillis)) : null;
     if (done == null || done != -1) {
       purgedMillis = done == null ? fromMillis : done;
@@ -220,7 +141,7 @@ final class Upkeep {
   static long purge(Session session, Duration retention, long fromMillis) throws SQLException {
     return session.call(
         Long.class,
-        "purge_2",
+        "purge_3",
         System.currentTimeMillis(),
         retention.toMillis(),
         fromMillis,
@@ -229,17 +150,11 @@ final class Upkeep {
 
   /** Tries a chore once, on the next free connection. Returns null if that gave no answer. */
   private <T> @Nullable T await(Work<T> work) throws InterruptedException {
-    return await(work, TimeUnit.SECONDS.toMillis(Session.PATIENCE_SECONDS));
-  }
-
-  private <T> @Nullable T await(Work<T> work, long millis) throws InterruptedException {
     Chore<T> chore = new Chore<>(work);
-    synchronized (this) {
-      chores.add(chore);
-      connections.flush(chores);
-    }
+    chores.add(chore);
+    connections.flush(chores);
     try {
-      return chore.result.get(millis, TimeUnit.MILLISECONDS);
+      return chore.result.get(Link.PATIENCE_SECONDS, TimeUnit.SECONDS);
     } catch (ExecutionException | TimeoutException e) {
       return null;
     } finally {

@@ -1,8 +1,8 @@
 -- What a process needs to be admitted to one server, and to stay with it.
 
--- Changes with all that a process checks only when it is admitted.
+-- The server's name, and whether it is meant to have a standby.
 CREATE OR REPLACE FUNCTION leasehold.situation() RETURNS text LANGUAGE sql STABLE
-AS $$ SELECT leasehold.server() || ' ' || current_setting('synchronous_standby_names') $$;
+AS $$ SELECT leasehold.server() || ' ' || (current_setting('synchronous_standby_names') <> '')::text $$;
 
 -- Passes a ticket on. A new connection, or a pooler, can lead any call to another server.
 CREATE OR REPLACE FUNCTION leasehold.only_in(admitted text, ticket bigint[]) RETURNS bigint[]
@@ -15,158 +15,52 @@ BEGIN
   RETURN ticket;
 END $$;
 
--- The standbys, subscribers and archivers of the log that are connected. Only a privileged user is shown a
--- sender's state, and so that an archiver replays nothing. Anyone sees its name and slot, that a logical
--- one has a database, and that a backup is in progress.
-CREATE OR REPLACE FUNCTION leasehold.followers()
-RETURNS TABLE (pid integer, is_no_standby boolean, slot text, name text) LANGUAGE sql
-AS $$
-  SELECT r.pid,
-         a.datid IS NOT NULL OR r.application_name IN ('pg_receivewal', 'barman_receive_wal')
-           OR (r.flush_lsn IS NOT NULL AND r.replay_lsn IS NULL),
-         CASE WHEN NOT s.temporary THEN s.slot_name::text ELSE '' END, r.application_name
-  FROM pg_stat_replication r JOIN pg_stat_activity a ON a.pid = r.pid
-  LEFT JOIN pg_replication_slots s ON s.active_pid = r.pid
-  WHERE r.application_name <> 'pg_basebackup' AND (r.state IS NULL OR r.flush_lsn IS NOT NULL)
-    AND NOT EXISTS (SELECT FROM pg_stat_progress_basebackup b WHERE b.pid = r.pid)
-    AND (s.temporary AND starts_with(s.slot_name, 'pg_basebackup_')) IS NOT TRUE
-$$;
-
--- Answers one line each: whether this server is new to the data, its release, whether it can have a
--- standby, the names of its followers, those that are no standbys, and its situation. Processes of
--- 0.7.0 call this themselves.
-CREATE OR REPLACE FUNCTION leasehold.survey() RETURNS text LANGUAGE plpgsql
-AS $$
-BEGIN
-  IF pg_is_in_recovery() THEN
-    RAISE read_only_sql_transaction USING MESSAGE = 'This server is a standby.';
-  END IF;
-  RETURN (SELECT concat_ws(E'\n',
-      (SELECT name <> leasehold.server() FROM leasehold.last_server WHERE only_row)::text,
-      current_setting('server_version_num'),
-      (current_setting('max_wal_senders') <> '0')::text,
-      coalesce(string_agg(f.name || E'\t', ''), ''),
-      coalesce(string_agg(f.name || E'\t', '') FILTER (WHERE f.is_no_standby), ''),
-      leasehold.situation())
-    FROM leasehold.followers() f);
-END $$;
-
--- Changes whenever the followers do, and costs little.
-CREATE OR REPLACE FUNCTION leasehold.senders() RETURNS text LANGUAGE plpgsql
-AS $$
-BEGIN
-  RETURN (SELECT concat('senders=', string_agg(pid || '/' || (flush_lsn IS NULL), ' ' ORDER BY pid))
-          FROM pg_stat_get_wal_senders());
-END $$;
-
--- Puts a line of the senders and a line of the followers before the survey. The senders are read
--- first, so that none is among them that the caller has not been shown.
-CREATE OR REPLACE FUNCTION leasehold.survey_2() RETURNS text LANGUAGE plpgsql
-AS $$
-DECLARE
-  senders constant text := leasehold.senders();
-BEGIN
-  RETURN (SELECT concat_ws(E'\n', senders,
-      coalesce(string_agg(concat_ws(' ', pid, is_no_standby::text, slot, name), E'\t'), ''), leasehold.survey())
-    FROM leasehold.followers());
-END $$;
-
--- Follows the commit of a call whose answer is passed on. A sender that the caller has not checked may
--- have acknowledged that commit in the standby's place.
-CREATE OR REPLACE FUNCTION leasehold.leave(declared text) RETURNS void LANGUAGE plpgsql
-AS $$
-BEGIN
-  IF strpos(declared, 'senders=') > 0 THEN
-    IF leasehold.senders() <> ALL (string_to_array(declared, ',')) THEN
-      RAISE SQLSTATE 'LH003' USING MESSAGE = 'A standby, a subscriber or a backup has come or gone.';
-    END IF;
-  END IF;
-END $$;
-
--- A negative number for the address at which this connection has reached the data. No two servers that
--- run have the same, unless it is a loopback address.
-CREATE OR REPLACE FUNCTION leasehold.place() RETURNS bigint LANGUAGE sql STABLE
-AS $$ SELECT -1 - abs(hashtext(concat_ws(' ', inet_server_addr(), inet_server_port(),
-  'leasehold.store'::regclass::oid, current_database()))::bigint) $$;
-
-CREATE OR REPLACE FUNCTION leasehold.is_loopback() RETURNS boolean LANGUAGE sql STABLE
-AS $$ SELECT coalesce(inet_server_addr() <<= ANY ('{127.0.0.0/8,::1,::ffff:127.0.0.0/104}'::inet[]), true) $$;
-
--- A negative number that lasts through an orderly restart, at any address, or else null. It is from the
--- time of the last ANALYZE of last_server, which PostgreSQL writes to disk only when it shuts down. So a
--- crash loses it, and no standby or copy of a running server gets it.
-CREATE OR REPLACE FUNCTION leasehold.continuity() RETURNS bigint LANGUAGE plpgsql
-AS $$
-BEGIN
-  RETURN -1 - abs(hashtext(
-    extract(epoch FROM pg_stat_get_last_analyze_time('leasehold.last_server'::regclass))::text)::bigint);
-EXCEPTION WHEN OTHERS THEN
-  RETURN NULL;
-END $$;
-
--- Answers a continuity from since this server's start, or else null. An earlier one is also in any
--- standby that was cloned while the server was stopped.
-CREATE OR REPLACE FUNCTION leasehold.own_continuity() RETURNS bigint LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-AS $$
-DECLARE
-  stamped constant regclass := 'leasehold.last_server';
-BEGIN
-  IF (pg_stat_get_last_analyze_time(stamped) > pg_postmaster_start_time()) IS NOT TRUE THEN
-    ANALYZE (SKIP_LOCKED) leasehold.last_server;
-    PERFORM pg_stat_clear_snapshot();
-  END IF;
-  RETURN CASE WHEN pg_stat_get_last_analyze_time(stamped) > pg_postmaster_start_time()
-    THEN leasehold.continuity() END;
-EXCEPTION WHEN OTHERS THEN
-  RETURN NULL;
-END $$;
-
--- Notes that a process goes on with this server though it cannot renew the mark, or that it has
--- stopped. The note is in the table calls, so that every copy which is made from now on has it.
-CREATE OR REPLACE PROCEDURE leasehold.note_unmarked_use(
-  ticket bigint[], known_lineage uuid, declared text, process bigint, goes_on boolean,
-  INOUT answer boolean) LANGUAGE plpgsql
+-- Gives a new database to the cluster, or makes sure that it is the cluster's already. It answers the
+-- lineage, the time, the horizon, and whether the database has the anchor's calls.
+CREATE OR REPLACE PROCEDURE leasehold.open_3(
+  ticket bigint[], known_lineage uuid, declared text, cluster text, anchored bigint[],
+  INOUT answer text) LANGUAGE plpgsql
 AS $$
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
-  DELETE FROM leasehold.calls WHERE lane = process;
-  INSERT INTO leasehold.calls (lane, call)
-    SELECT DISTINCT process, sign FROM unnest(ARRAY[leasehold.place(), leasehold.own_continuity()]) sign
-    WHERE goes_on AND sign IS NOT NULL;
-  answer := true;
+  PERFORM leasehold.enter_3(ticket, known_lineage, declared);
+  -- Each try to start has a new lane. This keeps all but four from waiting for an absent standby.
+  PERFORM pg_advisory_xact_lock(1818583411, 8 + (ticket[1] & 3)::integer);
+  IF EXISTS (SELECT FROM pg_class
+             WHERE relnamespace = 'leasehold'::regnamespace AND relpersistence = 'u') THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE =
+      'A table in the schema leasehold is unlogged, so a crash would empty it. Make it logged.';
+  END IF;
+  UPDATE leasehold.store SET cluster_id = cluster WHERE only_row AND cluster_id IS NULL;
+  SELECT concat_ws(' ', lineage, leasehold.now_millis(), horizon_millis, (NOT leasehold.lacks(anchored))::text)
+    INTO answer FROM leasehold.store WHERE only_row AND cluster_id = cluster;
+  IF NOT FOUND THEN
+    RAISE SQLSTATE 'LH002' USING MESSAGE = 'Another cluster has just taken this database.';
+  END IF;
+  UPDATE leasehold.last_server SET name = leasehold.server() WHERE only_row AND name <> leasehold.server();
   COMMIT;
 END $$;
 
--- Whether the server on which notes were made since the mark may be another, and still running. They
--- are all from one server, so one that proves it to be this server or to have stopped is enough.
-CREATE OR REPLACE FUNCTION leasehold.is_used_elsewhere(marked_millis bigint) RETURNS boolean LANGUAGE plpgsql
+-- Asked of the URL's other hosts. Takes pairs as lacks does, and answers 1 or 0 for each. A standby
+-- replays only what it has flushed, so a call that it shows is on its disk.
+CREATE OR REPLACE FUNCTION leasehold.standby_has(asked bigint[]) RETURNS text LANGUAGE plpgsql
+SET enable_seqscan = off SET enable_bitmapscan = off SET plan_cache_mode = force_generic_plan SET jit = off
 AS $$
 DECLARE
-  continuity constant bigint := leasehold.continuity();
+  answer text := '';
 BEGIN
-  RETURN (
-    SELECT count(*) > 0 AND bool_or(has_stopped) IS NOT TRUE
-      AND NOT CASE WHEN leasehold.is_loopback() THEN bool_and(is_here) ELSE bool_or(is_here) END
-    FROM (SELECT bool_or(call = continuity) AS has_stopped, bool_or(call = leasehold.place()) AS is_here
-          FROM leasehold.calls WHERE call < 0 AND called_at > to_timestamp(marked_millis / 1000.0)
-          GROUP BY lane) notes);
-END $$;
-
--- For a process that has itself waited as await_predecessor does, where no statement_timeout applies.
-CREATE OR REPLACE PROCEDURE leasehold.succeed(surveyed text, INOUT answer boolean) LANGUAGE plpgsql
-AS $$
-BEGIN
-  COMMIT;
-  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.only_in(surveyed, NULL), set_config('lock_timeout', '2s', true),
-    set_config('leasehold.entered', 'yes', true);
-  UPDATE leasehold.last_server SET name = leasehold.server()
-    WHERE only_row AND name <> leasehold.server();
-  answer := FOUND;
-  COMMIT;
+  FOR i IN 1 .. cardinality(asked) BY 2 LOOP
+    answer := answer || CASE WHEN leasehold.lacks(asked[i : i + 1]) THEN '0' ELSE '1' END;
+  END LOOP;
+  IF NOT pg_is_in_recovery() THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'One of its hosts is not a standby.';
+  ELSIF current_setting('fsync') = 'off' THEN
+    RAISE SQLSTATE 'LH003' USING MESSAGE =
+      'A standby has fsync = off, so it can lose acknowledged writes. Set it to on and run sync there, or '
+      'declare durable-without=standby_fsync if this service''s storage makes up for it.';
+  END IF;
+  RETURN answer;
 END $$;
 
 -- The rows by which a whole table is known. No key has these bytes, and no purge takes them.

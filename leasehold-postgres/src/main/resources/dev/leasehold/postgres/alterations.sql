@@ -11,7 +11,6 @@ BEGIN
 END $$;
 
 -- Takes a table until the transaction ends, or fails with lock_not_available.
-DROP FUNCTION IF EXISTS leasehold.lock_rows;
 CREATE OR REPLACE FUNCTION leasehold.lock_table(target regclass) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '2s'
 AS $$
@@ -47,7 +46,7 @@ AS $$
 BEGIN
   IF EXISTS (SELECT FROM pg_attribute
              WHERE attrelid = 'leasehold.rows'::regclass AND attname = 'era' AND attgenerated = '') THEN
-    EXECUTE replace(pg_get_functiondef('leasehold.commit_2'::regproc),
+    EXECUTE replace(pg_get_functiondef('leasehold.commit_3'::regproc),
       '-- The function write_eras sets the era here.', 'era = w.version >> 7,');
   END IF;
 END $$;
@@ -127,21 +126,20 @@ EXCEPTION WHEN lock_not_available OR query_canceled THEN
   RETURN false;
 END $$;
 
-IF (SELECT format FROM leasehold.store) = 1 THEN
-  ALTER FUNCTION leasehold.is_behind VOLATILE;
+IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'leasehold.rows'::regclass AND attname = 'era') THEN
+  -- Stands in for the column in a table of format 1.
+  CREATE OR REPLACE FUNCTION leasehold.era(r leasehold.rows) RETURNS bigint LANGUAGE sql IMMUTABLE
+  AS $$ SELECT r.version >> 7 $$;
 
-  -- For an operator, once no process of format 1 will run again. It rewrites the table of rows, and
-  -- every call waits meanwhile.
+  -- For an operator: adds that column. It rewrites the table of rows, and every call waits meanwhile.
   CREATE OR REPLACE PROCEDURE leasehold.finish_upgrade() LANGUAGE plpgsql SET lock_timeout = '1s'
   AS $$
   BEGIN
     PERFORM pg_advisory_xact_lock(1818583411, 1);
-    PERFORM leasehold.lock_table('leasehold.rows'), set_config('leasehold.entered', 'yes', true);
-    DROP FUNCTION leasehold.era, leasehold.unmarked, leasehold.enter, leasehold.is_behind;
-    DROP PROCEDURE leasehold.open, leasehold.commit, leasehold.load, leasehold.purge,
-      leasehold.finish_upgrade;
+    PERFORM leasehold.lock_table('leasehold.rows');
+    DROP FUNCTION leasehold.era;
+    DROP PROCEDURE leasehold.finish_upgrade;
     DROP TABLE leasehold.lanes;
-    UPDATE leasehold.store SET format = 2;
     -- An index that is built over chains of updated rows is unusable for the calls that waited, which
     -- would scan the table for each key. This undoes the chains, and keeps what older snapshots see.
     CLUSTER leasehold.rows USING rows_pkey;

@@ -84,7 +84,7 @@ END $$;
 -- Starting a statement costs several times what one more row does, so none is in a loop. A lateral
 -- subquery with a limit, and a join on ctid, each leave the planner only one plan. Arrays are unnested
 -- in a select list, since FROM would first copy each into a table of its own.
-CREATE OR REPLACE PROCEDURE leasehold.commit_2(
+CREATE OR REPLACE PROCEDURE leasehold.commit_3(
   ticket bigint[], known_lineage uuid, declared text,
   commits bigint[], members bigint[], sequences bigint[], show_olds bigint[],
   keys bytea[], epochs bigint[], versions bigint[], newest_requests bigint[], ledgers bytea[],
@@ -93,6 +93,7 @@ CREATE OR REPLACE PROCEDURE leasehold.commit_2(
   new_receipts bytea[], INOUT answer text) LANGUAGE plpgsql
 AS $$
 DECLARE
+  lowest_epoch constant bigint := leasehold.lowest_epoch(ticket);
   places tid[];
   unfit bigint[];
   earlier bigint[];
@@ -101,13 +102,14 @@ BEGIN
     COMMIT;
     SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   END IF;
-  answer := leasehold.enter_2(ticket, known_lineage, declared);
+  answer := leasehold.enter_3(ticket, known_lineage, declared);
   IF true = ANY (claims) THEN
     PERFORM leasehold.make_rows(keys, epochs, claims);
   END IF;
   SELECT array_agg(r.ctid),
          coalesce(array_agg(w.commit) FILTER (WHERE (
            r.version = w.version - 1 AND (r.epoch = w.epoch OR w.claims AND r.epoch < w.epoch)
+           AND w.epoch >= lowest_epoch
            AND coalesce(r.bytes, 0) >= greatest(w.head, w.tail)) IS NOT TRUE), '{}'),
          array_agg(w.commit) FILTER (WHERE r.commit_member = w.member AND r.commit_sequence = w.sequence)
     INTO places, unfit, earlier
@@ -152,7 +154,6 @@ BEGIN
   END IF;
   answer := concat(array_to_string(unfit, ','), ';', array_to_string(earlier, ','), ';', answer);
   COMMIT;
-  PERFORM leasehold.leave(declared);
 END $$;
 
 -- Finds a request's receipt. If there is none and by_name is true, it finds the newest of that name.
@@ -184,13 +185,14 @@ END $$;
 -- their keys, no key claimed twice. The answer is the horizon, a snapshot and then one part for each,
 -- until it holds max_bytes; the caller asks for the rest again. A read says whether its row is as it
 -- was in old_snapshot. A look-up whose time is negated also finds the newest receipt of that name.
-CREATE OR REPLACE PROCEDURE leasehold.load_2(
+CREATE OR REPLACE PROCEDURE leasehold.load_3(
   ticket bigint[], known_lineage uuid, declared text, max_bytes bigint,
   caller_now_millis bigint, retention_millis bigint, old_snapshot text,
   keys bytea[], numbers bigint[], requests bytea[], claims boolean[],
   INOUT answer bytea) LANGUAGE plpgsql
 AS $$
 DECLARE
+  lowest_epoch constant bigint := leasehold.lowest_epoch(ticket);
   finds_names boolean := false;
   parts bytea;
   seen text;
@@ -203,7 +205,7 @@ BEGIN
     COMMIT;
     SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   END IF;
-  seen := leasehold.enter_2(ticket, known_lineage, declared);
+  seen := leasehold.enter_3(ticket, known_lineage, declared);
   IF split_part(old_snapshot, ' ', 1) = split_part(seen, ' ', 1) THEN
     earlier := split_part(old_snapshot, ' ', 2);
   END IF;
@@ -218,8 +220,8 @@ BEGIN
   END IF;
   SELECT string_agg(CASE
            WHEN request IS NOT NULL THEN leasehold.sized(receipt)
-           WHEN is_claim AND (epoch <= number) IS NOT TRUE
-             THEN boolsend(false) || int8send(coalesce(epoch, purged.purged_epoch))
+           WHEN is_claim AND (epoch <= number AND lowest_epoch <= number) IS NOT TRUE
+             THEN boolsend(false) || int8send(greatest(lowest_epoch, coalesce(epoch, purged.purged_epoch)))
            ELSE boolsend(true)
              || boolsend(NOT is_claim AND leasehold.is_in(earlier, writer,
                   (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint)) IS TRUE)
@@ -227,10 +229,9 @@ BEGIN
              || int8send(coalesce(version, purged.purged_version))
              || int8send(coalesce(newest_request_millis, 0))
              || leasehold.sized(coalesce(ledger, ''))
-             || CASE WHEN leasehold.is_hidden(value, declared) THEN leasehold.refuse_header()
-                     ELSE leasehold.sized(value) END END, ''),
-         array_agg(place) FILTER (WHERE is_claim AND epoch < number),
-         array_agg(number) FILTER (WHERE is_claim AND epoch < number)
+             || leasehold.sized(value) END, ''),
+         array_agg(place) FILTER (WHERE is_claim AND epoch < number AND lowest_epoch <= number),
+         array_agg(number) FILTER (WHERE is_claim AND epoch < number AND lowest_epoch <= number)
     INTO parts, places, epochs
     FROM (
       -- A length is known without fetching the value, so what does not fit costs little.
@@ -263,5 +264,4 @@ BEGIN
       || leasehold.sized(seen::bytea) || parts INTO answer
     FROM leasehold.store WHERE only_row;
   COMMIT;
-  PERFORM leasehold.leave(declared);
 END $$;

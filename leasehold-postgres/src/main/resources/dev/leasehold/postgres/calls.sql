@@ -2,7 +2,7 @@
 --
 -- A process calls one procedure for each batch. The procedure commits before it returns, so no
 -- lock is held while the server waits for its caller, however slowly that sends or reads. Names end
--- in the format's number where processes of format 1 may still be calling a procedure of their own.
+-- in the format's number where an older release would otherwise find a procedure to call.
 --
 -- A table that ALTER TABLE has rewritten looks empty to any earlier snapshot. So a statement must take
 -- its snapshot after its locks, as it does only at READ COMMITTED and in a function that is not STABLE.
@@ -13,7 +13,8 @@ AS $$ SELECT (extract(epoch FROM now()) * 1000)::bigint $$;
 CREATE OR REPLACE FUNCTION leasehold.sized(bytes bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
 AS $$ SELECT coalesce(int4send(octet_length(bytes)) || bytes, int4send(-1)) $$;
 
--- Differs between any two copies of the data, and also changes with a restart or a promotion.
+-- Differs between any two copies of the data, unless one is a clone of a running machine with its memory.
+-- It changes with a restart, but not when PostgreSQL recovers from the crash of one of its processes.
 CREATE OR REPLACE FUNCTION leasehold.server() RETURNS text LANGUAGE sql STABLE
 AS $$ SELECT extract(epoch FROM pg_postmaster_start_time())::text || '/'
   || 'leasehold.store'::regclass::oid::text || '/' || hashtext(current_database())::text $$;
@@ -28,20 +29,6 @@ AS $$ SELECT pg_visible_in_snapshot(
 CREATE OR REPLACE FUNCTION leasehold.horizon(stored bigint, caller_now_millis bigint, retention_millis bigint)
 RETURNS bigint LANGUAGE sql STABLE
 AS $$ SELECT greatest(stored, least(caller_now_millis, leasehold.now_millis()) - retention_millis) $$;
-
--- A primary whose standby has been promoted may go on answering read_old for a moment. So a server
--- that is new to this data commits nothing until that moment is over. It sleeps in parts, since one
--- jump of the wall clock can cut a sleep short.
-CREATE OR REPLACE FUNCTION leasehold.await_predecessor() RETURNS void LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-AS $$
-BEGIN
-  IF (SELECT name FROM leasehold.last_server WHERE only_row) <> leasehold.server() THEN
-    PERFORM pg_sleep(0.05) FROM generate_series(1, 6);
-    PERFORM set_config('leasehold.entered', 'yes', true);
-    UPDATE leasehold.last_server SET name = leasehold.server() WHERE only_row;
-  END IF;
-END $$;
 
 -- Takes pairs of a lane and a call that was answered on it. A promoted standby, a backup or a copy
 -- that lacks one of those calls is behind.
@@ -62,17 +49,17 @@ END $$;
 -- Starts every transaction. A setting can change at any time, so each one checks them.
 --
 -- A ticket is the call's lane, its number, the number from which its lane's older calls are to be
--- deleted or else 0, and then the pairs that the database must not lack. "declared" names the settings
--- that may be off, and what else the caller can handle or has checked.
+-- deleted or else 0, the coordinator's generation or else -1, its history, and then the pairs that the
+-- database must not lack. "declared" names the settings that may be off.
 --
 -- It returns the server and a snapshot, which names the transactions that have ended. That is taken
 -- before this one has an id, so no id in it can be given out again after a crash.
-CREATE OR REPLACE FUNCTION leasehold.enter_2(ticket bigint[], known_lineage uuid, declared text)
+CREATE OR REPLACE FUNCTION leasehold.enter_3(ticket bigint[], known_lineage uuid, declared text)
 RETURNS text LANGUAGE plpgsql
 AS $$
 DECLARE
-  server text := leasehold.server();
   store record;
+  coordinator text[];
   ignored text;
   lost constant text := 'The database has lost acknowledged writes, as when an asynchronous '
     'standby is promoted. Bring back the copy that has them, or accept the loss: stop every '
@@ -91,7 +78,8 @@ BEGIN
       'With %s = %s, PostgreSQL can lose acknowledged writes. Set it to on%s.',
       unsafe, current_setting(unsafe),
       CASE WHEN unsafe <> 'synchronous_commit' THEN format(
-        ', or declare durable-without=%s if this service''s storage makes up for it', unsafe) END);
+        ' and run sync on its machine, or declare durable-without=%s if this service''s storage makes up for it',
+        unsafe) END);
   END IF;
   ignored :=
     -- A warning is the only sign of a commit that stopped waiting for its standby.
@@ -108,17 +96,20 @@ BEGIN
     -- A server process that waits for its standby does not notice that its caller has hung up.
     -- Resends queue behind it here, so that they do not leave one more such process each.
     || pg_advisory_xact_lock(ticket[1])::text;
-  SELECT s.lineage, s.halted, l.name, pg_current_snapshot()::text AS snapshot INTO store
-    FROM leasehold.store s, leasehold.last_server l WHERE s.only_row AND l.only_row;
-  IF store.name <> server THEN
-    PERFORM leasehold.await_predecessor();
-  END IF;
-  IF known_lineage <> store.lineage THEN
+  SELECT lineage, halted, pg_current_snapshot()::text AS snapshot INTO store FROM leasehold.store
+    WHERE only_row AND EXISTS (SELECT FROM leasehold.rows WHERE key = '\xffff');
+  coordinator := leasehold.coordinator_note();
+  IF store.lineage IS NULL OR coordinator IS NULL THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'A table in the schema leasehold has been '
+      'emptied, as an unlogged one is by a crash. Restore the database from a backup.';
+  ELSIF known_lineage <> store.lineage THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE =
       'The database has been restored or replaced since this process started. Restart it.';
   ELSIF store.halted THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = lost;
-  ELSIF leasehold.lacks(ticket[4:]) THEN
+  ELSIF ticket[4] >= 0 AND coordinator[1:2]::bigint[] <> ticket[4:5] THEN
+    RAISE SQLSTATE 'LH002' USING MESSAGE = 'The database has been given to another coordinator.';
+  ELSIF leasehold.lacks(ticket[6:]) THEN
     RAISE SQLSTATE 'LH001' USING MESSAGE = lost;
   END IF;
   -- A commit that was cancelled, or cut short by a restart, is visible before the standby has it.
@@ -128,95 +119,49 @@ BEGIN
   IF ticket[3] > 0 THEN
     DELETE FROM leasehold.calls WHERE lane = ticket[1] AND call >= ticket[3] AND call < ticket[2];
   END IF;
-  RETURN server || ' ' || store.snapshot;
-END $$;
-
--- Processes of 0.4.0 and earlier call this themselves.
-CREATE OR REPLACE PROCEDURE leasehold.halt(known_lineage uuid, INOUT answer boolean)
-LANGUAGE plpgsql
-AS $$
-BEGIN
-  COMMIT;
-  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM set_config('leasehold.entered', 'yes', true);
-  UPDATE leasehold.store SET halted = true WHERE only_row AND lineage = known_lineage;
-  answer := FOUND;
-  COMMIT;
+  RETURN leasehold.server() || ' ' || store.snapshot;
 END $$;
 
 -- Checks again, since a pooler may give this call to another server, which lacks nothing.
-CREATE OR REPLACE PROCEDURE leasehold.halt_if_behind(
+CREATE OR REPLACE PROCEDURE leasehold.halt_3(
   ticket bigint[], known_lineage uuid, INOUT answer boolean) LANGUAGE plpgsql
 AS $$
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  answer := NOT pg_is_in_recovery() AND leasehold.lacks(ticket[4:]);
+  answer := NOT pg_is_in_recovery() AND leasehold.lacks(ticket[6:]);
   IF answer THEN
-    CALL leasehold.halt(known_lineage, answer);
+    PERFORM set_config('leasehold.entered', 'yes', true);
+    UPDATE leasehold.store SET halted = true WHERE only_row AND lineage = known_lineage;
   END IF;
+  COMMIT;
 END $$;
 
--- Answers the lineage, the time, the horizon, whether the database has the call that the cluster
--- remembers, the server, and a snapshot.
-CREATE OR REPLACE PROCEDURE leasehold.describe(
-  ticket bigint[], known_lineage uuid, declared text, remembered bigint[], INOUT answer text)
-LANGUAGE plpgsql
-AS $$
-DECLARE
-  seen text;
-BEGIN
-  COMMIT;
-  SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  seen := leasehold.enter_2(ticket, known_lineage, declared);
-  SELECT concat_ws(' ', lineage, leasehold.now_millis(), horizon_millis,
-                   (NOT leasehold.lacks(remembered))::text, seen)
-    INTO answer FROM leasehold.store WHERE only_row;
-  COMMIT;
-  PERFORM leasehold.leave(declared);
-END $$;
-
--- Gives a new database to the cluster, or makes sure that it is the cluster's already. Earlier
--- releases give a remembered lane, which is not used.
-CREATE OR REPLACE PROCEDURE leasehold.open_2(
-  ticket bigint[], known_lineage uuid, declared text, cluster text, remembered_lane bigint,
-  INOUT answer text) LANGUAGE plpgsql
+-- What a process calls each second. It answers the time, the server and a snapshot.
+CREATE OR REPLACE PROCEDURE leasehold.heartbeat(
+  ticket bigint[], known_lineage uuid, declared text, INOUT answer text) LANGUAGE plpgsql
 AS $$
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
-  -- Each try to start has a new lane. This keeps all but four from waiting for an absent standby.
-  PERFORM pg_advisory_xact_lock(1818583411, 8 + (ticket[1] & 3)::integer);
-  IF EXISTS (SELECT FROM pg_class
-             WHERE relnamespace = 'leasehold'::regnamespace AND relpersistence = 'u') THEN
-    RAISE object_not_in_prerequisite_state USING MESSAGE =
-      'A table in the schema leasehold is unlogged, so a crash would empty it. Make it logged.';
-  END IF;
-  UPDATE leasehold.store SET cluster_id = cluster WHERE only_row AND cluster_id IS NULL;
-  SELECT cluster_id INTO answer FROM leasehold.store WHERE only_row;
-  IF answer <> cluster THEN
-    RAISE object_not_in_prerequisite_state USING MESSAGE = format(
-      'This database holds the data of cluster %s, but this process belongs to cluster %s.',
-      answer, cluster);
-  END IF;
+  answer := leasehold.now_millis() || ' ' || leasehold.enter_3(ticket, known_lineage, declared);
   COMMIT;
 END $$;
 
--- Deletes the calls that are over a week old by both clocks, except on the remembered lane. A running
+-- Deletes the calls that are over a week old by both clocks, except on the anchor's lanes. A running
 -- process looks for a call for a day, by its own clock.
-CREATE OR REPLACE PROCEDURE leasehold.forget_calls(
-  ticket bigint[], known_lineage uuid, declared text, caller_now_millis bigint, remembered_lane bigint,
+CREATE OR REPLACE PROCEDURE leasehold.forget_calls_3(
+  ticket bigint[], known_lineage uuid, declared text, caller_now_millis bigint, anchored_lanes bigint[],
   INOUT answer boolean) LANGUAGE plpgsql
 AS $$
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   DELETE FROM leasehold.calls WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM leasehold.calls
     WHERE called_at < least(now(), to_timestamp(caller_now_millis / 1000.0)) - interval '7 days'
-      AND lane <> remembered_lane
+      AND lane <> ALL (anchored_lanes)
     FOR UPDATE SKIP LOCKED));
   answer := true;
   COMMIT;
@@ -232,7 +177,6 @@ AS $$
     lineage = gen_random_uuid(),
     halted = false,
     horizon_millis = greatest(horizon_millis, leasehold.now_millis());
-  -- The note of serve_coordinator is as old as the backup.
-  UPDATE leasehold.receipts SET receipt = receipt || ' restored'::bytea
-    WHERE issued_millis = 9223372036854775807 AND key = '\xffff' AND request = '' AND receipt <> '';
+  -- The note of the coordinator is as old as the backup.
+  SELECT leasehold.set_coordinator_note(leasehold.coordinator_note() || 'restored'::text);
 $$;

@@ -1,52 +1,88 @@
--- Notes which coordinator the database serves, or refuses one that may run beside that. Each would
--- grant keys that the other's members go on reading from memory.
+-- The database serves one coordinator. Two would each grant keys that the other's members go on reading
+-- from memory.
 --
--- The note is its generation, its history and its servers. It is kept in the row by which a whole table
--- of receipts is known, since a new table or column would be missing from grants and from subscribers.
-CREATE OR REPLACE PROCEDURE leasehold.serve_coordinator(
-  ticket bigint[], known_lineage uuid, declared text,
-  generation integer, history bigint, servers text, has_mark boolean, INOUT answer boolean)
-LANGUAGE plpgsql
+-- The note of that one is its generation, its history, and then words that an operator's calls add. It is
+-- kept in the row by which a whole table of receipts is known, since a new table or column would be missing
+-- from grants and from subscribers.
+
+-- Answers null if that row is gone. A database that has served no coordinator has generation -1.
+CREATE OR REPLACE FUNCTION leasehold.coordinator_note() RETURNS text[] LANGUAGE plpgsql
+AS $$
+DECLARE
+  note text;
+BEGIN
+  SELECT encode(receipt, 'escape') INTO note FROM leasehold.receipts
+    WHERE issued_millis = 9223372036854775807 AND key = '\xffff' AND request = '';
+  RETURN string_to_array(CASE note WHEN '' THEN '-1 0' ELSE note END, ' ');
+END $$;
+
+CREATE OR REPLACE FUNCTION leasehold.set_coordinator_note(words text[]) RETURNS void LANGUAGE sql
+AS $$
+  SELECT set_config('leasehold.entered', 'yes', true);
+  UPDATE leasehold.receipts SET receipt = decode(array_to_string(words, ' '), 'escape')
+    WHERE issued_millis = 9223372036854775807 AND key = '\xffff' AND request = '';
+$$;
+
+-- Every epoch of the ticket's generation is at least this, and every earlier one is lower.
+CREATE OR REPLACE FUNCTION leasehold.lowest_epoch(ticket bigint[]) RETURNS bigint LANGUAGE sql IMMUTABLE
+AS $$ SELECT greatest(ticket[4] - 1, 0) << 52 $$;
+
+-- For an operator, after rebuild-coordinator: says that this is the cluster's database, and no copy of it.
+-- It grants a generation once only, since a second coordinator would issue the same epochs again.
+CREATE OR REPLACE PROCEDURE leasehold.adopt(generation integer) LANGUAGE plpgsql
 AS $$
 DECLARE
   noted text[];
-  noted_servers text[];
-  shared integer;
-  note bytea;
+BEGIN
+  PERFORM pg_advisory_xact_lock(1818583411, 16);
+  noted := leasehold.coordinator_note();
+  IF (generation BETWEEN 2 AND 1024) IS NOT TRUE THEN
+    RAISE invalid_parameter_value USING MESSAGE =
+      'Give the generation that rebuild-coordinator wrote to the cluster file, which is from 2 to 1024.';
+  ELSIF generation <= noted[1]::integer THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+      'This database has been given to coordinators of generation %s already. If the present ones are '
+      'refused, stop them, set generation=%1$s in the cluster file, and run rebuild-coordinator.', noted[1]);
+  END IF;
+  PERFORM leasehold.set_coordinator_note(
+    ARRAY(SELECT word FROM unnest(noted) word WHERE NOT starts_with(word, 'adopt=')) || ('adopt=' || generation));
+END $$;
+
+-- Takes a coordinator, or refuses it. From then on enter_3 refuses the calls made under any other.
+-- is_anchored says that the coordinator remembers a database, and that the caller has found this to be it.
+CREATE OR REPLACE PROCEDURE leasehold.take_coordinator(
+  ticket bigint[], known_lineage uuid, declared text,
+  generation integer, history bigint, is_anchored boolean, INOUT answer boolean)
+LANGUAGE plpgsql
+AS $$
+DECLARE
+  own constant text[] := ARRAY[generation::text, history::text];
+  noted text[];
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  PERFORM leasehold.enter_3(ticket, known_lineage, declared);
+  noted := leasehold.coordinator_note();
+  answer := noted[1:2] <> own OR 'restored' = ANY (noted);
   -- A note that stands takes no lock, whose holder may be waiting for the standby.
-  FOR is_locked IN 0 .. 1 LOOP
-    SELECT string_to_array(convert_from(receipt, 'UTF8'), ' ') INTO noted FROM leasehold.receipts
-      WHERE issued_millis = 9223372036854775807 AND key = '\xffff' AND request = '';
-    note := convert_to(concat_ws(' ', greatest(generation, noted[1]::integer), history, servers), 'UTF8');
-    answer := note IS DISTINCT FROM convert_to(array_to_string(noted, ' '), 'UTF8');
-    EXIT WHEN is_locked = 1 OR NOT answer;
-    PERFORM pg_advisory_xact_lock(1818583411, 16);
-  END LOOP;
-  noted_servers := string_to_array(noted[3], ',');
-  shared := (SELECT count(*) FROM unnest(noted_servers) s WHERE s = ANY (string_to_array(servers, ',')));
-  IF cardinality(noted) > 0 AND NOT (
-      -- The same one, whose servers may have been replaced.
-      (history = noted[2]::bigint AND generation = noted[1]::integer)
-      -- rebuild-coordinator has been run.
-      OR generation > noted[1]::integer
-      -- It has begun again where most of the former's servers were, so that one has no majority.
-      OR shared > cardinality(noted_servers) / 2
-      -- The note is from a backup, and this one has served the cluster since.
-      OR (has_mark AND cardinality(noted) > 3 AND generation = noted[1]::integer)
-      -- trust-disk has gone on from one of the former's disks.
-      OR (has_mark AND shared > 0 AND history > noted[2]::bigint)) THEN
-    RAISE object_not_in_prerequisite_state USING MESSAGE = format(
-      'This database serves the coordinators at %s, of generation %s, but this process has reached others '
-      'at %s. If those have been replaced, stop them, and give this process the present ones. If they are '
-      'to take over, stop all coordinators, and run rebuild-coordinator.', noted[3], noted[1], servers);
-  END IF;
   IF answer THEN
-    UPDATE leasehold.receipts SET receipt = note
-      WHERE issued_millis = 9223372036854775807 AND key = '\xffff' AND request = '';
+    PERFORM pg_advisory_xact_lock(1818583411, 16);
+    noted := leasehold.coordinator_note();
+    IF generation > noted[1]::integer THEN
+      IF NOT (generation <= 1 OR is_anchored OR 'adopt=' || generation = ANY (noted)) THEN
+        RAISE SQLSTATE 'LH002' USING MESSAGE = format(
+          'The coordinator has been rebuilt, and cannot tell the cluster''s database from a copy. '
+          'Run CALL leasehold.adopt(%s) in the right one.', generation);
+      END IF;
+    -- Before 0.8.0 a history could change within a generation, so a backup's note may have an earlier one.
+    ELSIF noted[1:2] <> own AND NOT (noted[1] = own[1] AND is_anchored AND 'restored' = ANY (noted)) THEN
+      RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+        'This database serves coordinators of generation %s, but this process has reached others, of '
+        'generation %s. If those have been replaced, stop them, and give this process the present ones. If '
+        'they are to take over, stop all coordinators, set generation=%1$s in the cluster file, and run '
+        'rebuild-coordinator.', noted[1], generation);
+    END IF;
+    PERFORM leasehold.set_coordinator_note(own);
   END IF;
   COMMIT;
 END $$;

@@ -14,7 +14,8 @@ DECLARE
   -- A dump makes the table store after rows, and a process makes it before.
   is_unused_dump boolean := to_regclass('leasehold.store')::oid > to_regclass('leasehold.rows')::oid;
   has_calls constant boolean :=
-    EXISTS (SELECT FROM pg_proc WHERE pronamespace = 'leasehold'::regnamespace AND proname = 'enter_2');
+    EXISTS (SELECT FROM pg_proc
+            WHERE pronamespace = 'leasehold'::regnamespace AND proname IN ('enter_2', 'enter_3'));
 BEGIN
   PERFORM set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true),
     set_config('lock_timeout', '2s', true);

@@ -6,7 +6,7 @@
 --
 -- While a snapshot stays open, all that is dropped or replaced must still be stepped over. So the
 -- search starts at from_millis, and time moves in steps, since every call reads the horizon's row.
-CREATE OR REPLACE PROCEDURE leasehold.purge_2(
+CREATE OR REPLACE PROCEDURE leasehold.purge_3(
   ticket bigint[], known_lineage uuid, declared text, caller_now_millis bigint,
   retention_millis bigint, from_millis bigint, max_rows integer, INOUT answer bigint)
 LANGUAGE plpgsql
@@ -20,7 +20,7 @@ DECLARE
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   answer := from_millis;
   IF pg_try_advisory_xact_lock(1818583411, 3) THEN
     answer := due;
@@ -42,7 +42,7 @@ BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
   IF has_old_rows THEN
-    PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+    PERFORM leasehold.enter_3(ticket, known_lineage, declared);
     IF pg_try_advisory_xact_lock(1818583411, 3) THEN
       PERFORM pg_advisory_xact_lock(1818583411, 2);
       WITH dropped AS (

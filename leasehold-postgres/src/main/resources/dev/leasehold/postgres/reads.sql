@@ -1,14 +1,14 @@
 -- Reads that write nothing, and so wait for no disk and no standby. It answers only for keys that are
 -- absent, or whose rows are small and as they were in old_snapshot, which is durable. The caller
--- asks load_2 for the others. The answer is the horizon and then one part for each key, or nothing
--- if this is not the server and the data that the caller knows. A word may follow the snapshot, for is_hidden.
+-- asks load_3 for the others. The answer is the horizon and then one part for each key, or nothing
+-- if this is not the server and the data that the caller knows.
 --
 -- It cannot tell that a standby has been promoted. So the caller uses the answer only soon after a
--- call that did wait for the standby; see await_predecessor.
+-- call that the coordinator recorded.
 --
 -- It is one plain query, so its snapshot is older than its locks at any isolation level. If the rows
 -- have been rewritten in between, the snapshot shows their former file, and it answers nothing.
-CREATE OR REPLACE FUNCTION leasehold.read_old(
+CREATE OR REPLACE FUNCTION leasehold.read_old_3(
   known_lineage uuid, caller_now_millis bigint, retention_millis bigint, old_snapshot text,
   max_row_bytes integer, keys bytea[]) RETURNS bytea LANGUAGE plpgsql STABLE
 SET search_path = leasehold SET enable_seqscan = off SET enable_bitmapscan = off
@@ -28,7 +28,6 @@ BEGIN
           SELECT CASE
             WHEN octet_length(ledger) + coalesce(octet_length(value), 0) <= max_row_bytes
               AND leasehold.is_in(earlier, xmin, next_id)
-              AND leasehold.is_hidden(value, old_snapshot) IS NOT TRUE
             THEN '\x01'::bytea || int4send(show_old_millis) || int8send(version)
               || int8send(newest_request_millis) || int4send(octet_length(ledger)) || ledger
               || coalesce(int4send(octet_length(value)) || value, int4send(-1))
@@ -41,6 +40,7 @@ BEGIN
           ELSE '\x00'::bytea END), '')
       FROM unnest(keys) wanted)
     FROM leasehold.store s WHERE only_row AND lineage = known_lineage AND NOT halted
+      AND EXISTS (SELECT FROM leasehold.rows WHERE key = '\xffff')
       AND (SELECT relfilenode = pg_relation_filenode(oid) FROM pg_class
            WHERE oid = 'leasehold.rows'::regclass)), '');
 END $$;
@@ -49,7 +49,7 @@ END $$;
 --
 -- While a snapshot stays open, a scan steps over every version since. So a page also ends once that has
 -- taken it to many blocks, since other calls may be waiting for its connection.
-CREATE OR REPLACE PROCEDURE leasehold.scan(
+CREATE OR REPLACE PROCEDURE leasehold.scan_3(
   ticket bigint[], known_lineage uuid, declared text, lowest bytea, above bytea, max_rows integer,
   max_bytes integer, with_values boolean, INOUT answer bytea) LANGUAGE plpgsql
 AS $$
@@ -64,16 +64,14 @@ DECLARE
 BEGIN
   COMMIT;
   SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-  PERFORM leasehold.enter_2(ticket, known_lineage, declared);
+  PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   last_block := pg_stat_get_xact_blocks_fetched('leasehold.rows'::regclass) + 5000;
   FOR stored IN
     SELECT * FROM leasehold.rows WHERE key >= lowest AND key < above ORDER BY key LIMIT max_rows
   LOOP
     looked_at := looked_at + 1;
     last_key := stored.key;
-    IF leasehold.is_hidden(stored.value, declared) THEN
-      PERFORM leasehold.refuse_header();
-    ELSIF stored.value IS NOT NULL THEN
+    IF stored.value IS NOT NULL THEN
       parts := array_append(parts, leasehold.sized(stored.key) || int8send(stored.version)
         || int8send(stored.newest_request_millis) || leasehold.sized(stored.ledger)
         || leasehold.sized(CASE WHEN with_values THEN stored.value ELSE '' END));
@@ -86,5 +84,4 @@ BEGIN
   answer := leasehold.sized(CASE WHEN is_full THEN last_key END)
     || coalesce((SELECT string_agg(p, '') FROM unnest(parts) p), '');
   COMMIT;
-  PERFORM leasehold.leave(declared);
 END $$;

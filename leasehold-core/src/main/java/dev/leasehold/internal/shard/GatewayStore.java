@@ -37,7 +37,6 @@ final class GatewayStore extends RemoteStore {
   private final Rpc rpc;
   private final ReplicaGroup coordinator;
   private final Layout layout;
-  private final Witnesses witnesses;
 
   private List<Address> gateways = List.of();
   private @Nullable ReplicaGroup group;
@@ -49,7 +48,6 @@ final class GatewayStore extends RemoteStore {
     this.rpc = rpc;
     this.layout = layout;
     coordinator = rpc.group(GroupId.LEASES, layout.coordinators());
-    witnesses = new Witnesses(rpc, this::call);
     askAfter(0);
   }
 
@@ -138,8 +136,7 @@ final class GatewayStore extends RemoteStore {
     public void accept(Message answer) {
       if (answer instanceof Probe) {
         send();
-      } else if (answer instanceof Landed landed) {
-        witnesses.add(landed);
+      } else if (answer instanceof Landed) {
         reply.accept(new ShardMessages.Verdict(true));
       } else {
         reply.accept(answer);

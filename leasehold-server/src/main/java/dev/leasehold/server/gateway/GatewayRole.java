@@ -6,11 +6,9 @@ import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.GatewayMessages.Gateways;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
-import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.MemoryClient;
 import dev.leasehold.internal.protocol.Timing;
-import dev.leasehold.internal.protocol.Witnessed;
 import dev.leasehold.internal.rpc.Busy;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.Leading;
@@ -32,7 +30,6 @@ import dev.leasehold.internal.shard.ShardMessages.ReceiptFound;
 import dev.leasehold.internal.shard.ShardMessages.Verdict;
 import dev.leasehold.internal.shard.WitnessMessages.Held;
 import dev.leasehold.internal.shard.WitnessMessages.HoldTo;
-import dev.leasehold.internal.shard.WitnessMessages.Landed;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.Figure;
 import dev.leasehold.store.Call;
@@ -63,9 +60,6 @@ public final class GatewayRole implements Actor {
   private final Rpc rpc;
 
   private final long maxBytes;
-
-  /** Tells this process from every other gateway. */
-  private final long name;
 
   /** The oldest first. */
   private final Map<Caller, Waiting> waiting = new LinkedHashMap<>();
@@ -102,11 +96,10 @@ public final class GatewayRole implements Actor {
     this.rpc = rpc;
 
     this.maxBytes = maxBytes;
-    name = env.random().nextLong();
     announceNanos = env.clock().nanos();
   }
 
-  /** Passes on what the coordinator says with a mark. Call it before the role starts. */
+  /** Passes on what the coordinator says of itself. Call it before the role starts. */
   public void tellNewsTo(MemoryClient client) {
     memory = client;
   }
@@ -131,8 +124,9 @@ public final class GatewayRole implements Actor {
         env.send(from, new Reply(request.call(), new Gateways(List.of(), true)));
       } else if (store == null || leaving) {
         env.send(from, new NotLeader(request.call(), null));
-      } else if (request.body() instanceof HoldTo hold) {
-        env.send(from, holdTo(request.call(), hold));
+      } else if (request.body() instanceof HoldTo) {
+        // Without its database, it must not seem to the member to be a gateway that answers.
+        env.send(from, isServing() ? new Reply(request.call(), new Held(true)) : new NotLeader(request.call(), null));
       } else {
         admit(store, new Caller(from, request.call()), request.body());
       }
@@ -140,8 +134,6 @@ public final class GatewayRole implements Actor {
       if (isServing() && (waiting.isEmpty() || env.clock().nanos() - progressNanos < STUCK_NANOS)) {
         env.send(from, new Leading(probe.call()));
       }
-    } else if (message instanceof RetentionIs news && memory != null) {
-      memory.told(from, news);
     } else if (message instanceof CoordinatorIs news && memory != null) {
       memory.told(from, news);
     } else {
@@ -150,18 +142,6 @@ public final class GatewayRole implements Actor {
       }
       rpc.receive(from, message);
     }
-  }
-
-  private Message verdict(boolean landed) {
-    return landed && store instanceof Witnessed witnessed
-        ? new Landed(name, witnessed.witness())
-        : new Verdict(landed);
-  }
-
-  /** Without its database, it must not seem to the member to be a gateway that answers. */
-  private Message holdTo(long call, HoldTo hold) {
-    boolean forGood = store instanceof Witnessed witnessed && witnessed.holdTo(hold.witness());
-    return isServing() ? new Reply(call, new Held(forGood)) : new NotLeader(call, null);
   }
 
   private void admit(Store open, Caller caller, Message body) {
@@ -206,7 +186,7 @@ public final class GatewayRole implements Actor {
         env.send(caller.address, new Reply(caller.call, new Verdict(false)));
         return null;
       }
-      return open.commit(commit.commit(), landed -> reply(caller, verdict(landed)));
+      return open.commit(commit.commit(), landed -> reply(caller, new Verdict(landed)));
     } else if (body instanceof ReadKey read) {
       return open.read(read.key(), reading -> reply(caller, new KeyRead(reading)));
     } else if (body instanceof ClaimKey claim) {

@@ -16,37 +16,21 @@ class ClonedStandbyTest {
   private final TestMemory memory = new TestMemory();
 
   @Test
-  void aCloneThatStartsAsAPrimaryIsRefusedWhileAProcessIsCutOff() throws Exception {
-    String primary = url(SERVER.postgres.primaryPort());
+  void aCloneThatStartsAsAPrimaryShutsOutAProcessThatIsCutOff() throws Exception {
     String clone = url(SERVER.postgres.standbyPort());
-    // The clone inherits whatever an earlier outage has left.
-    cutOffAt(primary).client().store().close();
-    SERVER.postgres.cloneStandbyFromStoppedPrimary();
-    TestMember running = cutOffAt(primary);
-    TestServer.await(() -> hasNote(clone));
-
-    for (int starts = 0; starts < 2; starts++) {
-      SERVER.postgres.restartStandbyAsPrimary();
-      assertThatThrownBy(() -> SERVER.connect(memory.of(PostgresStore.at(clone))))
-          .hasMessageContaining("may still be using");
-    }
-
+    TestMemory cutOff = memory.link();
+    TestMember running =
+        new TestMember(SERVER.connect(cutOff.of(PostgresStore.at(url(SERVER.postgres.primaryPort())))));
     running.create("ada", "1");
-    assertThat(running.read("ada").get()).isEqualTo("1");
-  }
-
-  private TestMember cutOffAt(String url) throws Exception {
-    TestMemory.View cutOff = memory.new View();
-    TestMember member = new TestMember(SERVER.connect(cutOff.of(PostgresStore.at(url))));
     cutOff.isAway = true;
-    TestServer.await(() -> hasNote(url));
-    return member;
-  }
+    SERVER.postgres.cloneStandbyFromStoppedPrimary();
+    SERVER.postgres.restartStandbyAsPrimary();
 
-  private boolean hasNote(String url) throws Exception {
-    String notes =
-        "select 1 from leasehold.calls where call < 0 and called_at > to_timestamp(%s / 1000.0)";
-    return !TestServer.run(url, notes.formatted(Mark.parse(memory.mark()).wallMillis())).isEmpty();
+    TestMember next = new TestMember(SERVER.connect(memory.of(PostgresStore.at(clone))));
+    assertThat(next.commit(TestMember.write("ada", 1, 2, "2")).get()).isTrue();
+    cutOff.isAway = false;
+
+    running.expectNoAnswer(running.read("ada"));
   }
 
   private static String url(int port) {

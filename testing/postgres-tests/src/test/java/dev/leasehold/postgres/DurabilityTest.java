@@ -242,7 +242,7 @@ class DurabilityTest {
     TestServer.await(
         () ->
             !SERVER
-                .sql("select pid" + WAITING_FOR_STANDBY + " and query like '%.commit_2(%'")
+                .sql("select pid" + WAITING_FOR_STANDBY + " and query like '%.commit_3(%'")
                 .isEmpty());
   }
 
@@ -266,22 +266,22 @@ class DurabilityTest {
     String deposed =
         "jdbc:postgresql://127.0.0.1:%d/postgres?user=postgres"
             .formatted(SERVER.postgres.primaryPort());
-    TestMember left =
-        new TestMember(SERVER.connect(PostgresStore.at(deposed).durableWithout("standby_fsync")));
+    String promoted = deposed.replace(":" + SERVER.postgres.primaryPort(), ":" + SERVER.postgres.standbyPort());
+    TestMemory memory = new TestMemory();
+    TestMember left = new TestMember(SERVER.connect(memory.of(PostgresStore.at(deposed).durableWithout("standby_fsync"))));
     left.create("ada", "old");
     // Now the row is old enough for reads that do not wait for the standby.
     TestServer.await(() -> left.client().read(TestMember.key("ada")).waitNanos() == 0);
     try (Connection successor = SERVER.postgres.promoteStandbyBesidePrimary()) {
-      long before = System.nanoTime();
-      successor
-          .createStatement()
-          .execute("set synchronous_commit = local; select leasehold.await_predecessor()");
-      assertThat(Duration.ofNanos(System.nanoTime() - before))
-          .isGreaterThan(Duration.ofMillis(250));
+      successor.createStatement().execute("alter system set synchronous_standby_names = ''");
+      successor.createStatement().execute("select pg_reload_conf()");
+      TestServer.await(() -> TestServer.run(promoted, "show synchronous_standby_names").contains(""));
+      TestMember next = new TestMember(SERVER.connect(memory.of(PostgresStore.at(promoted))));
+      assertThat(next.commit(write("ada", 1, 2, "new")).get()).isTrue();
 
-      var read = left.read("ada");
-      TestServer.await(() -> read.isDone() || left.client().store().silentNanos() > 2_000_000_000L);
-      assertThat(read).isNotDone();
+      left.expectNoAnswer(left.read("ada"));
+      successor.createStatement().execute("alter system reset synchronous_standby_names");
+      successor.createStatement().execute("select pg_reload_conf()");
     } finally {
       SERVER.postgres.promoteStandby();
     }
@@ -303,7 +303,7 @@ class DurabilityTest {
     }
 
     String isAnswered =
-        "select get_byte(leasehold.read_old(lineage, 0, 0, '%s', 999,"
+        "select get_byte(leasehold.read_old_3(lineage, 0, 0, '%s', 999,"
             + " array['players\\377%s'::bytea]), 8) from leasehold.store";
     assertThat(SERVER.sql(isAnswered.formatted(before, "absent"))).containsExactly("0");
     assertThat(SERVER.sql(isAnswered.formatted(before, "ada"))).containsExactly("1");

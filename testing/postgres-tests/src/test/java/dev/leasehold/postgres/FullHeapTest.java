@@ -52,18 +52,17 @@ class FullHeapTest {
   }
 
   @Test
-  void theRenewalOfTheMarkOutlivesIt() throws Exception {
+  void theUpkeepOutlivesIt() throws Exception {
     TestMemory memory = new TestMemory();
     SERVER.connect(memory.of(PostgresStore.at(SERVER.postgres.url())));
     failures.set(1);
-    memory.beforeReplace.set(this::allocate);
+    memory.beforeView.set(this::allocate);
     TestServer.await(() -> failures.get() == 0);
-    byte[] before = memory.mark();
+    long before = memory.view().anchor().databaseMillis();
 
-    TestServer.await(() -> !Arrays.equals(memory.mark(), before));
+    TestServer.await(() -> memory.view().anchor().databaseMillis() != before);
 
-    assertThat(Mark.parse(memory.mark()).wallMillis())
-        .isGreaterThan(Mark.parse(before).wallMillis());
+    assertThat(memory.view().anchor().databaseMillis()).isGreaterThan(before);
   }
 
   private void commitsLandThroughFailures(Store.Provider store) throws Exception {

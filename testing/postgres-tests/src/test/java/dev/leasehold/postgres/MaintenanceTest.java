@@ -131,7 +131,7 @@ class MaintenanceTest {
     past.load(SERVER);
     SERVER.member("member").create("bo", "sword");
     String read =
-        "select length(leasehold.read_old(lineage, 0, 0, leasehold.server() || ' '"
+        "select length(leasehold.read_old_3(lineage, 0, 0, leasehold.server() || ' '"
             + " || pg_current_snapshot(), 999, array['players\\377bo'::bytea])) from leasehold.store";
     String url = SERVER.postgres.url() + "&options=-c%20default_transaction_isolation=" + level;
     try (Session reader =

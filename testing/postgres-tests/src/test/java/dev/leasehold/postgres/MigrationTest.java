@@ -26,7 +26,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The stored sample of format 1 opens whole, and that format's processes go on working in it. */
+/** The stored sample of format 1 opens whole. */
 @Timeout(180)
 class MigrationTest {
   @RegisterExtension static final TestServer SERVER = new TestServer();
@@ -51,47 +51,13 @@ class MigrationTest {
   }
 
   @Test
-  void processesOfBothFormatsSeeAndFenceEachOther() throws Exception {
+  void aProcessOfThatFormatIsShutOutAndWhatItWroteIsKept() throws Exception {
+    assertThat(oldCommit(2, "axe")).containsExactly("L");
+
     TestMember member = SERVER.member("member");
 
-    assertThat(SERVER.sql("select format from leasehold.store")).containsExactly("1");
-    assertThat(SERVER.sql("call leasehold.open('{5,1}', null, 'test-cluster', null)")).hasSize(1);
-    assertThat(oldCommit(2, "axe")).containsExactly("L");
+    assertThatThrownBy(() -> oldCommit(3, "bow")).hasMessageContaining("does not exist");
     assertThat(TestMember.valueOf(member.claim("ada", 8).get().row())).isEqualTo("axe");
-    assertThat(oldCommit(3, "bow")).containsExactly("F");
-  }
-
-  /**
-   * Bit 33 of a fingerprint says that the result was left out, and bit 40 alone that it was erased.
-   */
-  @ParameterizedTest
-  @CsvSource({
-    "5,5",
-    "-5,-5",
-    "8589934591,8589934591",
-    "17179869189,5",
-    "8589934597,",
-    "1099511627776,"
-  })
-  void aProcessOfFormatOneIsShownNoMarkThatItCannotRead(long stored, Long shown) throws Exception {
-    RequestId id = RequestId.of("marked", Instant.now());
-    Receipt receipt = new Receipt(id, stored, Receipt.Outcome.APPLIED, null);
-    SERVER.member("member").commit(write("ada", 7, 2, "axe", receipt)).get();
-
-    String lookUp =
-        "call leasehold.load('{5,1}', null, 999, array['players\\377ada'::bytea], '{%d}',"
-            + " array['\\x%s'::bytea], '{f}', null)";
-    String hex =
-        SERVER
-            .sql(
-                lookUp.formatted(
-                    id.issuedAtMillis(), HexFormat.of().formatHex(Schema.requestBytes(id))))
-            .get(0);
-
-    Buffer answer = new Buffer(HexFormat.of().parseHex(hex.substring(2)));
-    assertThat(answer.readLong() >= id.issuedAtMillis()).isEqualTo(shown == null);
-    assertThat(answer.readInt() < 0 ? null : Encodings.getReceipt(answer))
-        .isEqualTo(shown == null ? null : new Receipt(id, shown, Receipt.Outcome.APPLIED, null));
   }
 
   private static List<String> oldCommit(long version, String value) throws Exception {
@@ -188,7 +154,7 @@ class MigrationTest {
   }
 
   @Test
-  void finishingTheUpgradeUnderARunningMemberKeepsItsRowsAndShutsOutFormatOne() throws Exception {
+  void finishingTheUpgradeUnderARunningMemberKeepsItsRows() throws Exception {
     TestMember member = SERVER.member("member");
     for (long version = 2; version < 300; version++) {
       if (version == 150) {
@@ -198,8 +164,7 @@ class MigrationTest {
       assertThat(member.claim("ada", 7).get().row().version()).isEqualTo(version);
       assertThat(member.read("ada").get()).isEqualTo("" + version);
     }
-    assertThat(SERVER.sql("select format from leasehold.store")).containsExactly("2");
-    assertThatThrownBy(() -> oldCommit(300, "axe")).hasMessageContaining("does not exist");
+    assertThat(SERVER.sql("select max(era) from leasehold.rows")).containsExactly("2");
     assertThat(SERVER.member("later").read("ada").get()).isEqualTo("299");
   }
 }

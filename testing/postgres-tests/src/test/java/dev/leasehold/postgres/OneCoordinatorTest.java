@@ -1,5 +1,7 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.store.Commit;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,8 +9,6 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.protocol.ToldCoordinator;
-import dev.leasehold.internal.protocol.ToldCoordinator.Coordinator;
 import dev.leasehold.processes.Ports;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.gateway.Gateway;
@@ -30,146 +30,106 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OneCoordinatorTest {
   @RegisterExtension static final TestServer SERVER = new TestServer();
 
-  private static final String REFUSAL = "This database serves the coordinators at";
+  private static final String REFUSAL = "This database serves coordinators of generation";
 
-  private final Told memory = new Told();
+  private final TestMemory first = new TestMemory(1, 50);
+  private final TestMemory rebuilt = new TestMemory(2, 60);
 
   @Test
-  void anEmptyCoordinatorElsewhereGetsNeitherMemberNorGateway(@TempDir Path folder)
-      throws Exception {
+  void aRebuiltCoordinatorServesOnceTheDatabaseIsAdopted(@TempDir Path folder) throws Exception {
     PostgresStore store = PostgresStore.at(SERVER.postgres.url());
-    try (TestGateways real = new TestGateways(folder, TestServer.RETENTION)) {
-      Table<Long> gold = real.start(real.builder().store(store)).table("gold", Codecs.int64());
+    try (TestGateways servers = new TestGateways(folder, TestServer.RETENTION)) {
+      servers.gateway(store);
+      Table<Long> gold = servers.start(servers.builder()).table("gold", Codecs.int64());
       gold.put("ada", 1L);
 
-      Address retired = new Address("127.0.0.1", Ports.reserve());
-      ClusterFile old = real.cluster.replacing(real.cluster.coordinators().get(0), retired);
-      try (Server rival = Server.start(old, retired, folder.resolve("retired"));
-          Gateway gateway =
-              new Gateway(old, new Address("127.0.0.1", Ports.reserve()), null, store)) {
-        rival.ready().join();
-        assertThatThrownBy(
-                () -> Leasehold.builder().coordinators("" + retired).store(store).start().close())
-            .hasMessageContaining(REFUSAL);
-        assertThat(gateway.failure().join()).hasMessageContaining(REFUSAL);
-      }
-      gold.put("ada", 2L);
-    }
-  }
+      servers.rebuildCoordinator();
+      TestServer.await(() -> SERVER.log().contains("ERROR:  The coordinator has been rebuilt"));
+      SERVER.sql("call leasehold.adopt(2)");
 
-  @ParameterizedTest(name = "{0}")
-  @CsvSource({
-    "replaced,                          2, 50, d e f, true,  true",
-    "emptied,                           2, 60, a b c, false, true",
-    "emptied after its clock went back, 2, 40, a b d, false, true",
-    "rebuilt elsewhere,                 3, 60, d e f, false, true",
-    "rescued by trust-disk,             2, 60, a d e, true,  true",
-    "retired hosts,                     2, 60, d e f, false, false",
-    "two retired hosts and one other,   2, 60, a d e, false, false",
-    "given a mark by an old process,    2, 60, d e f, true,  false",
-    "overtaken by retired hosts,        2, 40, a d e, true,  false",
-    "from before a rebuild,             1, 40, d e f, true,  false",
-  })
-  void aRunningProcessAsksWhenItsCoordinatorChanges(
-      String how, int generation, long history, String servers, boolean hasMark, boolean served)
-      throws Exception {
-    Coordinator first = new Coordinator(2, 50, List.of("a", "b", "c"), true);
-    memory.coordinator = first;
-    try (Session session = admitted()) {
-      memory.coordinator =
-          new Coordinator(generation, history, List.of(servers.split(" ")), hasMark);
-      if (served) {
-        call(session);
-        assertThat(noted())
-            .containsExactly(generation + " " + history + " " + servers.replace(' ', ','));
-      } else {
-        assertThatThrownBy(() -> call(session)).hasMessageContaining(REFUSAL);
-        assertThat(noted()).containsExactly("2 50 a,b,c");
-        memory.coordinator = first;
-        call(session);
-      }
+      assertThat(gold.update("ada", coins -> coins + 1)).isEqualTo(2);
     }
   }
 
   @Test
-  void aRestoreTakesTheFirstCoordinatorThatRemembersAStore() throws Exception {
-    memory.coordinator = new Coordinator(2, 50, List.of("a", "b", "c"), true);
-    admitted().close();
+  void aSecondCoordinatorOfTheSameGenerationIsRefusedAndGetsNoAnchor() throws Exception {
+    TestMemory link = first.link();
+    TestMemory rival = new TestMemory(1, 60);
+    try (Session running = session(link)) {
+      running.heartbeat();
+      link.leadTo(rival);
+
+      assertThatThrownBy(running::heartbeat).hasMessageContaining("another coordinator");
+      assertThatThrownBy(running::heartbeat).hasMessageContaining(REFUSAL);
+      assertThatThrownBy(() -> call(rival)).hasMessageContaining(REFUSAL);
+      assertThat(rival.view().anchor().isNone()).isTrue();
+      link.leadTo(first);
+      running.heartbeat();
+    }
+  }
+
+  @Test
+  void aGenerationIsGrantedOnlyByNameAndOnlyOnce() throws Exception {
+    call(first);
+    assertThatThrownBy(() -> call(rebuilt)).hasMessageContaining("leasehold.adopt(2)");
+    SERVER.sql("call leasehold.adopt(20)");
+    assertThatThrownBy(() -> call(rebuilt)).hasMessageContaining("leasehold.adopt(2)");
+    call(first);
+
+    SERVER.sql("call leasehold.adopt(2)");
+    call(rebuilt);
+
+    assertThatThrownBy(() -> call(new TestMemory(2, 70))).hasMessageContaining(REFUSAL);
+    assertThatThrownBy(() -> call(new TestMemory(20, 70))).hasMessageContaining("adopt(20)");
+    assertThatThrownBy(() -> SERVER.sql("call leasehold.adopt(2)")).hasMessageContaining("already");
+    assertThatThrownBy(() -> SERVER.sql("call leasehold.adopt(null)")).hasMessageContaining("from 2");
+  }
+
+  @Test
+  void aRebuiltCoordinatorTakesNoEmptyDatabase() {
+    assertThatThrownBy(() -> call(rebuilt)).hasMessageContaining("empty");
+  }
+
+  @Test
+  void theNextGenerationShutsOutTheProcessesAndEpochsOfTheLast() throws Exception {
+    PostgresStore store = PostgresStore.at(SERVER.postgres.url());
+    TestMember left = new TestMember(SERVER.connect(first.of(store)));
+    left.create("ada", "1");
+    Commit landed = TestMember.commitOf(TestMember.write("ada", 1, 2, "2"));
+    assertThat(left.client().commit(landed)).isTrue();
+
+    SERVER.sql("call leasehold.adopt(2)");
+    TestMember gateway = new TestMember(SERVER.connect(rebuilt.of(store)));
+
+    left.expectNoAnswer(left.commit(TestMember.write("ada", 1, 3, "3")));
+    assertThat(gateway.client().commit(landed)).isTrue();
+    assertThat(gateway.commit(TestMember.write("ada", 1, 3, "3")).get()).isFalse();
+    assertThat(gateway.claim("ada", 2).get().row()).isNull();
+    assertThat(gateway.claim("bo", 2).get().row()).isNull();
+    assertThat(TestMember.valueOf(gateway.claim("ada", (1L << 52) + 1).get().row())).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 50", "2 40 a,b,c", ""})
+  void aRestoreWithAnEarlierNoteTakesOnlyTheCoordinatorThatHasTheAnchor(String note) throws Exception {
+    call(first);
+    SERVER.sql("call leasehold.adopt(2)");
+    call(rebuilt);
+    SERVER.sql("select leasehold.set_coordinator_note(string_to_array('%s', ' '))".formatted(note));
     SERVER.sql("call leasehold.after_restore()");
 
-    memory.coordinator = new Coordinator(2, 70, List.of("g", "h", "i"), false);
-    assertThatThrownBy(this::admitted).hasMessageContaining(REFUSAL);
-    memory.coordinator = new Coordinator(2, 60, List.of("d", "e", "f"), true);
-    admitted().close();
-    memory.coordinator = new Coordinator(2, 70, List.of("g", "h", "i"), true);
-    assertThatThrownBy(this::admitted).hasMessageContaining(REFUSAL);
+    assertThatThrownBy(() -> call(new TestMemory(2, 70))).hasMessageContaining("coordinator");
+    call(rebuilt);
+    assertThatThrownBy(() -> call(first)).hasMessageContaining(REFUSAL);
   }
 
-  @Test
-  void aCoordinatorThatIsFirstReachedInTheMiddleOfACallGetsNoMark() throws Exception {
-    memory.coordinator = new Coordinator(2, 50, List.of("a", "b", "c"), true);
-    try (Session session = admitted()) {
-      memory.marks.replaceMark(memory.marks.mark(), new byte[0]);
-      memory.answersNext = new Coordinator(2, 60, List.of("d", "e", "f"), false);
-
-      // The mark is looked at once the permit has run out.
-      assertThatThrownBy(
-              () ->
-                  TestServer.await(
-                      () -> {
-                        call(session);
-                        return false;
-                      }))
-          .hasMessageContaining(REFUSAL);
-      assertThat(memory.marks.mark()).isEmpty();
-    }
+  private static Session session(TestMemory memory) {
+    return SERVER.session(memory, () -> "postgres");
   }
 
-  private Session admitted() throws SQLException {
-    Database database =
-        new Database(
-            () -> DriverManager.getConnection(SERVER.postgres.url()), "standby_fsync", false);
-    Admission admission = new Admission(database, memory, TestServer.CLUSTER);
-    database.guardWith(admission);
-    Session session = new Session(database);
-    admission.require(session);
-    return session;
-  }
-
-  private static void call(Session session) throws SQLException {
-    session.call(String.class, "describe", (Object) new long[0]);
-  }
-
-  private static List<String> noted() throws SQLException {
-    return SERVER.sql("select convert_from(receipt, 'UTF8') from leasehold.receipts");
-  }
-
-  private static final class Told implements ClusterMemory, ToldCoordinator {
-    private final TestMemory marks = new TestMemory();
-    volatile Coordinator coordinator;
-    volatile Coordinator answersNext;
-
-    @Override
-    public Coordinator coordinator() {
-      return coordinator;
-    }
-
-    @Override
-    public byte[] mark() {
-      if (answersNext != null) {
-        coordinator = answersNext;
-      }
-      return marks.mark();
-    }
-
-    @Override
-    public boolean replaceMark(byte[] expected, byte[] next) {
-      return marks.replaceMark(expected, next);
-    }
-
-    @Override
-    public boolean hasOwnedKeys() {
-      return false;
+  private static void call(TestMemory memory) throws SQLException {
+    try (Session session = session(memory)) {
+      session.heartbeat();
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.protocol.Anchor;
+import dev.leasehold.internal.protocol.AnchorKeeper;
+import dev.leasehold.store.Scan;
+import java.util.concurrent.atomic.AtomicReference;
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,7 +27,7 @@ import org.postgresql.ds.PGSimpleDataSource;
 class OneServerTest {
   @RegisterExtension
   static final TestServer SERVER =
-      new TestServer(1, "wal_level = logical", "listen_addresses = '127.0.0.1,127.0.0.2'");
+      new TestServer(1, "wal_level = logical");
 
   private final TestMemory memory = new TestMemory();
 
@@ -42,7 +46,7 @@ class OneServerTest {
   @Test
   void aStartOnTheOriginalJustAheadOfOneOnTheCopyShutsTheCopyOut() throws Exception {
     CompletableFuture<TestMember> original = new CompletableFuture<>();
-    memory.beforeReplace.set(() -> original.complete(on("game")));
+    memory.beforeMove.set(() -> original.complete(on("game")));
 
     assertThatThrownBy(() -> on("copy")).hasMessageContaining("Check the URL");
 
@@ -101,143 +105,102 @@ class OneServerTest {
   }
 
   @Test
-  void withoutTheCoordinatorAProcessKeepsItsServerButTakesNoOther() throws Exception {
+  void withoutTheCoordinatorNoCallIsAnswered() throws Exception {
     TestMember member = on("game");
     memory.isAway = true;
-    Thread.sleep(3000);
-    assertThat(member.commit(write("ada", 1, 2, "2")).get()).isTrue();
-
-    SERVER.postgres.restart();
-    var commit = member.commit(write("ada", 1, 3, "3"));
-    String isTakenOver = "select name = leasehold.server() from leasehold.last_server";
-    TestServer.await(() -> SERVER.sql("game", isTakenOver).contains("t"));
-    Thread.sleep(1000);
-    assertThat(commit).isNotDone();
+    var commit = member.commit(write("ada", 1, 2, "2"));
+    member.expectNoAnswer(commit);
+    var read = member.read("absent");
+    member.expectNoAnswer(
+        CompletableFuture.anyOf(
+            read,
+            member.claim("bo", 1),
+            member.findReceipt("ada", TestMember.receiptOfNow()),
+            member.scan(new Scan("players", "", null, 9, true))));
 
     memory.isAway = false;
     assertThat(commit.get()).isTrue();
+    assertThat(read.get()).isNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCopyFromWhileAProcessWasCutOffIsRefusedUnlessThatOneHadStopped(boolean hadStopped)
-      throws Exception {
-    TestMemory.View cutOff = memory.new View();
+  @Test
+  void aProcessThatWasCutOffWhileTheClusterMovedToACopyGetsNoAnswerFromTheOriginal() throws Exception {
+    TestMemory cutOff = memory.link();
     TestMember running =
         new TestMember(SERVER.connect(cutOff.of(PostgresStore.at(SERVER.postgres.url("game")))));
     cutOff.isAway = true;
-    TestServer.await(() -> cutOff.failures.get() > 2);
-    assertThat(running.commit(write("ada", 1, 2, "2")).get()).isTrue();
-    if (hadStopped) {
-      running.client().store().close();
+    copyAgain();
+
+    assertThat(on("copy").commit(write("ada", 1, 2, "on the copy")).get()).isTrue();
+    var commit = running.commit(write("ada", 1, 2, "on the original"));
+    running.expectNoAnswer(commit);
+    cutOff.isAway = false;
+    running.expectNoAnswer(commit);
+  }
+
+  @Test
+  void aCopyThatLacksOnlyTheLastAnswerIsRefusedThoughNoProcessRemembersThat() throws Exception {
+    try (Session killed = SERVER.session(memory, () -> "game")) {
+      killed.heartbeat();
+      killed.discard();
+      copyAgain();
+      killed.heartbeat();
     }
+
+    assertThatThrownBy(() -> on("copy")).hasMessageContaining("a copy, an old backup");
+    assertThat(on("game").read("ada").get()).isEqualTo("1");
+  }
+
+  @Test
+  void aConnectionsCallsOnACopyDoNotHideACallOfItsOwnThatIsRecordedLate() throws Exception {
+    AtomicReference<String> reached = new AtomicReference<>("game");
+    try (Session session = SERVER.session(memory, reached::get)) {
+      session.heartbeat();
+      session.discard();
+      copyAgain();
+      Anchor.Call call =
+          session.callIn(Server.of(session), Admission.ANY_COORDINATOR, String.class, "heartbeat").call();
+      AnchorKeeper.View view = memory.view();
+      memory.record(new Anchor.Report(view.anchor().id(), call, List.of(), 0), view.stamp()).get();
+      reached.set("copy");
+      session.discard();
+
+      assertThatThrownBy(session::heartbeat).hasMessageContaining("a copy, an old backup");
+    }
+  }
+
+  @Test
+  void theCallsOfProcessesThatHaveGoneLeaveTheAnchor() throws Exception {
+    for (int i = 0; i < 40; i++) {
+      try (Session killed = SERVER.session(memory, () -> "game")) {
+        killed.heartbeat();
+      }
+    }
+    assertThat(memory.view().anchor().calls()).hasSizeGreaterThan(40);
+
+    on("game");
+    TestServer.await(() -> memory.view().anchor().calls().size() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rows", "receipts", "store", "calls"})
+  void aTableThatIsEmptiedUnderTheSameServersNameIsNotServed(String table) throws Exception {
+    TestMember member = on("game");
+    TestServer.await(() -> member.client().read(TestMember.key("ada")).waitNanos() == 0);
+
+    // The crash of one server process does this to an unlogged table.
+    SERVER.sql("game", "set session_replication_role = replica; truncate leasehold." + table);
+
+    member.expectNoAnswer(
+        table.equals("rows") ? member.read("ada") : member.findReceipt("ada", TestMember.receiptOfNow()));
+  }
+
+  private static void copyAgain() throws SQLException {
     SERVER.sql("drop database copy");
     SERVER.sql("alter database game allow_connections false");
     disconnect("datname = 'game'");
     SERVER.sql("create database copy template game");
     SERVER.sql("alter database game allow_connections true");
-
-    if (!hadStopped) {
-      assertThatThrownBy(() -> on("copy")).hasMessageContaining("may still be using");
-      assertThat(running.commit(write("ada", 1, 3, "3")).get()).isTrue();
-      running.client().store().close();
-      SERVER.sql("copy", "call leasehold.after_restore()");
-    }
-    assertThat(on("copy").read("ada").get()).isEqualTo("2");
-  }
-
-  @Test
-  void aRestartIsNoCopyEvenIfAProcessWasCutOffBeforeIt() throws Exception {
-    TestMemory.View cutOff = memory.new View();
-    SERVER.connect(cutOff.of(PostgresStore.at(SERVER.postgres.url("game"))));
-    cutOff.isAway = true;
-    TestServer.await(() -> cutOff.failures.get() > 2);
-
-    SERVER.postgres.restart();
-
-    assertThat(on("game").read("ada").get()).isEqualTo("1");
-  }
-
-  @Test
-  void aRestartInOrderIsNoCopyAtAnotherAddressEither() throws Exception {
-    cutOffAt("127.0.0.1");
-
-    SERVER.postgres.restartInOrder();
-
-    assertThat(new TestMember(SERVER.connect(memory.of(at("127.0.0.2")))).read("ada").get())
-        .isEqualTo("1");
-  }
-
-  @Test
-  void afterACrashOneOfTwoAddressesProvesTheServerUnlessEveryHostHasIt() throws Exception {
-    cutOffAt("127.0.0.1", "127.0.0.2");
-
-    SERVER.postgres.restart();
-
-    assertThatThrownBy(() -> on("game")).hasMessageContaining("may still be using");
-    SERVER.sql(
-        "game", "create or replace function leasehold.is_loopback() returns boolean return false");
-    assertThat(on("game").read("ada").get()).isEqualTo("1");
-  }
-
-  @Test
-  void aBackupFromWhileAProcessWasCutOffIsACopyAtAnotherAddress() throws Exception {
-    List<StoreClient> cutOff = cutOffAt("127.0.0.1");
-    Path backup = SERVER.folder.resolve("backup");
-    SERVER.postgres.backUp(backup);
-    // It would reach the backup, miss its later calls there, and halt it.
-    cutOff.get(0).store().close();
-
-    SERVER.postgres.restore(backup);
-
-    assertThatThrownBy(() -> SERVER.connect(memory.of(at("127.0.0.2"))))
-        .hasMessageContaining("may still be using");
-  }
-
-  /**
-   * Leaves a process at each address that has noted its use, and reaches the coordinator no more.
-   */
-  private List<StoreClient> cutOffAt(String... addresses) throws Exception {
-    TestMemory.View cutOff = memory.new View();
-    List<StoreClient> processes =
-        Stream.of(addresses).map(each -> SERVER.connect(cutOff.of(at(each)))).toList();
-    cutOff.isAway = true;
-    String noted =
-        "select distinct lane from leasehold.calls where call < 0 and called_at > to_timestamp(%s / 1000.0)";
-    TestServer.await(
-        () ->
-            SERVER.sql("game", noted.formatted(Mark.parse(memory.mark()).wallMillis())).size()
-                == addresses.length);
-    return processes;
-  }
-
-  private static PostgresStore at(String address) {
-    return PostgresStore.at(
-        SERVER.postgres.url("game").replace("127.0.0.1", address) + "&sslmode=disable");
-  }
-
-  @Test
-  void afterARebuildOfTheCoordinatorAStartWaitsToHearFromThoseThatRun() throws Exception {
-    TestMemory.View cutOff = memory.new View();
-    TestMember running =
-        new TestMember(SERVER.connect(cutOff.of(PostgresStore.at(SERVER.postgres.url("game")))));
-    cutOff.isAway = true;
-    assertThat(running.commit(write("ada", 1, 2, "2")).get()).isTrue();
-    TestServer.await(() -> cutOff.failures.get() > 0);
-    byte[] mark = memory.mark();
-    memory.replaceMark(mark, new byte[0]);
-    TestMemory.View stray = memory.new View();
-    // The running process is back only once the other has found nothing for the third time.
-    stray.afterLook =
-        looks -> {
-          if (looks == 3) {
-            memory.replaceMark(new byte[0], mark);
-          }
-        };
-
-    assertThatThrownBy(
-            () -> SERVER.connect(stray.of(PostgresStore.at(SERVER.postgres.url("copy")))))
-        .hasMessageContaining("a copy, an old backup");
   }
 
   /** It then seems to have every call of the original's, as a replica without lag does. */

@@ -112,8 +112,8 @@ class OpeningTest {
   @Test
   void aNewerFormatIsRefused() throws Exception {
     SERVER.member("first");
-    SERVER.sql("set session_replication_role = replica; update leasehold.store set format = 3");
-    assertThatThrownBy(() -> SERVER.member("second")).hasMessageContaining("format 3");
+    SERVER.sql("set session_replication_role = replica; update leasehold.store set format = 4");
+    assertThatThrownBy(() -> SERVER.member("second")).hasMessageContaining("format 4");
   }
 
   /** These URLs are only parsed. */

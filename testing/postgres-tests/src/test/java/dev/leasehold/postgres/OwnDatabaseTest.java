@@ -60,24 +60,9 @@ class OwnDatabaseTest {
   }
 
   @Test
-  void anEmptyDatabaseIsRefusedByAClusterThatHasKeysButNoMarkYet() {
-    ClusterMemory upgraded =
-        new ClusterMemory() {
-          @Override
-          public byte[] mark() {
-            return new byte[0];
-          }
-
-          @Override
-          public boolean replaceMark(byte[] expected, byte[] next) {
-            throw new AssertionError("The empty database was marked");
-          }
-
-          @Override
-          public boolean hasOwnedKeys() {
-            return true;
-          }
-        };
+  void anEmptyDatabaseIsRefusedByAClusterThatHasKeysButNoAnchorYet() {
+    TestMemory upgraded = new TestMemory();
+    upgraded.hasOwnedKeys = true;
     PostgresStore store = PostgresStore.at(SERVER.postgres.url());
 
     assertThatThrownBy(() -> store.open("one", TestServer.RETENTION, Runnable::run, upgraded))
@@ -103,7 +88,7 @@ class OwnDatabaseTest {
   @ValueSource(booleans = {false, true})
   void aCopyThatLacksNothingYetIsRefusedWhileTheOriginalIsInUse(boolean declaredARestore)
       throws Exception {
-    // With its connections ended, the running member renews no mark until the copy is asked about.
+    // With its connections ended, the running member makes no call until the copy is asked about.
     SERVER.sql("alter database game allow_connections false");
     SERVER.sql(
         "select pg_terminate_backend(pid, 9000) from pg_stat_activity where datname = 'game'");

@@ -11,7 +11,9 @@ enum Past {
   FORMAT_2("postgres-v2.sql"),
   OPENED_BY_0_4_1("postgres-v2-revision1.sql"),
   OPENED_BY_0_6_0("postgres-v2-revision3.sql"),
-  OPENED_BY_0_7_0("postgres-v2-revision4.sql");
+  OPENED_BY_0_7_0("postgres-v2-revision4.sql"),
+  OPENED_BY_0_7_2("postgres-v2-revision5.sql"),
+  FORMAT_3("postgres-v3.sql");
 
   private final String sample;
 

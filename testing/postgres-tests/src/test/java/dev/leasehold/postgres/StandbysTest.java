@@ -23,7 +23,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 
-/** A primary is served only if a promotion of its standby would keep what it acknowledged. */
+/** No answer is passed on until a standby itself has said that it has the call. */
 @Timeout(180)
 class StandbysTest {
   @RegisterExtension static final TestServer SERVER = new TestServer();
@@ -38,90 +38,42 @@ class StandbysTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"*", "ANY 1 (*)"})
-  void aWildcardStopsNewAndRunningProcessesUntilTheStandbyIsNamed(String names) throws Exception {
+  @ValueSource(strings = {"*", "ANY 1 (*)", "FIRST 1 (walreceiver, spare)", "ANY 1 (spare, walreceiver)"})
+  void anyNamesWillDoForNewAndRunningProcesses(String names) throws Exception {
     TestMember running = SERVER.member("running");
     running.create("ada", "1");
-
     configure(SERVER.postgres.primaryPort(), NAMES, names);
-    assertThatThrownBy(() -> SERVER.member("new")).hasMessageContaining("Name the standby");
-    TestServer.await(() -> running.client().store().silentNanos() > 2_000_000_000L);
-    CompletableFuture<Boolean> commit = running.commit(write("ada", 1, 2, "2"));
-    new TestMember(SERVER.connect(store().durableWithout("standby_names"))).create("bo", "1");
-    assertThat(commit).isNotDone();
 
-    configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
-    assertThat(commit.get()).isTrue();
-    SERVER.member("new").create("cy", "1");
+    assertThat(running.commit(write("ada", 1, 2, "2")).get()).isTrue();
+    PostgresStore old = store().durableWithout("every_standby", "standby_names", "minor_release");
+    assertThat(new TestMember(SERVER.connect(old)).read("ada").get()).isEqualTo("2");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"FIRST 1 (walreceiver, spare)", "ANY 1 (*, b)", "walreceiver,spare"})
-  void aSpareStandbyStopsNewAndRunningProcessesUnlessItIsDeclared(String names) throws Exception {
+  @Test
+  void aRunningProcessAsksTheStandbyFromTheMomentThatOneIsNamed() throws Exception {
+    configure(SERVER.postgres.primaryPort(), NAMES, "");
     TestMember running = SERVER.member("running");
-    running.create("ada", "1");
+    String standby = url(SERVER.postgres.standbyPort());
     CompletableFuture<Boolean> commit;
+    TestServer.run(standby, "select pg_wal_replay_pause()");
     try {
-      configure(SERVER.postgres.primaryPort(), NAMES, names);
-      assertThatThrownBy(() -> SERVER.member("new")).hasMessageContainingAll(NAMES, "1 of 2");
-      commit = running.commit(write("ada", 1, 2, "2"));
-
-      PostgresStore declared =
-          names.contains("*")
-              ? store().durableWithout("every_standby", "standby_names")
-              : store().durableWithout("every_standby");
-      new TestMember(SERVER.connect(declared)).create("bo", "1");
-      assertThat(commit).isNotDone();
-    } finally {
+      running.create("ada", "1");
       configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
+      commit = running.commit(write("ada", 1, 2, "2"));
+      running.expectNoAnswer(commit);
+    } finally {
+      TestServer.run(standby, "select pg_wal_replay_resume()");
     }
     assertThat(commit.get()).isTrue();
   }
 
   @Test
-  void aSecondFollowerUnderAWildcardIsSeenEvenByAPlainUser() throws Exception {
-    SERVER.sql("create user plain; create schema leasehold authorization plain");
-    PostgresStore plain = underAWildcard(PostgresStore.at(SERVER.postgres.url(), "plain", null));
-    Connection backup = sender("database", "pg_basebackup");
-    try (backup) {
-      SERVER.connect(plain);
-      Connection second = sender("database", "second");
-      try (second) {
-        assertThatThrownBy(() -> SERVER.connect(plain)).hasMessageContaining("1 of 2");
-      }
-    }
-  }
+  void thePrimaryUnderASecondNameIsNoStandby() {
+    int port = SERVER.postgres.primaryPort();
+    String twice = url(port).replace("//", "//localhost:" + port + ",");
 
-  @Test
-  void aPlainUserTellsAStandbyFromASubscriberAndFromABackupOfAnyName() throws Exception {
-    SERVER.member("first").client().store().close();
-    SERVER.sql("create user onlooker; grant usage on schema leasehold to onlooker");
-    SERVER.sql("grant select on leasehold.last_server to onlooker");
-    String onlooker = url(SERVER.postgres.primaryPort()).replace("=postgres", "=onlooker");
-    Connection subscriber = sender("database", "analysts");
-    try (subscriber;
-        Connection files = sender("true", "nightly");
-        Connection log = sender("true", "nightly");
-        Session session =
-            new Session(new Database(() -> DriverManager.getConnection(onlooker), "", false))) {
-      log.createStatement().execute("CREATE_REPLICATION_SLOT pg_basebackup_1 TEMPORARY PHYSICAL");
-      String slowly = "BASE_BACKUP (TARGET 'blackhole', MAX_RATE 32, CHECKPOINT 'fast')";
-      Future<Boolean> backup =
-          Session.HELPERS.submit(() -> files.createStatement().execute(slowly));
-      TestServer.await(() -> !SERVER.sql("select 1 from pg_stat_progress_basebackup").isEmpty());
-
-      Survey survey = Survey.of(session);
-
-      SERVER.sql("select pg_terminate_backend(pid) from pg_stat_progress_basebackup");
-      assertThatThrownBy(backup::get).hasCauseInstanceOf(SQLException.class);
-      assertThat(survey.followers())
-          .extracting(each -> each.name() + " " + each.isNoStandby())
-          .containsExactlyInAnyOrder("walreceiver false", "analysts true");
-      // This is the form that 0.7.0 reads.
-      String[] lines = session.query(String.class, "select leasehold.survey()").split("\n", -1);
-      assertThat(lines[3].split("\t", -1)).containsExactlyInAnyOrder("walreceiver", "analysts", "");
-      assertThat(lines[4]).isEqualTo("analysts\t");
-    }
+    assertThatThrownBy(() -> SERVER.connect(PostgresStore.at(twice)))
+        .hasMessageContainingAll("No standby in the URL", "is not a standby");
   }
 
   @Test
@@ -161,86 +113,13 @@ class StandbysTest {
     }
   }
 
-  @Test
-  void aStandbyThatMayBeAnotherReplicaVouchesForNobody() throws Exception {
-    PostgresStore store = storeOfNewUser("doubter");
-    configure(SERVER.postgres.primaryPort(), NAMES, "walreceiver");
-    try (Connection replica = sender("true", "reports")) {
-      assertThatThrownBy(() -> SERVER.connect(store)).hasMessageContaining("other replicas");
-
-      SERVER.sql("grant pg_read_all_stats to doubter");
-      new TestMember(SERVER.connect(store)).create("ada", "1");
-      assertThat(replica.isClosed()).isFalse();
-    } finally {
-      configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
-    }
-  }
-
-  @Test
-  void noCommitIsAcknowledgedWhileASubscriberMayHaveStoodInForTheStandby() throws Exception {
-    TestMember running = new TestMember(SERVER.connect(underAWildcard(storeOfNewUser("wary"))));
-    running.create("ada", "1");
-    CompletableFuture<Boolean> commit;
-
-    Connection subscriber = sender("database", "analysts");
-    try (subscriber) {
-      commit = running.commit(write("ada", 1, 2, "2"));
-      TestServer.await(
-          () -> commit.isDone() || running.client().store().silentNanos() > 2_000_000_000L);
-      assertThat(commit).isNotDone();
-    }
-
-    assertThat(commit.get()).isTrue();
-  }
-
   @ParameterizedTest
-  @CsvSource({"walreceiver, true", "WalReceiver, false", "nightly, true"})
-  void noCommitIsAcknowledgedBesideABackupWithTheStandbysName(String name, boolean copiesFiles)
-      throws Exception {
-    TestMember running =
-        new TestMember(
-            SERVER.connect(
-                storeOfNewUser(name.equals("nightly") ? name : "cloner_" + copiesFiles)));
+  @CsvSource({"*, archive", "walreceiver, walreceiver"})
+  void anArchiverOfTheLogDoesNotStandInForTheStandby(String names, String name) throws Exception {
+    configure(SERVER.postgres.primaryPort(), NAMES, names);
+    TestMember running = new TestMember(SERVER.connect(storeOfNewUser("beside_" + name)));
     running.create("ada", "1");
     CompletableFuture<Boolean> commit;
-
-    try (Connection backup = sender("true", name)) {
-      if (copiesFiles) {
-        String slowly = "BASE_BACKUP (TARGET 'blackhole', MAX_RATE 32, CHECKPOINT 'fast')";
-        var unused = Session.HELPERS.submit(() -> backup.createStatement().execute(slowly));
-        TestServer.await(() -> !SERVER.sql("select 1 from pg_stat_progress_basebackup").isEmpty());
-      } else {
-        backup
-            .createStatement()
-            .execute("CREATE_REPLICATION_SLOT pg_basebackup_2 TEMPORARY PHYSICAL");
-      }
-      try {
-        commit = running.commit(write("ada", 1, 2, "2"));
-        if (name.equals("nightly")) {
-          assertThat(commit.get()).isTrue();
-        } else {
-          TestServer.await(
-              () -> commit.isDone() || running.client().store().silentNanos() > 2_000_000_000L);
-          assertThat(commit).isNotDone();
-        }
-      } finally {
-        SERVER.sql("select pg_terminate_backend(pid) from pg_stat_progress_basebackup");
-      }
-    }
-
-    assertThat(commit.get()).isTrue();
-  }
-
-  /** A plain user knows an archiver by its name, and any other by its replaying nothing. */
-  @ParameterizedTest
-  @CsvSource({"pg_receivewal, false", "archive, true"})
-  void anArchiverOfTheLogDoesNotStandInForTheStandby(String name, boolean isPrivileged)
-      throws Exception {
-    PostgresStore store = underAWildcard(isPrivileged ? store() : storeOfNewUser("thrifty"));
-    TestMember running = new TestMember(SERVER.connect(store));
-    running.create("ada", "1");
-    CompletableFuture<Boolean> commit;
-
     SERVER.postgres.stopStandby();
     awaitSenders(0);
     try (Connection archiver = sender("true", name)) {
@@ -266,30 +145,11 @@ class StandbysTest {
       awaitSenders(0);
       SERVER.postgres.startStandby();
     }
-
     assertThat(commit.get()).isTrue();
   }
 
   private static void awaitSenders(int count) throws Exception {
     TestServer.await(() -> SERVER.sql("select pid from pg_stat_replication").size() == count);
-  }
-
-  @Test
-  void sendersThatNoCommitWaitsForComeAndGoBetweenAnyCalls() throws Exception {
-    configure(SERVER.postgres.primaryPort(), NAMES, "walreceiver");
-    try {
-      TestMember running = new TestMember(SERVER.connect(storeOfNewUser("calm")));
-      running.create("ada", "1");
-      for (int version = 2; version < 12; version++) {
-        Connection subscriber = sender("database", "analysts");
-        try (subscriber) {
-          assertThat(running.commit(write("ada", 1, version, "" + version)).get()).isTrue();
-        }
-        assertThat(running.claim("ada", 1).get().row().version()).isEqualTo(version);
-      }
-    } finally {
-      configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
-    }
   }
 
   @Test
@@ -307,11 +167,8 @@ class StandbysTest {
           "select pg_terminate_backend(pid) from pg_stat_wal_receiver");
       TestServer.await(() -> SERVER.sql("select pid from pg_stat_replication").size() == 2);
 
-      // The standbys are looked at every 5 s, and a process that is refused never answers.
-      long endNanos = System.nanoTime() + 7_000_000_000L;
-      for (int version = 2; System.nanoTime() - endNanos < 0; version++) {
-        assertThat(running.commit(write("ada", 1, version, "2")).get(1, TimeUnit.MINUTES)).isTrue();
-      }
+      assertThat(running.commit(write("ada", 1, 2, "2")).get()).isTrue();
+      assertThat(SERVER.member("new").read("ada").get()).isEqualTo("2");
     } finally {
       signal("-CONT", lost);
       configure(SERVER.postgres.primaryPort(), NAMES, STANDBY);
@@ -321,11 +178,6 @@ class StandbysTest {
   private static void signal(String name, String pid) throws Exception {
     assertThat(new ProcessBuilder("sh", "-c", "kill " + name + " " + pid).start().waitFor())
         .isZero();
-  }
-
-  private static PostgresStore underAWildcard(PostgresStore store) throws Exception {
-    configure(SERVER.postgres.primaryPort(), NAMES, "*");
-    return store.durableWithout("standby_names");
   }
 
   private static PostgresStore storeOfNewUser(String name) throws SQLException {

@@ -50,6 +50,13 @@ final class TestGateways implements AutoCloseable {
     coordinator.ready().join();
   }
 
+  /** Replaces the coordinator by an empty one of the next generation. */
+  void rebuildCoordinator() throws IOException {
+    coordinator.abort();
+    coordinator = Server.start(cluster.nextGeneration(), cluster.coordinators().get(0), folder.resolve("rebuilt"));
+    coordinator.ready().join();
+  }
+
   /** Starts a gateway, and returns once it serves or has been refused. */
   Gateway gateway(Store.Provider store) throws Exception {
     Gateway gateway = new Gateway(cluster, new Address("127.0.0.1", Ports.reserve()), null, store);

@@ -72,6 +72,18 @@ record TestMember(StoreClient client) {
     }
   }
 
+  /** An idle process makes a call each second, so a longer silence means that it gets no answers. */
+  void expectNoAnswer(CompletableFuture<?> call) throws Exception {
+    long sinceNanos = System.nanoTime();
+    TestServer.await(
+        () ->
+            call.isDone()
+                || Math.min(client.store().silentNanos(), System.nanoTime() - sinceNanos) > 2_000_000_000L);
+    if (call.isDone()) {
+      throw new AssertionError("The call was answered: " + call.get());
+    }
+  }
+
   private <T> CompletableFuture<T> start(Consumer<Consumer<T>> call) {
     CompletableFuture<T> reply = new CompletableFuture<>();
     client

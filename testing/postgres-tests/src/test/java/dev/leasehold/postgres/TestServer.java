@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import java.util.function.Supplier;
 import dev.leasehold.localpostgres.Launcher;
 import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.server.disk.Folders;
@@ -110,6 +111,14 @@ final class TestServer
   /** Returns a session of its own, outside any store. */
   Session session() {
     return new Session(new Database(() -> DriverManager.getConnection(postgres.url()), "", false));
+  }
+
+  /** Returns the one session of a process that has no upkeep. It connects to the database named. */
+  Session session(TestMemory memory, Supplier<String> name) {
+    Database database =
+        new Database(() -> DriverManager.getConnection(postgres.url(name.get())), "standby_fsync", false);
+    database.guardWith(new Admission(database, memory, memory, CLUSTER));
+    return new Session(database);
   }
 
   /** Runs a statement as an operator, and returns the first column of its rows. */

@@ -1,0 +1,256 @@
+package dev.leasehold.postgres;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGStatement;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLWarning;
+import org.postgresql.util.ServerErrorMessage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection, made when it is needed and used by one thread. Unless it may prepare statements,
+ * it leaves no state in the server between them, as a pooler in transaction mode requires.
+ */
+class Link implements AutoCloseable {
+  /** How long the server may be silent before it counts as gone. */
+  static final int PATIENCE_SECONDS = 5;
+
+  /** A statement up to this size fits a socket's empty buffer, so sending it cannot block. */
+  private static final long SMALL_BYTES = 32 << 10;
+
+  private static final long SLOWEST_BYTES_PER_SECOND = 2 << 20;
+
+  /** What a batch's small columns take for each element of a column of bytes, at most. */
+  private static final int ELEMENT_BYTES = 48;
+
+  /** Runs what may block for as long as the system keeps a dead connection. */
+  static final ExecutorService HELPERS =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "leasehold-postgres-helper");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  /** A firewall may drop an idle connection without a word, so such a one is tried before use. */
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final long WARNING_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final int PROBE_MILLIS = 500;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+
+  private final Database.Connector connector;
+  private final boolean preparesStatements;
+
+  private volatile @Nullable Connection connection;
+  private long usedNanos;
+  private long quietUntilNanos = System.nanoTime();
+
+  Link(Database.Connector connector, boolean preparesStatements) {
+    this.connector = connector;
+    this.preparesStatements = preparesStatements;
+  }
+
+  <T> T query(Class<T> answer, String sql, @Nullable Object... arguments) throws SQLException {
+    Connection open = connection();
+    long bytes = bytes(arguments);
+    if (bytes <= SMALL_BYTES) {
+      return answer.cast(run(open, sql, arguments));
+    }
+    // The driver's timeout covers only reading. A write to a server that has vanished would block
+    // until the system gives up, which takes a quarter of an hour.
+    Future<Object> result = HELPERS.submit(() -> run(open, sql, arguments));
+    try {
+      long seconds = 2L * PATIENCE_SECONDS + bytes / SLOWEST_BYTES_PER_SECOND;
+      return answer.cast(result.get(seconds, TimeUnit.SECONDS));
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof SQLException cause ? cause : new SQLException(e.getCause());
+    } catch (TimeoutException | InterruptedException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      connection = null;
+      HELPERS.execute(() -> discard(open));
+      throw new SQLException("The server did not take a batch in time.", e);
+    }
+  }
+
+  private static long bytes(@Nullable Object[] arguments) {
+    long bytes = 0;
+    for (Object argument : arguments) {
+      if (argument instanceof byte[][] column) {
+        for (byte[] element : column) {
+          bytes += ELEMENT_BYTES + (element == null ? 0 : element.length);
+        }
+      }
+    }
+    return bytes;
+  }
+
+  private Object run(Connection open, String sql, @Nullable Object[] arguments)
+      throws SQLException {
+    try (PreparedStatement statement = open.prepareStatement(sql)) {
+      // A named statement would be lost when a pooler changes the server connection.
+      if (!preparesStatements) {
+        statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+      }
+      for (int i = 0; i < arguments.length; i++) {
+        statement.setObject(i + 1, arguments[i]);
+      }
+      try (ResultSet result = statement.executeQuery()) {
+        checkWarnings(statement.getWarnings());
+        result.next();
+        return result.getObject(1);
+      }
+    }
+  }
+
+  void execute(String sql) throws SQLException {
+    try (Statement statement = connection().createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /**
+   * A commit whose wait for the standby was cancelled reports success, with a warning. Its text is
+   * translated and its code is the general one, so it is known by the server's source file. That
+   * warning makes the outcome unknown, as does one that names no file. Any other is only logged.
+   */
+  private void checkWarnings(@Nullable SQLWarning first) throws SQLException {
+    for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+      if (String.valueOf(warning.getSQLState()).startsWith("01")) {
+        ServerErrorMessage said =
+            warning instanceof PSQLWarning w ? w.getServerErrorMessage() : null;
+        String file = said == null ? null : said.getFile();
+        if (file == null || file.endsWith("syncrep.c")) {
+          throw warning;
+        }
+        if (System.nanoTime() - quietUntilNanos >= 0) {
+          quietUntilNanos = System.nanoTime() + WARNING_GAP_NANOS;
+          LOG.warn("PostgreSQL warns: {}", warning.getMessage());
+        }
+      }
+    }
+  }
+
+  boolean isConnected() {
+    return connection != null;
+  }
+
+  /** Connects, unless it is connected. */
+  void connect() throws SQLException {
+    if (connection == null) {
+      connection();
+    }
+  }
+
+  private Connection connection() throws SQLException {
+    Connection open = connection;
+    if (open != null && System.nanoTime() - usedNanos > IDLE_NANOS && !answers(open)) {
+      discard();
+      open = null;
+    }
+    if (open == null) {
+      open = connector.connect();
+      connection = open;
+      open.setAutoCommit(true);
+      waitAtMost(open, PATIENCE_SECONDS * 1000);
+    }
+    usedNanos = System.nanoTime();
+    return open;
+  }
+
+  private static boolean answers(Connection open) {
+    try {
+      waitAtMost(open, PROBE_MILLIS);
+      if (!open.isValid(0)) {
+        return false;
+      }
+      waitAtMost(open, PATIENCE_SECONDS * 1000);
+      return true;
+    } catch (SQLException e) {
+      LOG.debug("An idle connection is broken", e);
+      return false;
+    }
+  }
+
+  private static void waitAtMost(Connection open, int millis) throws SQLException {
+    open.setNetworkTimeout(Runnable::run, millis);
+  }
+
+  /** Returns the server's own sentence, without the place in a procedure that it came from. */
+  static String reason(SQLException failure) {
+    ServerErrorMessage said = failure instanceof PSQLException e ? e.getServerErrorMessage() : null;
+    return String.valueOf(said != null ? said.getMessage() : failure.getMessage());
+  }
+
+  /** From another thread: ends the statement that is waiting, if there is one. */
+  void abort() {
+    Connection open = connection;
+    if (open != null) {
+      HELPERS.execute(() -> abort(open));
+    }
+  }
+
+  /** With TLS, this waits for a write that is blocked. */
+  private static void abort(Connection open) {
+    try {
+      open.abort(Runnable::run);
+    } catch (SQLException e) {
+      LOG.debug("Could not abort a connection", e);
+    }
+  }
+
+  /** A pool counts a connection as taken until it is closed, even if it has been aborted. */
+  static void discard(Connection open) {
+    abort(open);
+    close(open);
+  }
+
+  /** Drops a connection that has failed, so that no pool hands it out again. */
+  void discard() {
+    Connection open = connection;
+    connection = null;
+    if (open != null) {
+      discard(open);
+    }
+  }
+
+  /** Drops the connection. The next statement makes a new one. */
+  @Override
+  public void close() {
+    Connection open = connection;
+    connection = null;
+    if (open != null) {
+      close(open);
+    }
+  }
+
+  private static void close(Connection open) {
+    try {
+      open.close();
+    } catch (SQLException e) {
+      LOG.debug("Could not close a connection", e);
+    }
+  }
+}
