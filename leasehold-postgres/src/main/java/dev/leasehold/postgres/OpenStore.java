@@ -17,6 +17,10 @@ import java.util.function.Supplier;
 final class OpenStore implements Store {
   private final Connections connections = new Connections();
   private final Lane<Commits.Pending> commits;
+
+  /** An erasure takes as long as its key has receipts, so no other commit queues behind one. */
+  private final Lane<Commits.Pending> erasures;
+
   private final Lane<Loads.Ask> loads;
   private final Lane<QuickReads.Read> reads;
   private final Lane<Scans.Ask> scans;
@@ -35,6 +39,7 @@ final class OpenStore implements Store {
     retention = admission::retention;
     alterations = new Alterations(database, sessions.get(0));
     commits = connections.lane(new Commits(database.ages), engine, Lane.Kind.COMMITS);
+    erasures = connections.lane(new Commits(database.ages), engine, Lane.Kind.COMMITS);
     loads = connections.lane(new Loads(database.ages, retention), engine, Lane.Kind.LOADS);
     reads =
         connections.lane(
@@ -52,7 +57,7 @@ final class OpenStore implements Store {
 
   @Override
   public Call commit(Commit commit, Consumer<Boolean> reply) {
-    return commits.add(new Commits.Pending(commit, reply));
+    return (commit.erases() ? erasures : commits).add(new Commits.Pending(commit, reply));
   }
 
   @Override
@@ -94,6 +99,7 @@ final class OpenStore implements Store {
   @Override
   public void flush() {
     connections.flush(commits);
+    connections.flush(erasures);
     connections.flush(reads);
     connections.flush(scans);
     connections.flush(loads);
@@ -101,7 +107,7 @@ final class OpenStore implements Store {
 
   @Override
   public void close() {
-    List.of(commits, reads, loads, scans).forEach(Lane::close);
+    List.of(commits, erasures, reads, loads, scans).forEach(Lane::close);
     alterations.close();
     upkeep.close();
     connections.close();

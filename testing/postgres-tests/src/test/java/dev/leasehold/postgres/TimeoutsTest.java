@@ -102,6 +102,33 @@ class TimeoutsTest {
     member.create("ada", "1");
   }
 
+  @Test
+  void aLongErasureHoldsUpNoOtherCall() throws Exception {
+    TestMember member = SERVER.member("member");
+    member.claim("guild", 1).get();
+    member.commit(write("guild", 1, 1, "gold", TestMember.receiptOfNow())).get();
+    SERVER.sql(
+        """
+        create function leasehold.dawdle() returns trigger language plpgsql as $$ begin
+          while not exists (select from leasehold.entries where key = 'ada') loop
+            perform pg_sleep(0.01);
+          end loop;
+          return new;
+        end $$;
+        create trigger dawdles before update on leasehold.receipts
+          for each row execute function leasehold.dawdle()
+        """);
+    Row empty = new Row(2, 0, new byte[0], null);
+    var erasure =
+        member.commit(
+            new Commit.Write(TestMember.key("guild"), 1, empty, List.of(), Margins.NONE, true));
+    TestServer.await(() -> SERVER.sql("select wait_event from pg_stat_activity").contains("PgSleep"));
+
+    member.create("ada", "1");
+
+    assertThat(erasure.get()).isTrue();
+  }
+
   /** A busy machine can run into the timeout at any statement, and a process then starts again. */
   private static TestMember startedAs(String user) {
     while (true) {
