@@ -30,8 +30,8 @@ final class Admission implements AutoCloseable {
   static final Coordinator ANY_COORDINATOR = new Coordinator(-1, 0);
 
   /**
-   * A server that is in use has a call recorded within this, and the move then fails. So a wrong URL
-   * does not draw an idle cluster to a fresh copy. No answer depends on this wait.
+   * A server that is in use has a call recorded within this, and the move then fails. So a wrong
+   * URL does not draw an idle cluster to a fresh copy. No answer depends on this wait.
    */
   private static final long QUIET_NANOS = Upkeep.PERIOD_NANOS * 3 / 2;
 
@@ -72,16 +72,21 @@ final class Admission implements AutoCloseable {
     return pass != null ? pass : admit(session, null);
   }
 
-  /** Returns only if an answer may be passed on. The coordinator and the standby work side by side. */
+  /**
+   * Returns only if an answer may be passed on. The coordinator and the standby work side by side.
+   */
   void confirm(Pass pass, Session.Answer<?> answer) throws SQLException {
     Future<Boolean> recorded =
         keeper.record(
-            new Anchor.Report(pass.anchorId, answer.call(), answer.found(), databaseMillis), pass.stamp);
+            new Anchor.Report(pass.anchorId, answer.call(), answer.found(), databaseMillis),
+            pass.stamp);
     try {
       standby.await(pass.server, answer.call());
       if (!recorded.get(Link.PATIENCE_SECONDS, TimeUnit.SECONDS)) {
         admitted.updateAndGet(present -> pass.isLike(present) ? null : present);
-        throw new SQLException("The cluster has moved to another server, or has another coordinator.", Session.MAY_PASS);
+        throw new SQLException(
+            "The cluster has moved to another server, or has another coordinator.",
+            Session.MAY_PASS);
       }
     } catch (ExecutionException | TimeoutException e) {
       throw new SQLException("The coordinator has not recorded the call.", Session.MAY_PASS, e);
@@ -96,7 +101,9 @@ final class Admission implements AutoCloseable {
   List<Anchor.Call> refresh() {
     Pass pass = admitted.get();
     View view = view();
-    if (pass != null && pass.anchorId == view.anchor().id() && pass.coordinator.equals(view.coordinator())) {
+    if (pass != null
+        && pass.anchorId == view.anchor().id()
+        && pass.coordinator.equals(view.coordinator())) {
       admitted.compareAndSet(pass, Pass.of(pass.server, view));
       return view.anchor().calls();
     }
@@ -120,7 +127,9 @@ final class Admission implements AutoCloseable {
     databaseMillis = millis;
   }
 
-  /** Admits the session's server in place of another, or throws the reason why it must not be used. */
+  /**
+   * Admits the session's server in place of another, or throws the reason why it must not be used.
+   */
   synchronized Pass admit(Session session, @Nullable Pass former) throws SQLException {
     Pass meanwhile = admitted.get();
     if (meanwhile != null && !meanwhile.isLike(former)) {
@@ -140,7 +149,13 @@ final class Admission implements AutoCloseable {
       long[] lanes = view.anchor().calls().stream().mapToLong(Anchor.Call::lane).toArray();
       confirm(
           Pass.of(server, view),
-          session.callIn(server, view.coordinator(), Boolean.class, "forget_calls_3", System.currentTimeMillis(), lanes));
+          session.callIn(
+              server,
+              view.coordinator(),
+              Boolean.class,
+              "forget_calls_3",
+              System.currentTimeMillis(),
+              lanes));
     }
     database.serve(UUID.fromString(view.anchor().lineage()));
     Pass pass = Pass.of(server, view);
@@ -152,7 +167,10 @@ final class Admission implements AutoCloseable {
   private void install(Session session, boolean isStart) throws SQLException {
     View view = view();
     boolean hadDatabase =
-        !isStart || !view.anchor().isNone() || view.coordinator().generation() > 1 || memory.mark().length > 0;
+        !isStart
+            || !view.anchor().isNone()
+            || view.coordinator().generation() > 1
+            || memory.mark().length > 0;
     if (Schema.exists(session)) {
       Schema.requireCluster(session, clusterId);
     } else if (hadDatabase || (memory.hasOwnedKeys() && !Schema.exists(session))) {
@@ -175,8 +193,13 @@ final class Admission implements AutoCloseable {
       candidate.requireSuccessorOf(last, timesInUse);
       Coordinator coordinator = view.coordinator();
       session.callIn(
-          server, ANY_COORDINATOR, Boolean.class, "take_coordinator",
-          coordinator.generation(), coordinator.history(), !last.isNone());
+          server,
+          ANY_COORDINATOR,
+          Boolean.class,
+          "take_coordinator",
+          coordinator.generation(),
+          coordinator.history(),
+          !last.isNone());
       if (candidate.isNamedBy(view.anchor())) {
         sawTime(candidate.anchor().databaseMillis());
         return view;

@@ -22,7 +22,12 @@ record Candidate(Anchor anchor, long horizonMillis, boolean hasCalls) {
       throws SQLException {
     Session.Answer<String> answer =
         session.callIn(
-            server, Admission.ANY_COORDINATOR, String.class, "open_3", clusterId, Columns.pairs(last.calls()));
+            server,
+            Admission.ANY_COORDINATOR,
+            String.class,
+            "open_3",
+            clusterId,
+            Columns.pairs(last.calls()));
     String[] words = answer.value().split(" ", -1);
     long id = ThreadLocalRandom.current().nextLong();
     return new Candidate(
@@ -61,7 +66,8 @@ record Candidate(Anchor anchor, long horizonMillis, boolean hasCalls) {
     } else if (timesInUse > 1 && !isNamedBy(last)) {
       // Calls from before a promotion can be recorded late, so this may yet pass.
       throw new SQLException(
-          "The cluster is using another server, which this one follows. Check the URL.", Session.MAY_PASS);
+          "The cluster is using another server, which this one follows. Check the URL.",
+          Session.MAY_PASS);
     }
   }
 }

@@ -1,7 +1,6 @@
 package dev.leasehold.postgres;
 
 import dev.leasehold.internal.protocol.Anchor;
-import java.util.stream.LongStream;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.store.Row;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,9 @@ final class Columns {
 
   /** Returns each call's lane and number in turn, as the function {@code lacks} takes them. */
   static long[] pairs(List<Anchor.Call> calls) {
-    return calls.stream().flatMapToLong(call -> LongStream.of(call.lane(), call.number())).toArray();
+    return calls.stream()
+        .flatMapToLong(call -> LongStream.of(call.lane(), call.number()))
+        .toArray();
   }
 
   static <T> long[] numbers(List<T> rows, ToLongFunction<T> column) {

@@ -1,10 +1,10 @@
 package dev.leasehold.postgres;
 
-import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all of one process's sessions know of their database. */

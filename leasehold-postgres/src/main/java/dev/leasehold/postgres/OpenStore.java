@@ -29,11 +29,7 @@ final class OpenStore implements Store {
   private final Upkeep upkeep;
   private final Alterations alterations;
 
-  OpenStore(
-      Database database,
-      List<Session> sessions,
-      Admission admission,
-      Executor engine)
+  OpenStore(Database database, List<Session> sessions, Admission admission, Executor engine)
       throws SQLException {
     this.admission = admission;
     retention = admission::retention;

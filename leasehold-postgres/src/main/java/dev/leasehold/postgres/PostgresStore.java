@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a cluster's data in PostgreSQL 15 or later, in the schema {@code leasehold}, which the
- * first member creates. Each member holds up to two connections to the primary and one to each standby, which may lead through PgBouncer.
+ * first member creates. Each member holds up to two connections to the primary and one to each
+ * standby, which may lead through PgBouncer.
  */
 public final class PostgresStore implements Store.Provider {
 
@@ -31,7 +31,8 @@ public final class PostgresStore implements Store.Provider {
 
   /**
    * No connection, a cancelled wait for the standby, a restart, a lock, a standby's refusal, no
-   * connection to spare, PgBouncer's one code for all its errors, or a change of server or of coordinator.
+   * connection to spare, PgBouncer's one code for all its errors, or a change of server or of
+   * coordinator.
    */
   private static final Pattern OUTAGES =
       Pattern.compile("0800[0136]|01...|57...|55P03|25006|53300|08P01|LH002");
@@ -40,7 +41,8 @@ public final class PostgresStore implements Store.Provider {
       List.of("fsync", "full_page_writes", StandbyCheck.UNASKED);
 
   /** These turned off checks that releases before 0.8.0 made, and programs may still name them. */
-  private static final List<String> IGNORED = List.of("every_standby", "standby_names", "minor_release");
+  private static final List<String> IGNORED =
+      List.of("every_standby", "standby_names", "minor_release");
 
   private static final int MOST_CONNECTIONS = 32;
 
@@ -90,7 +92,8 @@ public final class PostgresStore implements Store.Provider {
    * acknowledged writes.
    *
    * @param settings {@code fsync} or {@code full_page_writes}, which may then be off; {@code
-   *     standby_fsync}, for a service whose synchronous standby cannot be reached, so that it is not asked whether it has each call on its disk. {@code fsync} includes that.
+   *     standby_fsync}, for a service whose synchronous standby cannot be reached, so that it is
+   *     not asked whether it has each call on its disk. {@code fsync} includes that.
    */
   public PostgresStore durableWithout(String... settings) {
     List<String> names =

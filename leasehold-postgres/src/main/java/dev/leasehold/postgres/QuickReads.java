@@ -14,8 +14,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads old rows through the function {@code read_old_3}, which waits for no disk, standby or coordinator. A
- * read that it cannot answer is passed on, to be answered by a call that does wait.
+ * Reads old rows through the function {@code read_old_3}, which waits for no disk, standby or
+ * coordinator. A read that it cannot answer is passed on, to be answered by a call that does wait.
  */
 final class QuickReads implements Lane.Work<QuickReads.Read> {
   private static final int MAX_ROW_BYTES = 8 << 10;

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells how old a row is at least, with no wall clock. A snapshot names the transactions that had
  * ended when it was taken. So a row that one of them wrote is older than the snapshot, whose age
- * this process has on its own monotonic clock. It also knows for how long the server is surely the only one
- * that answers, which reads that are not recorded depend on.
+ * this process has on its own monotonic clock. It also knows for how long the server is surely the
+ * only one that answers, which reads that are not recorded depend on.
  */
 final class RowAges {
   private static final long WANTED_NANOS =
@@ -65,7 +65,8 @@ final class RowAges {
   }
 
   /**
-   * Whether the server of that snapshot still has every commit. The anchor named it a moment ago, and no other server answers for longer than that after a move.
+   * Whether the server of that snapshot still has every commit. The anchor named it a moment ago,
+   * and no other server answers for longer than that after a move.
    */
   synchronized boolean isStillAnchored(Old taken) {
     String snapshot = taken.snapshot;

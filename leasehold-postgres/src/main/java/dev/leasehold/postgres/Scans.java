@@ -31,7 +31,13 @@ final class Scans implements Lane.Work<Scans.Ask> {
     Buffer in =
         new Buffer(
             session.call(
-                byte[].class, "scan_3", lowest, above, scan.limit(), Scan.PAGE_BYTES, scan.values()));
+                byte[].class,
+                "scan_3",
+                lowest,
+                above,
+                scan.limit(),
+                Scan.PAGE_BYTES,
+                scan.values()));
     int skipped = Schema.keyBytes(new Key(scan.table(), "")).length;
     byte[] last = Columns.getSized(in);
     List<Scan.Item> items = new ArrayList<>();

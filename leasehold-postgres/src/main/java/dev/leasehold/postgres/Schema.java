@@ -79,7 +79,8 @@ final class Schema {
   /** Comes before {@link #install}, which would shut out another cluster's older processes. */
   static void requireCluster(Session session, String clusterId) throws SQLException {
     String owner =
-        session.query(String.class, "SELECT coalesce(max(cluster_id), ?) FROM leasehold.store", clusterId);
+        session.query(
+            String.class, "SELECT coalesce(max(cluster_id), ?) FROM leasehold.store", clusterId);
     if (!owner.equals(clusterId)) {
       throw new SQLException(
           "This database holds the data of cluster %s, but this process belongs to cluster %s."
@@ -101,7 +102,10 @@ final class Schema {
               FORMAT,
               REVISION,
               scripts(
-                  "retired.sql", "coordinator.sql", "calls.sql", "admission.sql",
+                  "retired.sql",
+                  "coordinator.sql",
+                  "calls.sql",
+                  "admission.sql",
                   "expiry.sql",
                   "batches.sql",
                   "reads.sql",

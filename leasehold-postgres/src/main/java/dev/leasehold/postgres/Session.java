@@ -2,31 +2,14 @@ package dev.leasehold.postgres;
 
 import dev.leasehold.internal.protocol.Anchor;
 import dev.leasehold.internal.protocol.AnchorKeeper.Coordinator;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGStatement;
-import org.postgresql.util.PSQLException;
-import org.postgresql.util.PSQLWarning;
-import org.postgresql.util.ServerErrorMessage;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A connection to the primary, which numbers its calls of the schema's procedures. */
 final class Session extends Link {
@@ -35,7 +18,9 @@ final class Session extends Link {
 
   private static final String WRITES_LOST = "LH001";
 
-  /** The function {@code only_in} says so, or a copy that an older release made lacks a procedure. */
+  /**
+   * The function {@code only_in} says so, or a copy that an older release made lacks a procedure.
+   */
   private static final Set<String> NOT_ADMITTED = Set.of("LH002", "42883");
 
   private static final int CALLS_KEPT = 32;
@@ -114,12 +99,18 @@ final class Session extends Link {
     boolean tidies = number - oldestKeptCall >= CALLS_KEPT;
     LongStream head =
         LongStream.of(
-            lane, number, tidies ? oldestKeptCall : 0, coordinator.generation(), coordinator.history());
+            lane,
+            number,
+            tidies ? oldestKeptCall : 0,
+            coordinator.generation(),
+            coordinator.history());
     long[] ticket = LongStream.concat(head, LongStream.of(Columns.pairs(known))).toArray();
     UUID lineage = database.lineage();
     String situation = server == null ? null : server.situation();
     @Nullable Object[] all =
-        Stream.concat(Stream.of(situation, ticket, lineage, database.durableWithout), Stream.of(arguments))
+        Stream.concat(
+                Stream.of(situation, ticket, lineage, database.durableWithout),
+                Stream.of(arguments))
             .toArray();
     String sql =
         "CALL leasehold."

@@ -81,7 +81,8 @@ final class StandbyCheck implements AutoCloseable {
   }
 
   private SQLException noWord() {
-    StringBuilder message = new StringBuilder("No standby in the URL has said that it has the last call.");
+    StringBuilder message =
+        new StringBuilder("No standby in the URL has said that it has the last call.");
     for (Asker asker : askers) {
       if (asker.failure instanceof SQLException e) {
         if (FSYNC_IS_OFF.equals(e.getSQLState())) {
@@ -159,7 +160,8 @@ final class StandbyCheck implements AutoCloseable {
     /** Returns whether the host has any of the calls. */
     private boolean ask(List<Anchor.Call> calls) throws SQLException {
       String has =
-          link.query(String.class, "SELECT leasehold.standby_has(?)", (Object) Columns.pairs(calls));
+          link.query(
+              String.class, "SELECT leasehold.standby_has(?)", (Object) Columns.pairs(calls));
       failure = null;
       for (int i = 0; i < calls.size(); i++) {
         CountDownLatch found = has.charAt(i) == '1' ? waiting.remove(calls.get(i)) : null;

@@ -5,14 +5,11 @@ import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -51,10 +48,7 @@ final class Upkeep {
   private long purgeAtNanos = System.nanoTime();
   private long fullPurgeAtNanos = purgeAtNanos;
 
-  Upkeep(
-      Database database,
-      Connections connections,
-      Admission admission) {
+  Upkeep(Database database, Connections connections, Admission admission) {
     this.database = database;
     this.connections = connections;
     this.admission = admission;

@@ -2,8 +2,8 @@
  * The store on PostgreSQL. {@link dev.leasehold.postgres.PostgresStore} is the way in.
  *
  * <p>Opening: {@code JdbcUrl} keeps secrets from the driver's log, {@code Schema} creates or
- * migrates the tables, and {@code Admission} compares a {@code Candidate} server with
- * the anchor that the coordinator keeps. It does so again for any other server that a call reaches.
+ * migrates the tables, and {@code Admission} compares a {@code Candidate} server with the anchor
+ * that the coordinator keeps. It does so again for any other server that a call reaches.
  *
  * <p>Serving: {@code OpenStore} puts each request in a {@code Lane}. {@code Connections} gives a
  * lane's batch to a free {@code Session}, and {@code Commits} or {@code Loads} turns it into one

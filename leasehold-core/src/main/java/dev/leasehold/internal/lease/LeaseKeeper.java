@@ -70,7 +70,6 @@ public final class LeaseKeeper implements Actor {
   private boolean midStep;
   private int requests;
   private @Nullable Runnable left;
-  private volatile @Nullable MemoryClient memory;
 
   /** The coordinator says so just before it grants a lease. */
   private boolean expiryInUse;
@@ -119,9 +118,7 @@ public final class LeaseKeeper implements Actor {
 
   /** Returns a way for other threads to ask the coordinator what it remembers of the store. */
   public MemoryClient memory(Layout layout) {
-    MemoryClient client = new MemoryClient(env, rpc, layout, followed);
-    memory = client;
-    return client;
+    return new MemoryClient(env, rpc, layout, followed);
   }
 
   @Override
@@ -137,7 +134,7 @@ public final class LeaseKeeper implements Actor {
     } else if (message instanceof RetentionIs retention) {
       followed.onceAccepted(from, () -> told(retention));
     } else if (message instanceof CoordinatorIs coordinator) {
-      told(from, coordinator);
+      followed.accepts(from, coordinator);
     } else if (message instanceof TimeBetween disputed) {
       times.put(from, disputed);
     } else {
@@ -150,23 +147,9 @@ public final class LeaseKeeper implements Actor {
     midStep = false;
   }
 
-  private void told(Address from, CoordinatorIs coordinator) {
-    if (!followed.accepts(from, coordinator)) {
-      return;
-    }
-    MemoryClient client = memory;
-    if (client != null) {
-      client.follow(coordinator);
-    }
-  }
-
   private void told(RetentionIs retention) {
     if (held != null) {
       held.lease.retainFor(retention.millis());
-    }
-    MemoryClient client = memory;
-    if (client != null) {
-      client.follow(retention);
     }
   }
 

@@ -10,7 +10,8 @@ import java.util.List;
 
 /** How a store reads and replaces its {@linkplain ClusterMemory mark} at the lease group. */
 public final class MarkMessages {
-  static final Message.Reader READER = Messages.declaredIn(MarkMessages.class).or(AnchorMessages.READER);
+  static final Message.Reader READER =
+      Messages.declaredIn(MarkMessages.class).or(AnchorMessages.READER);
 
   private MarkMessages() {}
 

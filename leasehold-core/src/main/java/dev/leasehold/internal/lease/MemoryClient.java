@@ -2,19 +2,23 @@ package dev.leasehold.internal.lease;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.AnchorMessages.AnchorIs;
+import dev.leasehold.internal.lease.AnchorMessages.AskAnchor;
+import dev.leasehold.internal.lease.AnchorMessages.CallRecorded;
+import dev.leasehold.internal.lease.AnchorMessages.MoveAnchor;
+import dev.leasehold.internal.lease.AnchorMessages.RecordCall;
 import dev.leasehold.internal.lease.DirectoryMessages.CountKeys;
 import dev.leasehold.internal.lease.DirectoryMessages.KeyCounts;
 import dev.leasehold.internal.lease.GatewayMessages.Gateways;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
-import dev.leasehold.internal.lease.LeaseMessages.RetentionIs;
 import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
+import dev.leasehold.internal.protocol.Anchor;
+import dev.leasehold.internal.protocol.AnchorKeeper;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
-import dev.leasehold.internal.protocol.ToldCoordinator;
-import dev.leasehold.internal.protocol.ToldRetention;
 import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.MapMessages.AskMap;
 import dev.leasehold.internal.rpc.MapMessages.MapIs;
@@ -26,22 +30,18 @@ import dev.leasehold.store.Call;
 import dev.leasehold.store.ClusterMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /** Asks the coordinator, through an actor's calls, on behalf of threads that may block. */
-public final class MemoryClient
-    implements ClusterMemory, ToldRetention, ToldCoordinator, AutoCloseable {
+public final class MemoryClient implements ClusterMemory, AnchorKeeper, AutoCloseable {
   private static final long PATIENCE_SECONDS = 2;
   private static final byte[] EMPTY = {};
 
@@ -55,8 +55,6 @@ public final class MemoryClient
   /** The same. */
   private final Map<GroupId, ReplicaGroup> groups = new HashMap<>();
 
-  private volatile @Nullable Duration retention;
-  private volatile @Nullable Coordinator coordinator;
   private volatile boolean closed;
 
   /** Calls through {@code rpc}, which the actor of {@code env} drives. */
@@ -73,15 +71,8 @@ public final class MemoryClient
   }
 
   /** Takes what the coordinator has sent to the actor. */
-  public void told(Address from, RetentionIs news) {
-    followed.onceAccepted(from, () -> follow(news));
-  }
-
-  /** The same. */
   public void told(Address from, CoordinatorIs news) {
-    if (followed.accepts(from, news)) {
-      follow(news);
-    }
+    followed.accepts(from, news);
   }
 
   /** The same. */
@@ -89,23 +80,24 @@ public final class MemoryClient
     followed.referred(answer);
   }
 
-  void follow(RetentionIs news) {
-    retention = Duration.ofMillis(news.millis());
-  }
-
-  void follow(CoordinatorIs news) {
-    List<String> servers = news.servers().stream().map(Address::toString).sorted().toList();
-    coordinator = new Coordinator(news.generation(), news.history(), servers, news.hasMark());
+  @Override
+  public View view() {
+    return ((AnchorIs) askLeases(new AskAnchor())).view();
   }
 
   @Override
-  public @Nullable Coordinator coordinator() {
-    return coordinator;
+  public Anchor move(View expected, Anchor next) {
+    MoveAnchor move = new MoveAnchor(expected.coordinator(), expected.anchor(), next);
+    return ((AnchorIs) askLeases(move)).view().anchor();
   }
 
   @Override
-  public Duration retentionOr(Duration untold) {
-    return Objects.requireNonNullElse(retention, untold);
+  public CompletableFuture<Boolean> record(Anchor.Report report, Stamp before) {
+    return send(
+        GroupId.LEASES,
+        layout.coordinators(),
+        new RecordCall(report, before),
+        answer -> ((CallRecorded) answer).accepted());
   }
 
   @Override
@@ -158,27 +150,43 @@ public final class MemoryClient
     return ask(GroupId.LEASES, layout.coordinators(), question);
   }
 
-  private Message ask(GroupId group, List<Address> replicas, Message question) {
+  /** Goes on asking until the future is complete or cancelled. */
+  private <T> CompletableFuture<T> send(
+      GroupId group, List<Address> replicas, Message question, Function<Message, T> read) {
     if (closed) {
       throw new UncheckedIOException(new IOException("This process has stopped."));
     }
-    CompletableFuture<Message> answer = new CompletableFuture<>();
-    AtomicReference<Call> call = new AtomicReference<>(() -> {});
+    CompletableFuture<T> answer = new CompletableFuture<>();
     env.execute(
-        () ->
-            call.set(
-                groups
-                    .computeIfAbsent(group, id -> groupAt(id, replicas))
-                    .call(question, answer::complete)));
+        () -> {
+          Call call =
+              groups
+                  .computeIfAbsent(group, id -> groupAt(id, replicas))
+                  .call(question, reply -> answer.complete(read.apply(reply)));
+          var unused =
+              answer.whenComplete(
+                  (reply, cancellation) -> {
+                    if (cancellation != null) {
+                      env.execute(call::cancel);
+                    }
+                  });
+        });
+    return answer;
+  }
+
+  private Message ask(GroupId group, List<Address> replicas, Message question) {
+    CompletableFuture<Message> answer = send(group, replicas, question, reply -> reply);
     try {
       return answer.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException | ExecutionException | TimeoutException e) {
       if (e instanceof InterruptedException) {
         Thread.currentThread().interrupt();
       }
-      env.execute(() -> Objects.requireNonNull(call.get()).cancel());
+      answer.cancel(false);
       throw new UncheckedIOException(
-          "The coordinator did not answer a question about the store.", new IOException(e));
+          "The coordinator did not answer a question about the store. It needs a quorum, and for"
+              + " PostgreSQL all its servers must run 0.8.0 or later.",
+          new IOException(e));
     }
   }
 

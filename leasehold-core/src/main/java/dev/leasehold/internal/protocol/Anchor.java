@@ -21,10 +21,14 @@ public record Anchor(
   /** That of a coordinator which has not been told of a database. */
   public static final Anchor NONE = new Anchor(0, "", "", 0, List.of());
 
-  /** For this long after it sent a call that was then recorded, a process reads old rows unrecorded. */
+  /**
+   * For this long after it sent a call that was then recorded, a process reads old rows unrecorded.
+   */
   public static final long UNRECORDED_READS_NANOS = 200 * Timing.MILLISECOND_NANOS;
 
-  /** No call is recorded for this long after a move, so those reads of the former server are over. */
+  /**
+   * No call is recorded for this long after a move, so those reads of the former server are over.
+   */
   public static final long WAIT_AFTER_MOVE_NANOS = 300 * Timing.MILLISECOND_NANOS;
 
   /**

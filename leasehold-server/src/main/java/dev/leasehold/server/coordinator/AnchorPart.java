@@ -1,13 +1,12 @@
 package dev.leasehold.server.coordinator;
 
-import dev.leasehold.server.replication.Figure;
-import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.AnchorMessages.AnchorIs;
 import dev.leasehold.internal.lease.AnchorMessages.AskAnchor;
 import dev.leasehold.internal.lease.AnchorMessages.CallRecorded;
 import dev.leasehold.internal.lease.AnchorMessages.MoveAnchor;
 import dev.leasehold.internal.lease.AnchorMessages.RecordCall;
+import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.protocol.Anchor;
 import dev.leasehold.internal.protocol.AnchorKeeper.Coordinator;
 import dev.leasehold.internal.protocol.AnchorKeeper.Stamp;
@@ -17,6 +16,7 @@ import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.disk.Blocks;
+import dev.leasehold.server.replication.Figure;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import java.io.IOException;
@@ -227,7 +227,9 @@ final class AnchorPart implements LeasePart {
       Stamp now = new Stamp(name, env.clock().nanos());
       long retentionMillis = context.layout().receiptRetention().toMillis();
       Coordinator self = coordinator();
-      env.send(caller.address(), new CoordinatorIs(self.generation(), self.history(), log.replicas(), !anchor.isNone()));
+      env.send(
+          caller.address(),
+          new CoordinatorIs(self.generation(), self.history(), log.replicas(), !anchor.isNone()));
       reply(caller, new AnchorIs(new View(anchor, self, now, retentionMillis)));
     }
 

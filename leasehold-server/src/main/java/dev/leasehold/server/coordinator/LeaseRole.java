@@ -118,6 +118,7 @@ public final class LeaseRole implements Role<Runnable> {
             () -> table,
             this::heardShardMap);
     parts.add(mandate);
+    parts.add(new AnchorPart(new PartContext()));
   }
 
   private void heardShardMap(RangeMap map) {
@@ -336,11 +337,7 @@ public final class LeaseRole implements Role<Runnable> {
         new Figure(
             "lease_expiries_total",
             "Leases that ended other than by a clean leave",
-            table.expiries()),
-        new Figure(
-            "external_store_answered_seconds",
-            "Unix time of the external store's last mark, which is renewed each second while it answers",
-            table.storeMarkedMillis() / 1000));
+            table.expiries()));
   }
 
   @Override

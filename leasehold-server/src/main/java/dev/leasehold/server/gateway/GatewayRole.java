@@ -126,7 +126,11 @@ public final class GatewayRole implements Actor {
         env.send(from, new NotLeader(request.call(), null));
       } else if (request.body() instanceof HoldTo) {
         // Without its database, it must not seem to the member to be a gateway that answers.
-        env.send(from, isServing() ? new Reply(request.call(), new Held(true)) : new NotLeader(request.call(), null));
+        env.send(
+            from,
+            isServing()
+                ? new Reply(request.call(), new Held(true))
+                : new NotLeader(request.call(), null));
       } else {
         admit(store, new Caller(from, request.call()), request.body());
       }

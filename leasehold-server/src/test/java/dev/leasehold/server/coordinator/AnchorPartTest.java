@@ -144,18 +144,26 @@ class AnchorPartTest {
   }
 
   @Test
-  void storedEntriesAndSnapshotsOpenAndAreWrittenAsTheyWere(@TempDir Path folder) throws IOException {
+  void storedEntriesAndSnapshotsOpenAndAreWrittenAsTheyWere(@TempDir Path folder)
+      throws IOException {
     script = newLeader();
     for (String hex :
         List.of(
-            "410102" + "000000000000000000000000" + "0000000000000001046461746101610701000000000000000101",
-            "4101016401" + "0000000000000001" + "000000000000000205" + "01000000000000000101" + "08")) {
+            "410102"
+                + "000000000000000000000000"
+                + "0000000000000001046461746101610701000000000000000101",
+            "4101016401"
+                + "0000000000000001"
+                + "000000000000000205"
+                + "01000000000000000101"
+                + "08")) {
       byte[] entry = HexFormat.of().parseHex(hex);
       assertThat(AnchorEntry.of(entry).toBytes()).isEqualTo(entry);
       script.role.apply(0, entry, null);
     }
     script.role.snapshot().writeTo(folder);
-    assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("anchor")))).isEqualTo("SNAP");
+    assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("anchor"))))
+        .isEqualTo("00000012a718079b01104c65617365686f6c6420616e63686f720000002284d2cc94" + "00000000000000010464617461016108010000000000000002050000000000000064");
 
     script = newLeader();
     script.role.restore(folder);
@@ -177,7 +185,8 @@ class AnchorPartTest {
   }
 
   private List<Message> record(Anchor at, Call call, Call... found) {
-    return script.call(new RecordCall(new Anchor.Report(at.id(), call, List.of(found), 0), new Stamp(0, 0)));
+    return script.call(
+        new RecordCall(new Anchor.Report(at.id(), call, List.of(found), 0), new Stamp(0, 0)));
   }
 
   private Renew join() {

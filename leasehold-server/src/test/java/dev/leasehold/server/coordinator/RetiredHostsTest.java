@@ -15,7 +15,6 @@ import dev.leasehold.internal.lease.MarkMessages.CoordinatorIs;
 import dev.leasehold.internal.lease.MarkMessages.Mark;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
 import dev.leasehold.internal.lease.Membership;
-import dev.leasehold.internal.lease.MemoryClient;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.rpc.GroupId;
@@ -64,7 +63,7 @@ class RetiredHostsTest implements Membership {
   private LeaseKeeper keeper;
   private Rpc engine;
   private ReplicaGroup directory;
-  private MemoryClient memory;
+  private Lease lastLease;
 
   /** Its first server leads all of its groups. Its one member's id is its history. */
   private final class Coordinator {
@@ -146,13 +145,12 @@ class RetiredHostsTest implements Membership {
   }
 
   @Test
-  void whatTheOldHostsSayOfThemselvesIsNotShownToTheStore() {
+  void whatTheOldHostsSayOfThemselvesIsNotTaken() {
     Coordinator unused = new Coordinator(1, 200, FIRST);
     running.remove(real);
     run(5000);
 
-    assertThat(memory.coordinator()).extracting("history").isEqualTo(100L);
-    assertThat(memory.retentionOr(Duration.ofDays(1))).isEqualTo(Duration.ofDays(1));
+    assertThat(lastLease.retentionMillisOr(-1)).isEqualTo(-1);
   }
 
   @Test
@@ -197,7 +195,7 @@ class RetiredHostsTest implements Membership {
     run(8000);
 
     assertThat(rival.renewals + rival.directoryCalls).isZero();
-    assertThat(memory.coordinator()).extracting("history").isEqualTo(100L);
+    assertThat(lastLease.retentionMillisOr(-1)).isEqualTo(-1);
   }
 
   @Test
@@ -263,7 +261,7 @@ class RetiredHostsTest implements Membership {
     restartAndExpectRenewals();
 
     keeper.receive(hosts("alias").get(0), new RetentionIs(7));
-    assertThat(memory.retentionOr(Duration.ZERO)).isEqualTo(Duration.ofMillis(7));
+    assertThat(lastLease.retentionMillisOr(-1)).isEqualTo(7);
   }
 
   @Test
@@ -271,7 +269,7 @@ class RetiredHostsTest implements Membership {
     aliases.put(FIRST.get(0), real.servers.get(0));
     restartAndExpectRenewals();
 
-    assertThat(memory.retentionOr(Duration.ZERO)).isEqualTo(Duration.ofMillis(100));
+    assertThat(lastLease.retentionMillisOr(-1)).isEqualTo(100);
   }
 
   private void restartAndExpectRenewals() {
@@ -295,7 +293,7 @@ class RetiredHostsTest implements Membership {
     keeper = new LeaseKeeper(env, settings, Script.CLIENT, this);
     engine = Rpc.yielding(engineEnv, keeper.book());
     directory = engine.group(PARTITION, real.servers);
-    memory = keeper.memory(real.layout());
+    keeper.memory(real.layout());
   }
 
   private Address serverAt(Address name) {
@@ -350,6 +348,7 @@ class RetiredHostsTest implements Membership {
   @Override
   public void joined(Lease lease, Layout layout) {
     leases.add(lease.member().id());
+    lastLease = lease;
   }
 
   @Override

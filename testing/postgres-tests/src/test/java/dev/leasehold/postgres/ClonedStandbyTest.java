@@ -1,7 +1,6 @@
 package dev.leasehold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,7 +19,8 @@ class ClonedStandbyTest {
     String clone = url(SERVER.postgres.standbyPort());
     TestMemory cutOff = memory.link();
     TestMember running =
-        new TestMember(SERVER.connect(cutOff.of(PostgresStore.at(url(SERVER.postgres.primaryPort())))));
+        new TestMember(
+            SERVER.connect(cutOff.of(PostgresStore.at(url(SERVER.postgres.primaryPort())))));
     running.create("ada", "1");
     cutOff.isAway = true;
     SERVER.postgres.cloneStandbyFromStoppedPrimary();

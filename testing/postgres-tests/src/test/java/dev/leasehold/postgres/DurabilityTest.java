@@ -266,16 +266,20 @@ class DurabilityTest {
     String deposed =
         "jdbc:postgresql://127.0.0.1:%d/postgres?user=postgres"
             .formatted(SERVER.postgres.primaryPort());
-    String promoted = deposed.replace(":" + SERVER.postgres.primaryPort(), ":" + SERVER.postgres.standbyPort());
+    String promoted =
+        deposed.replace(":" + SERVER.postgres.primaryPort(), ":" + SERVER.postgres.standbyPort());
     TestMemory memory = new TestMemory();
-    TestMember left = new TestMember(SERVER.connect(memory.of(PostgresStore.at(deposed).durableWithout("standby_fsync"))));
+    TestMember left =
+        new TestMember(
+            SERVER.connect(memory.of(PostgresStore.at(deposed).durableWithout("standby_fsync"))));
     left.create("ada", "old");
     // Now the row is old enough for reads that do not wait for the standby.
     TestServer.await(() -> left.client().read(TestMember.key("ada")).waitNanos() == 0);
     try (Connection successor = SERVER.postgres.promoteStandbyBesidePrimary()) {
       successor.createStatement().execute("alter system set synchronous_standby_names = ''");
       successor.createStatement().execute("select pg_reload_conf()");
-      TestServer.await(() -> TestServer.run(promoted, "show synchronous_standby_names").contains(""));
+      TestServer.await(
+          () -> TestServer.run(promoted, "show synchronous_standby_names").contains(""));
       TestMember next = new TestMember(SERVER.connect(memory.of(PostgresStore.at(promoted))));
       assertThat(next.commit(write("ada", 1, 2, "new")).get()).isTrue();
 

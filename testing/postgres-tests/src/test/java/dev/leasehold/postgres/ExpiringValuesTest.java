@@ -1,11 +1,9 @@
 package dev.leasehold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.store.Commit;
 import dev.leasehold.store.Row;
-import dev.leasehold.store.Scan;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.DriverManager;

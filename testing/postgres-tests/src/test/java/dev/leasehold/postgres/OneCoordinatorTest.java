@@ -1,29 +1,19 @@
 package dev.leasehold.postgres;
 
-import dev.leasehold.store.Commit;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codecs;
-import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
-import dev.leasehold.internal.actor.Address;
-import dev.leasehold.processes.Ports;
-import dev.leasehold.server.config.ClusterFile;
-import dev.leasehold.server.gateway.Gateway;
-import dev.leasehold.server.process.Server;
-import dev.leasehold.store.ClusterMemory;
+import dev.leasehold.store.Commit;
 import java.nio.file.Path;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The database serves one coordinator, and only a successor takes its place. */
 @Timeout(180)
@@ -82,7 +72,8 @@ class OneCoordinatorTest {
     assertThatThrownBy(() -> call(new TestMemory(2, 70))).hasMessageContaining(REFUSAL);
     assertThatThrownBy(() -> call(new TestMemory(20, 70))).hasMessageContaining("adopt(20)");
     assertThatThrownBy(() -> SERVER.sql("call leasehold.adopt(2)")).hasMessageContaining("already");
-    assertThatThrownBy(() -> SERVER.sql("call leasehold.adopt(null)")).hasMessageContaining("from 2");
+    assertThatThrownBy(() -> SERVER.sql("call leasehold.adopt(null)"))
+        .hasMessageContaining("from 2");
   }
 
   @Test
@@ -111,7 +102,8 @@ class OneCoordinatorTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"1 50", "2 40 a,b,c", ""})
-  void aRestoreWithAnEarlierNoteTakesOnlyTheCoordinatorThatHasTheAnchor(String note) throws Exception {
+  void aRestoreWithAnEarlierNoteTakesOnlyTheCoordinatorThatHasTheAnchor(String note)
+      throws Exception {
     call(first);
     SERVER.sql("call leasehold.adopt(2)");
     call(rebuilt);

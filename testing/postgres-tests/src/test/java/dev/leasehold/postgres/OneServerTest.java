@@ -1,19 +1,16 @@
 package dev.leasehold.postgres;
 
-import dev.leasehold.internal.protocol.Anchor;
-import dev.leasehold.internal.protocol.AnchorKeeper;
-import dev.leasehold.store.Scan;
-import java.util.concurrent.atomic.AtomicReference;
 import static dev.leasehold.postgres.TestMember.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.leasehold.testkit.StoreClient;
-import java.nio.file.Path;
+import dev.leasehold.internal.protocol.Anchor;
+import dev.leasehold.internal.protocol.AnchorKeeper;
+import dev.leasehold.store.Scan;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,9 +22,7 @@ import org.postgresql.ds.PGSimpleDataSource;
 /** Two databases that both have all of a cluster's data never both answer for it. */
 @Timeout(180)
 class OneServerTest {
-  @RegisterExtension
-  static final TestServer SERVER =
-      new TestServer(1, "wal_level = logical");
+  @RegisterExtension static final TestServer SERVER = new TestServer(1, "wal_level = logical");
 
   private final TestMemory memory = new TestMemory();
 
@@ -124,7 +119,8 @@ class OneServerTest {
   }
 
   @Test
-  void aProcessThatWasCutOffWhileTheClusterMovedToACopyGetsNoAnswerFromTheOriginal() throws Exception {
+  void aProcessThatWasCutOffWhileTheClusterMovedToACopyGetsNoAnswerFromTheOriginal()
+      throws Exception {
     TestMemory cutOff = memory.link();
     TestMember running =
         new TestMember(SERVER.connect(cutOff.of(PostgresStore.at(SERVER.postgres.url("game")))));
@@ -159,7 +155,9 @@ class OneServerTest {
       session.discard();
       copyAgain();
       Anchor.Call call =
-          session.callIn(Server.of(session), Admission.ANY_COORDINATOR, String.class, "heartbeat").call();
+          session
+              .callIn(Server.of(session), Admission.ANY_COORDINATOR, String.class, "heartbeat")
+              .call();
       AnchorKeeper.View view = memory.view();
       memory.record(new Anchor.Report(view.anchor().id(), call, List.of(), 0), view.stamp()).get();
       reached.set("copy");
@@ -192,7 +190,9 @@ class OneServerTest {
     SERVER.sql("game", "set session_replication_role = replica; truncate leasehold." + table);
 
     member.expectNoAnswer(
-        table.equals("rows") ? member.read("ada") : member.findReceipt("ada", TestMember.receiptOfNow()));
+        table.equals("rows")
+            ? member.read("ada")
+            : member.findReceipt("ada", TestMember.receiptOfNow()));
   }
 
   private static void copyAgain() throws SQLException {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.leasehold.Codecs;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
-import dev.leasehold.store.ClusterMemory;
 import dev.leasehold.testkit.EmbeddedCluster;
 import java.sql.Connection;
 import java.sql.DriverManager;

@@ -8,8 +8,6 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,7 +36,8 @@ class StandbysTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"*", "ANY 1 (*)", "FIRST 1 (walreceiver, spare)", "ANY 1 (spare, walreceiver)"})
+  @ValueSource(
+      strings = {"*", "ANY 1 (*)", "FIRST 1 (walreceiver, spare)", "ANY 1 (spare, walreceiver)"})
   void anyNamesWillDoForNewAndRunningProcesses(String names) throws Exception {
     TestMember running = SERVER.member("running");
     running.create("ada", "1");

@@ -53,7 +53,9 @@ final class TestGateways implements AutoCloseable {
   /** Replaces the coordinator by an empty one of the next generation. */
   void rebuildCoordinator() throws IOException {
     coordinator.abort();
-    coordinator = Server.start(cluster.nextGeneration(), cluster.coordinators().get(0), folder.resolve("rebuilt"));
+    coordinator =
+        Server.start(
+            cluster.nextGeneration(), cluster.coordinators().get(0), folder.resolve("rebuilt"));
     coordinator.ready().join();
   }
 

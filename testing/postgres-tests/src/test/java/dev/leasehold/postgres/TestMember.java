@@ -72,13 +72,16 @@ record TestMember(StoreClient client) {
     }
   }
 
-  /** An idle process makes a call each second, so a longer silence means that it gets no answers. */
+  /**
+   * An idle process makes a call each second, so a longer silence means that it gets no answers.
+   */
   void expectNoAnswer(CompletableFuture<?> call) throws Exception {
     long sinceNanos = System.nanoTime();
     TestServer.await(
         () ->
             call.isDone()
-                || Math.min(client.store().silentNanos(), System.nanoTime() - sinceNanos) > 2_000_000_000L);
+                || Math.min(client.store().silentNanos(), System.nanoTime() - sinceNanos)
+                    > 2_000_000_000L);
     if (call.isDone()) {
       throw new AssertionError("The call was answered: " + call.get());
     }

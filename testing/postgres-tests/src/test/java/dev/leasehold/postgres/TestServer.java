@@ -1,6 +1,5 @@
 package dev.leasehold.postgres;
 
-import java.util.function.Supplier;
 import dev.leasehold.localpostgres.Launcher;
 import dev.leasehold.localpostgres.LocalPostgres;
 import dev.leasehold.server.disk.Folders;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -116,7 +116,8 @@ final class TestServer
   /** Returns the one session of a process that has no upkeep. It connects to the database named. */
   Session session(TestMemory memory, Supplier<String> name) {
     Database database =
-        new Database(() -> DriverManager.getConnection(postgres.url(name.get())), "standby_fsync", false);
+        new Database(
+            () -> DriverManager.getConnection(postgres.url(name.get())), "standby_fsync", false);
     database.guardWith(new Admission(database, memory, memory, CLUSTER));
     return new Session(database);
   }

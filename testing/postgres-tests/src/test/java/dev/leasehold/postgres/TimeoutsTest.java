@@ -122,7 +122,8 @@ class TimeoutsTest {
     var erasure =
         member.commit(
             new Commit.Write(TestMember.key("guild"), 1, empty, List.of(), Margins.NONE, true));
-    TestServer.await(() -> SERVER.sql("select wait_event from pg_stat_activity").contains("PgSleep"));
+    TestServer.await(
+        () -> SERVER.sql("select wait_event from pg_stat_activity").contains("PgSleep"));
 
     member.create("ada", "1");
 
