@@ -183,8 +183,8 @@ class OpeningTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FORMAT_2", "OPENED_BY_0_4_1", "OPENED_BY_0_6_0", "OPENED_BY_0_7_0"})
-  void aStoredDatabaseOfFormatTwoIsOpened(Past past) throws Exception {
+  @EnumSource(names = {"FORMAT_2", "OPENED_BY_0_4_1", "OPENED_BY_0_6_0", "OPENED_BY_0_7_0", "OPENED_BY_0_7_2", "FORMAT_3"})
+  void aStoredDatabaseOfFormatTwoOrThreeIsOpened(Past past) throws Exception {
     past.load(SERVER);
     TestMember member = SERVER.member("member");
     RequestId order = RequestId.of("order", Instant.parse("2100-01-01T00:00:00Z"));
@@ -194,6 +194,6 @@ class OpeningTest {
     assertThat(member.client().findReceipt(TestMember.key("ada"), order).receipt().result())
         .containsExactly(9);
     assertThat(member.commit(TestMember.write("ada", 7, 2, "shield")).get()).isTrue();
-    assertThat(SERVER.sql("select leasehold.revision()")).containsExactly("5");
+    assertThat(SERVER.sql("select leasehold.revision()")).containsExactly("6");
   }
 }

@@ -224,7 +224,7 @@ class ReportsTest {
             + " and attname in ('value', 'ledger', 'receipt')";
     SERVER.sql("analyze");
     assertThat(SERVER.sql(samples))
-        .hasSize(past == Past.NOTHING || past == Past.OPENED_BY_0_7_0 ? 0 : 3);
+        .hasSize(past == Past.NOTHING || past.compareTo(Past.OPENED_BY_0_7_0) >= 0 ? 0 : 3);
 
     TestMember member = SERVER.member("member");
     member.claim("bo", 1).get();
