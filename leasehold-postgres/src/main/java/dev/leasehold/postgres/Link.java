@@ -1,5 +1,6 @@
 package dev.leasehold.postgres;
 
+import dev.leasehold.internal.log.Logs;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -18,7 +19,6 @@ import org.postgresql.util.PSQLException;
 import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One connection, made when it is needed and used by one thread. Unless it may prepare statements,
@@ -51,7 +51,7 @@ class Link implements AutoCloseable {
   private static final long WARNING_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int PROBE_MILLIS = 500;
 
-  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+  private static final Logger LOG = Logs.of(Link.class);
 
   private final Database.Connector connector;
   private final boolean preparesStatements;
@@ -111,12 +111,27 @@ class Link implements AutoCloseable {
       for (int i = 0; i < arguments.length; i++) {
         statement.setObject(i + 1, arguments[i]);
       }
-      try (ResultSet result = statement.executeQuery()) {
+      statement.execute();
+      try (ResultSet result = firstRows(statement)) {
         checkWarnings(statement.getWarnings());
         result.next();
         return result.getObject(1);
       }
     }
+  }
+
+  /**
+   * Lets a query run on a standby too, which runs none if transactions are serializable by default.
+   */
+  static String forAnyServer(String query) {
+    return "BEGIN ISOLATION LEVEL READ COMMITTED; " + query + "; COMMIT";
+  }
+
+  static ResultSet firstRows(Statement executed) throws SQLException {
+    while (executed.getUpdateCount() != -1) {
+      executed.getMoreResults();
+    }
+    return executed.getResultSet();
   }
 
   void execute(String sql) throws SQLException {

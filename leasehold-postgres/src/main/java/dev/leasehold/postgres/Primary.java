@@ -17,7 +17,8 @@ import org.postgresql.PGConnection;
  */
 final class Primary implements Database.Connector {
   private static final String QUESTION =
-      "SELECT current_setting('transaction_read_only')::boolean, pg_backend_pid()";
+      Link.forAnyServer(
+          "SELECT current_setting('transaction_read_only')::boolean, pg_backend_pid()");
 
   /** A pooler greets for a server that is gone, and then keeps the question waiting. */
   private static final int ANSWER_MILLIS = 2000;
@@ -77,8 +78,9 @@ final class Primary implements Database.Connector {
   /** Returns whether the server takes writes, and prepares no statement if a pooler is between. */
   private boolean examine(Connection connection) throws SQLException {
     connection.setNetworkTimeout(Runnable::run, ANSWER_MILLIS);
-    try (Statement statement = connection.createStatement();
-        ResultSet answer = statement.executeQuery(QUESTION)) {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(QUESTION);
+      ResultSet answer = Link.firstRows(statement);
       answer.next();
       PGConnection driver = connection.unwrap(PGConnection.class);
       // A pooler makes up the process id in its greeting. Unless it is set to pass named statements

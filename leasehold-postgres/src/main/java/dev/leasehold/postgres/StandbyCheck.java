@@ -27,6 +27,7 @@ final class StandbyCheck implements AutoCloseable {
           + " DataSource, declare durable-without="
           + UNASKED
           + ".";
+  private static final String QUESTION = Link.forAnyServer("SELECT leasehold.standby_has(?)");
   private static final String FSYNC_IS_OFF = "LH003";
 
   /** Replay is usually a few microseconds behind, but a report can hold it up for long. */
@@ -159,9 +160,7 @@ final class StandbyCheck implements AutoCloseable {
 
     /** Returns whether the host has any of the calls. */
     private boolean ask(List<Anchor.Call> calls) throws SQLException {
-      String has =
-          link.query(
-              String.class, "SELECT leasehold.standby_has(?)", (Object) Columns.pairs(calls));
+      String has = link.query(String.class, QUESTION, (Object) Columns.pairs(calls));
       failure = null;
       for (int i = 0; i < calls.size(); i++) {
         CountDownLatch found = has.charAt(i) == '1' ? waiting.remove(calls.get(i)) : null;

@@ -23,6 +23,7 @@ import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.NotLeader;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.store.Call;
 import java.util.HashMap;
@@ -135,6 +136,8 @@ public final class LeaseKeeper implements Actor {
       followed.onceAccepted(from, () -> told(retention));
     } else if (message instanceof CoordinatorIs coordinator) {
       followed.accepts(from, coordinator);
+    } else if (message instanceof HaveSeen histories) {
+      rpc.book().sightings().take(histories);
     } else if (message instanceof TimeBetween disputed) {
       times.put(from, disputed);
     } else {

@@ -163,7 +163,9 @@ class AnchorPartTest {
     }
     script.role.snapshot().writeTo(folder);
     assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("anchor"))))
-        .isEqualTo("00000012a718079b01104c65617365686f6c6420616e63686f720000002284d2cc94" + "00000000000000010464617461016108010000000000000002050000000000000064");
+        .isEqualTo(
+            "00000012a718079b01104c65617365686f6c6420616e63686f720000002284d2cc94"
+                + "00000000000000010464617461016108010000000000000002050000000000000064");
 
     script = newLeader();
     script.role.restore(folder);

@@ -180,7 +180,7 @@ class MaintenanceTest {
     SERVER.sql("create publication everything for all tables");
     TestMember member = SERVER.member("member");
     member.create("bo", "sword");
-    if (SERVER.sql("select format from leasehold.store").contains("1")) {
+    if (SERVER.sql("select to_regproc('leasehold.finish_upgrade') is not null").contains("t")) {
       SERVER.sql("call leasehold.finish_upgrade()");
     }
 

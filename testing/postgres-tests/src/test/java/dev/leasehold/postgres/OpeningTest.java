@@ -183,7 +183,15 @@ class OpeningTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FORMAT_2", "OPENED_BY_0_4_1", "OPENED_BY_0_6_0", "OPENED_BY_0_7_0", "OPENED_BY_0_7_2", "FORMAT_3"})
+  @EnumSource(
+      names = {
+        "FORMAT_2",
+        "OPENED_BY_0_4_1",
+        "OPENED_BY_0_6_0",
+        "OPENED_BY_0_7_0",
+        "OPENED_BY_0_7_2",
+        "FORMAT_3"
+      })
   void aStoredDatabaseOfFormatTwoOrThreeIsOpened(Past past) throws Exception {
     past.load(SERVER);
     TestMember member = SERVER.member("member");
