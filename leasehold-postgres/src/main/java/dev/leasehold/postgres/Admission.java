@@ -208,10 +208,13 @@ final class Admission implements AutoCloseable {
       if (!last.isNone() && !candidate.isNamedBy(last)) {
         TimeUnit.NANOSECONDS.sleep(QUIET_NANOS);
       }
-      boolean wasQuiet =
-          mark == null || last.isNone()
-              ? move(view, candidate.anchor())
-              : mark.end(memory) && move(view, last);
+      boolean wasQuiet;
+      if (mark != null && !last.isNone()) {
+        // The mark becomes the first anchor as it is, and the next round goes on from that.
+        wasQuiet = mark.end(memory) && move(view, last);
+      } else {
+        wasQuiet = move(view, candidate.anchor());
+      }
       timesInUse += wasQuiet ? 0 : 1;
     }
   }
