@@ -1,0 +1,32 @@
+# Bounding a shard's restart
+
+## The problem
+
+When all replicas of a busy shard restarted among 1,000 members, its calls failed for 45 s, of which 27 were replay. A snapshot was due only after 256 to 384 MiB of log,
+which is millions of small writes. Replay runs after the election, on one thread of a cold JVM, and a key's first write costs up to three reads of RocksDB.
+
+A snapshot that fell due during a replay was also dropped: JRaft declines it and reports success, and the count had already been reset. It is now reset when a snapshot begins.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Take ordinary snapshots more often | JRaft keeps the log only back to the snapshot before the last. A follower that was away for 40 s would need a full copy, at every rolling restart |
+| **Take early snapshots that JRaft does not hear of** | They end with a status that it takes for a harmless failure, and are kept all the same. The log is cut as before. Only shards take them, since a partition's snapshot writes its whole table |
+| Finish the scan of the keys before replaying | In a prototype on two cores, 13.7 and 14.6 s became 10.3 and 12.4 s with 288 MiB of log. With 112 MiB, 8.6 s became 9.0. Not built |
+| Do not touch the heap at the start | Saves 1.5 s, but that guards the writes' tail |
+
+## Measured
+
+[BusyShardRestartsSlowly.java](BusyShardRestartsSlowly.java), run from the root with `./leasehold run journal/BusyShardRestartsSlowly.java 100`: 625,000 keys, 10,000 writes a
+second for 108 s, and three replicas, a coordinator and the member on the same four cores of a busy machine. The later build also has the changes to logs and names.
+
+| Build | First write after the restart | Writes' p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| Before | 15.6 s | 1.8 ms | 15.6 ms | 31 ms |
+| Early snapshots | 9.1 s | 2.3 ms | 18.1 ms | 40 ms |
+
+The goal of 10 s is met with little to spare, and slower hosts will miss it. **That the p99 does not rise is not shown.**
+
+Three alternating pairs on another machine were meant to settle that, and were wasted: the commit that was timed lacked the line that turns early snapshots on for shards.
+Two runs timed out. The other four, all without early snapshots, show only the noise there: a p99 of 4.2 to 9.2 ms, and 6.5 to 11.9 s to restart after 43 s of writes.

@@ -1,0 +1,51 @@
+# Six replicas, to survive a zone and a restart
+
+## The problem
+
+Five replicas over three zones lie 2-2-1. With a zone of two lost, a restart of a third server on its own disk stopped the group until the zone
+returned (`FiveReplicasWaitForZone`). The two that never stopped cannot tell "it restarted" from "it committed with the lost two, and its disk was rolled back".
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Trust the restarted disk | Loses acknowledged writes when that is wrong |
+| Flexible or zone quorums on five | If A, B and a restarted C may go on, then C, D and E may not commit. Any fixed rule gives up some other loss |
+| Narrow the quorum through the log, once a bare majority is left | Safe in a model (3.9 million runs on five), and the only way for three or five. Of 243 states of five it gains 18 and loses 3: a cut-off zone returns, and another goes before the widening commits. It needs new log steps, snapshot state and acknowledgements held back from JRaft. Not built |
+| A witness | In a replica's place, a write is on fewer disks. As a sixth it would do, but JRaft 1.4.1 has none |
+| Seven, or nine | 3-2-2 still stops. Nine work, at 1.8 times the servers |
+| **Six** | A write is on four disks, so any three that have caught up include one of them. The restarted fourth only has to make up JRaft's majority |
+
+A model of six, with rolled-back and empty disks, partitions and stale messages, lost no write in 7.0 million random runs of 400 steps. Its exhaustive search
+finished for the same rule on four (4.9 million states), and not on six. Each weakened form failed: a poll of two, two votes in full, a commit on three, an
+election by three, no 500 ms wait, four bad disks. It left out snapshots, read leases and `replace`.
+
+One case is worse than with five, which survive the loss of their zone of one and a dead server besides.
+
+## The rule
+
+`Election` used to pass on a caught-up voter's grant at once, and hold the others until all had voted. It now holds all grants until those in full meet every
+majority, or all have voted. For three that is the same. For five it adds one safe case: a restarted candidate wins with three voters in full.
+
+**During a `replace`** three of the new list may be two of the old. The first plan was to fall back to the old rule then. But that looked only at the new list: it
+dropped the outgoing replica's vote, which JRaft may need, and it took "all of the new list" to vouch for the old one. So the rule is applied to each list. The poll after a
+restart has the same gap, since a report names one list. So a replica that has two lists reports that it has not caught up.
+Both guards come from reasoning, and only the first has a test, of `Election` alone. They cost one case: a group of three that is between its lists, with the
+outgoing replica dead, stops if another restarts, as it would have a moment before.
+
+## Zones
+
+A zone lists hosts, not servers: that is the fact, and a host's zone can be given before it runs anything. A suffix on each address would have been shorter, but people copy
+the `coordinators` line into members' settings. A successor does not inherit its predecessor's zone, since `status` would then promise what nobody had said.
+
+## Measured
+
+Twelve real servers on four cores, 20 writes a second, one run. Two of each six were killed. Then the leader of the other four was killed and started:
+
+| Restarted | Start to `ready` |
+|---|---|
+| The shard's, on its own disk; on an empty one | 3.0 s; 2.3 s |
+| The lease group's, on its own disk; on an empty one | 2.5 s; 2.1 s |
+
+No write failed from 2 s after that, and the total was right. What six cost a write was not timed. By counting, it is a fifth more servers and a quarter more bytes from the
+leader, and the second answer from another zone in place of the first.
