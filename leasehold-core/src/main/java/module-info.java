@@ -8,6 +8,9 @@ module dev.leasehold {
   requires com.fasterxml.jackson.datatype.jdk8;
   requires com.fasterxml.jackson.datatype.jsr310;
   requires transitive org.jspecify;
+  requires org.objectweb.asm;
+  requires org.objectweb.asm.tree;
+  requires org.objectweb.asm.tree.analysis;
   requires org.slf4j;
 
   exports dev.leasehold;

@@ -52,10 +52,7 @@ final class ClosedViews {
 
   void add(ClosedView view) {
     List<Object> elements = runsOf(view.closed).get(0);
-    // Nothing tells which list an empty one is of, and trimming a list to nothing is ordinary.
-    if (elements.isEmpty() && view.closed instanceof List) {
-      return;
-    }
+
     boolean backwards = view.closed.getClass().getName().contains("Reverse");
     if (!backwards) {
       add(view, elements);
@@ -100,7 +97,9 @@ final class ClosedViews {
   private boolean mayShow(Run run, Object other, List<Object> elements) {
     return run.view.mayShow(other)
         && (run.size() > 0
-            || ((elements.isEmpty() || run.view.mayBeRangeOf(other))
+            || ((elements.isEmpty()
+                    || run.view.closed instanceof List
+                    || run.view.mayBeRangeOf(other))
                 && declared.mayBeAlike(run.view.held, other)));
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,9 @@ public final class Comparison {
   /** Whether two sets or maps that both keep the order of insertion must have the same one. */
   private final boolean orderCounts;
 
+  /** Says which fields of which of the read objects are not compared. */
+  private @Nullable BiPredicate<Object, Field> passedOver;
+
   private Comparison(Function<Class<?>, Field[]> kept, boolean orderCounts) {
     this.kept = kept;
     this.orderCounts = orderCounts;
@@ -82,6 +86,18 @@ public final class Comparison {
   public static @Nullable String differenceOrOrder(
       Object one, @Nullable Object other, Function<Class<?>, Field[]> kept) {
     return new Comparison(kept, true).compare(one, other, 0);
+  }
+
+  /** Whether two decodings are the same, but for some fields of the second one's objects. */
+  public static boolean areSameBut(
+      Object one,
+      @Nullable Object other,
+      Function<Class<?>, Field[]> kept,
+      boolean inOrder,
+      BiPredicate<Object, Field> passedOver) {
+    Comparison comparison = new Comparison(kept, inOrder);
+    comparison.passedOver = passedOver;
+    return comparison.compare(one, other, 0) == null;
   }
 
   /** As {@link #difference}, for two decodings, which may both have a view. */
@@ -205,6 +221,9 @@ public final class Comparison {
 
   private @Nullable String fields(Field[] fields, Object written, Object read, int depth) {
     for (Field field : fields) {
+      if (passedOver != null && passedOver.test(read, field)) {
+        continue;
+      }
       Object one = Structure.read(field, written);
       Object other = Structure.read(field, read);
       String difference = compare(one, other, depth);

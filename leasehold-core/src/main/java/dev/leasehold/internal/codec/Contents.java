@@ -23,7 +23,12 @@ public final class Contents {
   private static boolean hasOrder(Object part) {
     int size =
         part instanceof Set<?> set ? set.size() : part instanceof Map<?, ?> map ? map.size() : 0;
-    return size > 1 && CollectionRules.of(part, Structure.of(part.getClass())).keepsOrder();
+    return size > 1 && keepsOrder(part);
+  }
+
+  /** Whether a collection or a map keeps its elements in the order of their insertion. */
+  public static boolean keepsOrder(Object container) {
+    return CollectionRules.of(container, Structure.of(container.getClass())).keepsOrder();
   }
 
   /** Returns the value or a part of it that is wanted, or null if none is. */

@@ -3,9 +3,9 @@ package dev.leasehold.internal.value;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.internal.codec.Comparison;
+import dev.leasehold.internal.codec.MissingFields;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.Structure;
-import dev.leasehold.internal.codec.json.FreshDefaults;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
 import java.lang.reflect.Field;
@@ -35,10 +35,19 @@ final class ExcusedState<V> {
   private final List<Field> excused = new ArrayList<>(0);
 
   private final Set<Class<?>> met = new HashSet<>();
+  private Set<Field> ignored = Set.of();
 
   ExcusedState(Codec<V> codec) {
     this.codec = codec;
     kept = Sameness.keptBy(codec);
+  }
+
+  /**
+   * Leaves some fields that must read back out of its comparisons, since the caller has made them.
+   */
+  ExcusedState<V> ignoring(Set<Field> compared) {
+    ignored = compared;
+    return this;
   }
 
   /** Gives the fields that must read back, and notes the others. */
@@ -77,7 +86,7 @@ final class ExcusedState<V> {
       if (compare(compared, first, field -> true, inOrder) == null) {
         return null;
       }
-      FreshDefaults.awaitClockTick();
+      MissingFields.awaitClockTick();
       Object second = decode(encode(decode(Objects.requireNonNull(stored.bytes())), inOrder));
       Set<Field> steady = new HashSet<>();
       for (int i = 0; i < excused.size(); i++) {
@@ -104,7 +113,8 @@ final class ExcusedState<V> {
 
   private Field[] fieldsOf(Class<?> type, Predicate<Field> also) {
     return Stream.concat(
-            Arrays.stream(keptIn(type)), Structure.of(type).declared().stream().filter(also))
+            Arrays.stream(keptIn(type)).filter(field -> !ignored.contains(field)),
+            Structure.of(type).declared().stream().filter(also))
         .distinct()
         .toArray(Field[]::new);
   }

@@ -3,12 +3,15 @@ package dev.leasehold.internal.value;
 import dev.leasehold.Codec;
 import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Contents;
-import dev.leasehold.internal.codec.json.FreshDefaults;
+import dev.leasehold.internal.codec.MissingFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.lang.reflect.Field;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +34,32 @@ public final class Sameness {
       return Arrays.equals(bytes, wanted);
     }
     Object value = Objects.requireNonNull(expected.decodeWhole(codec));
-    if (isSame(codec, value, stored, inOrder)) {
-      return true;
-    }
-    byte[] settled =
-        codec instanceof JsonCodec<?> json ? FreshDefaults.takenFrom(wanted, json, bytes) : null;
-    return settled != null && isSame(codec, value, Value.of(settled), inOrder);
+    return change(codec, value, stored, inOrder) == null
+        || differsOnlyInFreshDefaults(codec, value, bytes, inOrder);
   }
 
-  private static boolean isSame(Codec<?> codec, Object value, Value stored, boolean inOrder) {
-    return change(codec, value, stored, inOrder) == null;
+  @SuppressWarnings("unchecked") // The values are the codec's.
+  private static <V> boolean differsOnlyInFreshDefaults(
+      Codec<V> codec, Object value, byte[] stored, boolean inOrder) {
+
+    MissingFields first = new MissingFields(() -> Value.of(stored).decodeWhole(codec));
+    ExcusedState<V> excused = new ExcusedState<>(codec);
+    // Only a key that lacks the very fields that differ waits for the clock.
+    if (first.value == null
+        || first.isEmpty()
+        || !Comparison.areSameBut(value, first.value, excused::keptIn, inOrder, first.all())) {
+      return false;
+    }
+    MissingFields.awaitClockTick();
+    MissingFields second = new MissingFields(() -> Value.of(stored).decodeWhole(codec));
+    List<MissingFields.Place> fresh = first.differingFrom(second);
+    Set<Field> fields = fresh.stream().map(MissingFields.Place::field).collect(Collectors.toSet());
+    return Comparison.areSameBut(
+            value, first.value, excused::keptIn, inOrder, MissingFields.among(fresh))
+        && excused
+                .ignoring(fields)
+                .difference((V) value, (V) first.value, Value.of(stored), inOrder)
+            == null;
   }
 
   /**

@@ -9,10 +9,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.codec.json.StoredEmpties;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class ScratchCells implements Cells {
   private final Scratch<?>[] cells;
   private final Clock clock;
-
-  /** The codec of a procedure's argument, or null if there is none. */
-  private @Nullable Codec<?> argumentCodec;
-
-  private Value argument = Value.ABSENT;
-  private @Nullable Object decodedArgument;
-  private @Nullable StoredEmpties argumentsEmpties;
 
   ScratchCells(List<? extends Codec<?>> codecs, List<Value> values, Clock clock) {
     this.clock = clock;
@@ -84,10 +74,7 @@ public final class ScratchCells implements Cells {
   @SuppressWarnings("NullAway") // An argument is null only if the caller passed null.
   public <A, R> Value call(Procedure<A, R> procedure, Value argument) {
     A decoded = argument.decodeWhole(procedure.argument());
-    this.argument = argument;
-    argumentCodec = procedure.argument();
-    decodedArgument = decoded;
-    noteSources();
+
     for (Scratch<?> cell : cells) {
       cell.mayStayUnset = true;
     }
@@ -102,55 +89,7 @@ public final class ScratchCells implements Cells {
     for (int i = 0; i < cells.length; i++) {
       cells[i].requireSetIfChanged(i);
     }
-    return encode(procedure.result(), result, null);
-  }
-
-  /** Encodes a result, or the new value of a cell. */
-  private <V> Value encode(Codec<V> codec, @Nullable V value, @Nullable Scratch<V> replaced) {
-    if (value == null || !noteSources()) {
-      return Value.encode(codec, value);
-    }
-    List<StoredEmpties> sources = new ArrayList<>();
-    for (Scratch<?> cell : cells) {
-      if (cell.empties != null) {
-        sources.add(cell.empties);
-      }
-    }
-    if (argumentsEmpties != null) {
-      sources.add(argumentsEmpties);
-    }
-    StoredEmpties own =
-        replaced == null
-            ? StoredEmpties.NONE
-            : replaced.empties != null
-                ? replaced.empties
-                : StoredEmpties.in(codec, replaced.original.bytes(), null);
-    return Value.encode(codec, value, own, sources);
-  }
-
-  /**
-   * Notes which objects have come from which value, before the code can move them, if any value may
-   * store an empty field. Returns whether one may.
-   */
-  private boolean noteSources() {
-    if (!StoredEmpties.anyFound() || !hasMetStoredEmpties()) {
-      return false;
-    }
-    for (Scratch<?> cell : cells) {
-      if (cell.read != null && cell.empties == null) {
-        cell.empties = StoredEmpties.in(cell.codec, cell.original.bytes(), cell.read);
-      }
-    }
-    // What this build has left out of an argument is empty, as in any object that it makes.
-    if (argumentCodec != null && argumentsEmpties == null && !argument.encodedHere) {
-      argumentsEmpties = StoredEmpties.inArgument(argumentCodec, argument.bytes(), decodedArgument);
-    }
-    return true;
-  }
-
-  private boolean hasMetStoredEmpties() {
-    return (argumentCodec != null && StoredEmpties.anyFoundBy(argumentCodec))
-        || Arrays.stream(cells).anyMatch(cell -> StoredEmpties.anyFoundBy(cell.codec));
+    return Value.encode(procedure.result(), result);
   }
 
   /** Code that catches a cell's refusal must not go on to an outcome, which would be final. */
@@ -184,9 +123,6 @@ public final class ScratchCells implements Cells {
 
     /** What the code got from the stored value, if anything. */
     private @Nullable V read;
-
-    /** The empty fields that were stored in {@link #read}, once they may matter. */
-    private @Nullable StoredEmpties empties;
 
     /** True for a procedure, which need not set its cells. An update always does. */
     private boolean mayStayUnset;
@@ -247,7 +183,6 @@ public final class ScratchCells implements Cells {
         if (read != null && mayStayUnset && !stored.isShared() && !stored.encodedHere) {
           handedOut = snapshot(read);
         }
-        noteSources();
       }
       return read;
     }
@@ -297,9 +232,7 @@ public final class ScratchCells implements Cells {
       if (value.bytes() != null) {
         requireWhole();
       }
-      if (codec instanceof JsonCodec<V> json
-          && (json.mayWriteMore() || StoredEmpties.anyFoundBy(codec))
-          && value.bytes() != null) {
+      if (codec instanceof JsonCodec<V> json && json.mayWriteMore() && value.bytes() != null) {
         set(value.decodeWhole(codec));
       } else {
         become(value);
@@ -316,7 +249,7 @@ public final class ScratchCells implements Cells {
       } else if (read == null) {
         requireWhole();
       }
-      become(ScratchCells.this.encode(codec, replacement, this));
+      become(Value.encode(codec, replacement));
     }
 
     /** Throws unless this build knows all of the value that it is about to replace. */

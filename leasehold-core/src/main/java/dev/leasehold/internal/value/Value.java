@@ -11,10 +11,6 @@ import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
-import dev.leasehold.internal.codec.json.Restamps;
-import dev.leasehold.internal.codec.json.StoredEmpties;
-import dev.leasehold.internal.codec.json.TimeChecks;
-import dev.leasehold.internal.codec.json.UnstoredTimes;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
 import java.nio.ByteBuffer;
@@ -90,30 +86,11 @@ public final class Value {
     return encoded;
   }
 
-  /** As {@link #encode}, with the empty fields that were stored in what a write has used. */
-  static <V> Value encode(
-      Codec<V> codec, @Nullable V value, StoredEmpties replaced, List<StoredEmpties> sources) {
-    Value encoded = encode(codec, value);
-    if (value == null || !(codec instanceof JsonCodec<V> json)) {
-      return encoded;
-    }
-    byte[] fuller =
-        StoredEmpties.keep(
-            json, value, Objects.requireNonNull(encoded.decodeWhole(codec)), replaced, sources);
-    return fuller == null ? encoded : sized(fuller);
-  }
-
   private <V> void requireReadsBack(Codec<V> codec, V value) {
     List<UnknownFields> unknown = new ArrayList<>(0);
-    long second = Restamps.presentSecond();
-    TimeChecks wrapped =
-        codec instanceof Schema<V> || !codec.keepsUnknownFields() ? null : new TimeChecks();
     V read;
     try {
-      read =
-          wrapped == null
-              ? decodeBytes(codec, unknown::add)
-              : wrapped.during(() -> decodeBytes(codec, unknown::add));
+      read = decodeBytes(codec, unknown::add);
     } catch (CodecException e) {
       throw new CodecException("The value could not be read back. " + e.getMessage(), e);
     }
@@ -121,15 +98,6 @@ public final class Value {
     requireSame(codec, value, read);
     if (!unknown.isEmpty()) {
       throw unknown.get(0).refusal();
-    }
-    if (codec instanceof JsonCodec<V> json) {
-      byte[] written = Objects.requireNonNull(bytes);
-      if (UnstoredTimes.requireNoneIn(json, Objects.requireNonNull(value), written)) {
-        requireSame(codec, value, decodeBytes(codec, unknown::add));
-      }
-      json.restamps.requireNone(written, second, Objects.requireNonNull(read));
-    } else if (wrapped != null && wrapped.isDoubtful()) {
-      requireSame(codec, value, decodeBytes(codec, unknown::add));
     }
   }
 

@@ -14,6 +14,7 @@ import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
+import dev.leasehold.Retired;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -90,10 +91,12 @@ class EveryProcessReadsTest {
   }
 
   @Test
-  void aChangeInsideSuchAnObjectIsStillSeen() {
-    assertUnreadable(
-        Player.class,
-        "{'worn':{'b':{'@id':1,'name':'staff','wear':2},'a':1},'bag':[{'@id':2,'name':'x'}]}");
+  void aChangeInsideSuchAnObjectIsTakenBack() {
+    Player player =
+        read(
+            Player.class,
+            "{'worn':{'b':{'@id':1,'name':'staff','wear':2},'a':1},'bag':[{'@id':2,'name':'x'}]}");
+    assertThat(player.worn.get("a").getWear()).isEqualTo(2);
   }
 
   static class Unit {
@@ -154,11 +157,20 @@ class EveryProcessReadsTest {
 
   record Tagged(Tags v) {}
 
+  @Retired("v")
+  record MeantToBeSalted(List<String> v) {
+    MeantToBeSalted {
+      v = List.copyOf(Set.copyOf(v));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(classes = {Unique.class, Salted.class, Tagged.class})
   void aListThatIsMadeFromASetReadsInAnyOrder(Class<?> type) {
     for (String order : List.of("['a','b','c']", "['c','b','a']", "['b','a','c']")) {
-      assertThat(read(type, "{'v':" + order + "}")).isNotNull();
+      assertThat(json("{'v':" + order + "}").decode(Codecs.json(type))).isNotNull();
+      assertThat(read(Tagged.class, "{'v':" + order + "}").v.all).hasSize(3);
+      assertThat(read(MeantToBeSalted.class, "{'v':" + order + "}").v).hasSize(3);
     }
     assertUnreadable(type, "{'v':['a','b','a']}");
   }
@@ -248,7 +260,9 @@ class EveryProcessReadsTest {
 
   @Test
   void aNameThatLocalesDisagreeOnIsNotGuessed() {
-    assertThat(read(Due.class, "{'day':'7 März 2027'}").day).isEqualTo("2027-03-07");
+    assertThatThrownBy(() -> Codecs.json(Due.class))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("locale = ");
     assertThat(read(English.class, "{'day':'7 März 2027'}").day).isEqualTo("2027-03-07");
     // It is October in Croatian, and November in Polish.
     assertUnreadable(English.class, "{'day':'7 listopada 2027'}");

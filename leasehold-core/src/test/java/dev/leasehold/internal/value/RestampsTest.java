@@ -1,17 +1,12 @@
 package dev.leasehold.internal.value;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
-import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
-import dev.leasehold.internal.codec.json.JsonCodec;
-import dev.leasehold.internal.codec.json.Restamps;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +47,7 @@ class RestampsTest {
 
   @ParameterizedTest
   @EnumSource(Unit.class)
-  void aTimeThatDecodingWouldStampAgainIsRefused(Unit unit) {
+  void aTimeThatASetterStampsReadsAsItWasWritten(Unit unit) {
     Codec<Player> codec = Codecs.json(Player.class);
     Player player = new Player();
     player.unit = unit;
@@ -60,9 +55,9 @@ class RestampsTest {
     assertThat(Value.encode(codec, player).decode(codec).count).isEqualTo(player.count);
     for (int gold = 1; gold <= 100; gold++) {
       player.setGold(gold);
-      assertThatThrownBy(() -> Value.encode(codec, player))
-          .isInstanceOf(CodecException.class)
-          .hasMessageContaining("would");
+      player.count -= gold % 2;
+      Player read = Value.of(Value.encode(codec, player).bytes()).decode(codec);
+      assertThat(read).usingRecursiveComparison().isEqualTo(player);
     }
   }
 
@@ -105,12 +100,10 @@ class RestampsTest {
 
   @Test
   void aFieldThatAGetterFillsIsNoStamp() {
-    JsonCodec<Mailbox> codec = (JsonCodec<Mailbox>) Codecs.json(Mailbox.class);
+    Codec<Mailbox> codec = Codecs.json(Mailbox.class);
     Mailbox box = new Mailbox();
-    box.updatedAt = Restamps.presentSecond() - 5;
-    byte[] bytes = codec.encode(box);
-    assertThatCode(() -> codec.restamps.requireNone(bytes, box.updatedAt, codec.decode(bytes)))
-        .doesNotThrowAnyException();
+    box.updatedAt = System.currentTimeMillis() / 1000;
+    assertThat(Value.encode(codec, box).decode(codec).updatedAt).isEqualTo(box.updatedAt);
   }
 
   static final class Shown {
@@ -129,8 +122,8 @@ class RestampsTest {
     long second;
     do {
       Codec<Shown> fresh = Codecs.json(new ObjectMapper(), Shown.class);
-      second = Restamps.presentSecond();
+      second = Instant.now().getEpochSecond();
       assertThat(Value.encode(fresh, new Shown()).decode(fresh).gold).isZero();
-    } while (Restamps.presentSecond() != second && !Thread.currentThread().isInterrupted());
+    } while (Instant.now().getEpochSecond() != second && !Thread.currentThread().isInterrupted());
   }
 }

@@ -193,6 +193,6 @@ class RetiredListsTest {
     assertThatThrownBy(() -> stored(rewrite(ByPrice.class, axe.replace("5", "60") + "," + bow)))
         .hasMessageContaining("would change what is stored");
     assertThatThrownBy(() -> stored(rewrite(NotRetired.class, axe + "," + bow)))
-        .hasMessageContaining("would change what is stored");
+        .hasMessageContaining("in another order");
   }
 }

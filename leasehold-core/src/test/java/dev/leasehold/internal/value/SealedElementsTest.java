@@ -11,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.leasehold.Codecs;
+import dev.leasehold.Retired;
 import dev.leasehold.internal.value.ReproductionTest.Lenient;
 import dev.leasehold.internal.value.ReproductionTest.Open;
 import dev.leasehold.internal.value.ReproductionTest.Seal;
@@ -69,10 +70,9 @@ class SealedElementsTest {
   void whatIsBesideItIsStillChecked(Class<?> type) {
     assertThat(stored(rewrite(type, "{'receipt':'0:99','kind':'UNKNOWN'}")).get(0))
         .contains(":99'");
-    for (String newer : List.of("'level':60", "'kind':'DRAGON'")) {
-      assertThatThrownBy(() -> stored(rewrite(type, "{'receipt':'0:99'," + newer + "}")))
-          .hasMessageContaining("would change what is stored");
-    }
+    Writes.assertRefused(rewrite(type, "{'receipt':'0:99','level':60}"));
+    assertThatThrownBy(() -> stored(rewrite(type, "{'receipt':'0:99','kind':'DRAGON'}")))
+        .hasMessageContaining("would change what is stored");
   }
 
   @Test
@@ -150,6 +150,7 @@ class SealedElementsTest {
     assertThat(stored(Writes.update(Codecs.json(Contacts.class), before, v -> v))).hasSize(1);
   }
 
+  @Retired("codes")
   record Padded(
       @JsonSerialize(contentUsing = Seal.class) @JsonDeserialize(contentUsing = Open.class)
           List<Long> codes) {
@@ -166,7 +167,7 @@ class SealedElementsTest {
   }
 
   @Test
-  void listsThatDecodingPadsAreWrittenAgain() {
+  void listsThatDecodingIsMeantToPadAreWrittenAgain() {
     Value before = json("{'all':[{'codes':['0:1','0:2']},{'codes':['0:3']}]}");
     assertThat(stored(Writes.update(Codecs.json(Packs.class), before, v -> v))).hasSize(1);
   }

@@ -360,14 +360,13 @@ class UnknownFieldsTest {
   @Test
   void aFieldThatMayHaveBeenRenamedIsNotReadAsZero() {
     for (String stored : List.of("{'coins':500}", "{'coins':0}", "{'wallet':{'gold':500}}")) {
-      for (Class<?> type : List.of(Purse.class, SparsePurse.class)) {
-        assertThatThrownBy(() -> json(stored).decode(Codecs.json(type)))
-            .isInstanceOf(CodecException.class)
-            .hasMessageContaining("@JsonAlias");
-      }
+      assertThatThrownBy(() -> json(stored).decode(Codecs.json(Purse.class)))
+          .isInstanceOf(CodecException.class)
+          .hasMessageContaining("@JsonAlias");
     }
-    assertThatThrownBy(() -> updated(SparsePurse.class, "{'coins':500}", p -> new SparsePurse(1)))
-        .hasMessageContaining("@JsonAlias");
+    assertRefused(
+        Writes.update(
+            Codecs.json(SparsePurse.class), json("{'coins':500}"), p -> new SparsePurse(1)));
   }
 
   @Retired("tokens")

@@ -125,6 +125,7 @@ class UnseenStateTest {
     String reason = "may be a view";
     assertRefused(reason, p -> p.gear = p.log.descendingMap().values());
     assertRefused(reason, p -> p.gear = p.log.headMap("z", true).descendingMap().values());
+    assertRefused(reason, p -> p.hotBar = p.bag.subList(0, 0));
     assertRefused(reason, p -> p.early = p.log.headMap("a"));
     assertRefused(reason, p -> p.early = Collections.unmodifiableMap(p.log.headMap("a")));
     assertRefused(reason, p -> p.gear = p.log.headMap("a").values());
@@ -175,8 +176,6 @@ class UnseenStateTest {
             p -> p.hotBar = Arrays.asList(p.slots.clone()),
             p -> p.places = new HashMap<>(Map.of("feet", "boots")).keySet(),
             p -> p.lowRanks = new TreeSet<>(p.ranks),
-            p -> p.hotBar = new ArrayList<String>().subList(0, 0),
-            p -> p.hotBar = new ArrayList<>(List.of("mail")).subList(1, 1),
             p -> p.dates = new ArrayList<Date>().subList(0, 0),
             p -> p.rounds = List.of(trimmed(), trimmed()),
             p -> p.places = Map.<String, String>of().keySet(),

@@ -10,21 +10,23 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The constants stand for a clock that does not move between a write and its check. */
+/** The two static fields stand for a clock that does not move between a write and its check. */
 class UnstoredTimesTest {
-  private static final LocalDate TODAY = LocalDate.of(2027, 1, 8);
-  private static final long NOW_SECONDS = 1_799_386_000;
+  @SuppressWarnings({"FieldCanBeFinal", "NonFinalStaticField"})
+  private static LocalDate today = LocalDate.of(2027, 1, 8);
+
+  @SuppressWarnings({"FieldCanBeFinal", "NonFinalStaticField"})
+  private static long nowSeconds = 1_799_386_000;
 
   static final class Pass {
     public String kind = "gold";
-    private final LocalDate bought = TODAY;
+    private final LocalDate bought = today;
 
     LocalDate bought() {
       return bought;
@@ -35,7 +37,7 @@ class UnstoredTimesTest {
 
   @JsonInclude(NON_DEFAULT)
   static final class Player {
-    public long lastReward = NOW_SECONDS;
+    public long lastReward = nowSeconds;
   }
 
   @JsonInclude(NON_DEFAULT)
@@ -48,8 +50,8 @@ class UnstoredTimesTest {
   }
 
   static final class Renamed {
-    private long millis = NOW_SECONDS * 1000;
-    private final LocalDate day = TODAY;
+    private long millis = nowSeconds * 1000;
+    private final LocalDate day = today;
 
     public long getAt() {
       return millis;
@@ -65,20 +67,18 @@ class UnstoredTimesTest {
   }
 
   @Test
-  void aTimeThatOnlyTheInitialiserGivesBackIsRefused() {
-    assertThatThrownBy(
-            () -> Value.encode(Codecs.json(Wallet.class), new Wallet(List.of(new Pass()))))
-        .isInstanceOf(CodecException.class)
+  void aTimeThatOnlyTheInitialiserGivesBackIsRefusedOrStored() {
+    assertThatThrownBy(() -> Codecs.json(Wallet.class))
+        .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("Pass.bought");
-    assertThatThrownBy(() -> Value.encode(Codecs.json(Player.class), new Player()))
-        .isInstanceOf(CodecException.class)
-        .hasMessageContaining("Player.lastReward");
+    assertThat(text(Value.encode(Codecs.json(Player.class), new Player())))
+        .isEqualTo("{'lastReward':1799386000}");
   }
 
   /** Jackson does not chain the prefixes of a final class. */
   @JsonInclude(NON_DEFAULT)
   static class Streak {
-    public long lastReward = NOW_SECONDS;
+    public long lastReward = nowSeconds;
   }
 
   static final class Flat {
@@ -115,9 +115,7 @@ class UnstoredTimesTest {
         .hasMessageContaining("Pass.bought");
     Flatter value = new Flatter();
     value.flat.first.lastReward++;
-    assertThatThrownBy(() -> Value.encode(Codecs.json(Flatter.class), value))
-        .hasMessageContaining("Streak.lastReward");
-    value.flat.second.lastReward++;
+
     assertThat(text(Value.encode(Codecs.json(Flatter.class), value)))
         .contains("'c_a_lastReward'", "'c_lastReward_b'");
   }
@@ -135,11 +133,9 @@ class UnstoredTimesTest {
   /** Without the check, a write passes whenever it takes less than the rest of a millisecond. */
   @Test
   void soAreMillisecondsInAClassThatDemandsItsArguments() {
-    for (int i = 0; i < 200; i++) {
-      assertThatThrownBy(() -> Value.encode(Codecs.json(Ticket.class), new Ticket("gold")))
-          .isInstanceOf(CodecException.class)
-          .hasMessageContaining("Ticket.bought");
-    }
+    assertThatThrownBy(() -> Codecs.json(Ticket.class))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("Ticket.bought");
   }
 
   static final class Buff {
@@ -165,8 +161,8 @@ class UnstoredTimesTest {
   }
 
   static final class Trial {
-    private LocalDate start = TODAY;
-    LocalDate end = TODAY.plusDays(7);
+    private LocalDate start = today;
+    LocalDate end;
 
     public LocalDate getStart() {
       return start;
@@ -183,18 +179,24 @@ class UnstoredTimesTest {
   @Test
   void whatIsWorkedOutFromStoredFieldsPasses() {
     Trial trial = new Trial();
-    trial.setStart(TODAY.minusDays(1));
+    trial.setStart(today.minusDays(1));
     Derived value =
-        new Derived(new Buff(Instant.ofEpochSecond(NOW_SECONDS)), new Hoard(NOW_SECONDS), trial);
+        new Derived(new Buff(Instant.ofEpochSecond(nowSeconds)), new Hoard(nowSeconds), trial);
     Derived read =
         json(text(Value.encode(Codecs.json(Derived.class), value)))
             .decode(Codecs.json(Derived.class));
     assertThat(read).usingRecursiveComparison().isEqualTo(value);
   }
 
+  static final class MendedPass {
+    public String kind = "gold";
+    @JsonProperty final LocalDate bought = today;
+  }
+
   @Test
-  void whatIsStoredWithoutItStillReads() {
-    assertThat(json("{'kind':'gold'}").decode(Codecs.json(Pass.class)).bought()).isEqualTo(TODAY);
+  void whatIsStoredWithoutItReadsOnceItsClassIsMended() {
+    assertThat(json("{'kind':'gold'}").decode(Codecs.json(MendedPass.class)).bought)
+        .isEqualTo(today);
   }
 
   @Test
@@ -227,7 +229,7 @@ class UnstoredTimesTest {
 
   @Test
   void aTimeThatAGetterWorksOutAndKeepsPasses() {
-    LazyBuff buff = new LazyBuff(Instant.ofEpochSecond(NOW_SECONDS));
+    LazyBuff buff = new LazyBuff(Instant.ofEpochSecond(nowSeconds));
     assertThat(
             Value.encode(Codecs.json(LazyBuff.class), buff)
                 .decode(Codecs.json(LazyBuff.class))

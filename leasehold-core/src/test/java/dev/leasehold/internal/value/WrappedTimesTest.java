@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.Codec;
-import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A codec that wraps {@code Codecs.json} has its check for times that are not stored. */
@@ -38,19 +41,35 @@ class WrappedTimesTest {
 
   @Test
   void aTimeThatIsNotStoredIsRefused() {
-    Codec<UnstoredTimesTest.Pass> codec = new Wrapped<>(Codecs.json(UnstoredTimesTest.Pass.class));
-    assertThatThrownBy(() -> Value.encode(codec, new UnstoredTimesTest.Pass()))
-        .isInstanceOf(CodecException.class)
+    assertThatThrownBy(() -> new Wrapped<>(Codecs.json(UnstoredTimesTest.Pass.class)))
+        .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("Pass.bought");
   }
 
+  static final class Visit {
+    public long gold;
+    public UUID id = UUID.randomUUID();
+    public long lives = 3;
+  }
+
+  record Visits(List<Visit> all) {}
+
   @Test
-  void oneThatIsStoredAlreadyStillReads() {
-    Codec<UnstoredTimesTest.Pass> codec = new Wrapped<>(Codecs.json(UnstoredTimesTest.Pass.class));
-    assertThatThrownBy(() -> Value.encode(codec, new UnstoredTimesTest.Pass()))
-        .isInstanceOf(CodecException.class);
-    assertThat(Value.of(codec.encode(new UnstoredTimesTest.Pass())).decodeWhole(codec).kind)
-        .isEqualTo("gold");
+  void aSwapPassesOverJustTheDefaultsThatDifferAtEachDecoding() {
+    Codec<Visits> codec = new Wrapped<>(Codecs.json(Visits.class));
+    String json = "{'all':[{'gold':1},{'gold':2,'id':'" + new UUID(1, 2) + "'}]}";
+    Value stored = Value.of(Base64.getEncoder().encode(Writes.json(json).bytes()));
+    Predicate<Consumer<List<Visit>>> matchesAfter =
+        change -> {
+          Visits read = stored.decode(codec);
+          change.accept(read.all);
+          return Sameness.matches(codec, stored, Value.encode(codec, read), true);
+        };
+
+    assertThat(matchesAfter.test(all -> {})).isTrue();
+    assertThat(matchesAfter.test(all -> all.get(1).id = new UUID(1, 3))).isFalse();
+    assertThat(matchesAfter.test(all -> all.get(0).lives--)).isFalse();
+    assertThat(matchesAfter.test(all -> all.get(0).gold++)).isFalse();
   }
 
   @Test

@@ -25,15 +25,12 @@ final class Annotations {
 
   private Annotations() {}
 
-  /** Whether there are none but this library's and the JDK's. */
+  /** Whether there are none but {@link Retired} and the JDK's. */
   static boolean arePlain(Class<?> type) {
     return places(type).stream()
         .flatMap(place -> Arrays.stream(place.getDeclaredAnnotations()))
         .map(Annotation::annotationType)
-        .allMatch(
-            kind ->
-                kind.getPackageName().equals(Retired.class.getPackageName())
-                    || Structure.isOfJdk(kind));
+        .allMatch(kind -> kind == Retired.class || Structure.isOfJdk(kind));
   }
 
   /**

@@ -1,9 +1,13 @@
 package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.reflect.Field;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -11,29 +15,22 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** How the objects of one type become JSON, and back. Its fields are set as it is constructed. */
+/** The description of one type. Its fields are set as it is constructed. */
 abstract class Binding {
-  /**
-   * A decoded value.
-   *
-   * @param exact it is sure that decoding has neither passed over nor changed anything
-   */
-  record Parsed(@Nullable Object value, boolean exact) {}
-
   /** A digest of every name and type, or 0 if code that cannot be seen into takes part. */
   long model;
 
   /** Whether equal values may be written with their parts in different orders. */
   boolean reorders;
 
+  /** Whether {@link Shape#copy} gives what decoding would, as it does where all are records. */
+  boolean copies = true;
+
+  /** Whether {@code JsonIdentityInfo} gives some of its objects ids. */
+  boolean hasObjectIds;
+
   /** For each enum constant and subtype, the texts that may stand for it. */
   final Map<Object, Set<String>> synonyms = new HashMap<>();
-
-  /** The fields in which {@code JsonIdentityInfo} may store an object's id. */
-  final Set<String> idNames = new HashSet<>(Set.of("@id"));
-
-  /** The fields in which the id of a subtype may be stored. */
-  final Set<String> typeIdNames = new HashSet<>();
 
   /** The application's classes that a value can hold. */
   final Set<Class<?>> classes = new HashSet<>();
@@ -41,44 +38,65 @@ abstract class Binding {
   /** The formats of dates whose texts depend on the locale. Each is added when it is first read. */
   final Set<NamedDates> namedDates = ConcurrentHashMap.newKeySet();
 
-  /** Whether a class has been met for which {@link UnstoredTimes} must look. */
-  volatile boolean mayOmitTimes;
+  /** One shape of each class that has one. */
+  final Map<Class<?>, ObjectShape> objects = new ConcurrentHashMap<>();
+
+  /** The classes that can be read but not written, each with the reason. */
+  final Map<Class<?>, String> unwritable = new ConcurrentHashMap<>();
+
+  private final Map<Class<?>, BoundClass> bound = new ConcurrentHashMap<>();
+
+  abstract Shape root();
+
+  /** Returns the binding whose mapper converts its leaves. */
+  abstract MapperBinding mapped();
 
   abstract JsonGenerator open(OutputStream bytes) throws IOException;
 
-  abstract void write(JsonGenerator out, @Nullable Object value) throws IOException;
+  abstract JsonParser parse(byte[] bytes) throws IOException;
 
-  abstract Parsed read(byte[] bytes) throws IOException;
+  abstract BoundClass bind(Class<?> type);
 
-  abstract BoundClass bound(Class<?> type);
-
-  /**
-   * Whether an object holds another scalar than was stored in a field, as far as that field's own
-   * deserializer shows. It serves where the two texts cannot be compared.
-   */
-  boolean hasChanged(Object holder, Node stored, Node seen) {
-    return false;
+  /** Returns what {@code Schema.types} does. */
+  Collection<?> types() {
+    return classes;
   }
 
-  /** Returns an object that is decoded from no fields, or null if its class makes none. */
-  @Nullable Object blank(Class<?> type) {
-    return null;
+  final BoundClass bound(Class<?> type) {
+    BoundClass known = bound.get(type);
+    return known != null ? known : bound.computeIfAbsent(type, this::bind);
   }
 
-  /** Returns what a value's JSON would decode to, or null if only decoding it can tell. */
-  @Nullable Object copy(Object value) throws IOException {
-    return null;
+  /** Returns the fields of a class that decoding must leave as they are stored. */
+  final Field[] storedIn(Class<?> type) {
+    ObjectShape object = objects.get(type);
+    return object != null ? object.storedFields : bound(type).kept;
   }
 
   final boolean areSynonyms(String one, String other) {
     return synonyms.values().stream().anyMatch(all -> all.contains(one) && all.contains(other));
   }
 
-  final byte[] write(Object value) throws IOException {
+  final byte[] write(
+      Shape shape,
+      @Nullable Object value,
+      @Nullable TableView view,
+      Map<Object, Deque<Node>> echoes)
+      throws IOException {
     ByteArrayBuilder bytes = new ByteArrayBuilder();
-    try (JsonGenerator out = open(bytes)) {
-      write(out, value);
+    try (JsonGenerator json = open(bytes)) {
+      shape.writeOrNull(new Encoding(this, json, view, echoes), value);
     }
     return bytes.toByteArray();
+  }
+
+  /** Returns a value's JSON, with the Java object behind each JSON object and array. */
+  final Node trace(Shape shape, @Nullable Object value, Map<Object, Deque<Node>> echoes)
+      throws IOException {
+    return new Trace(
+            value,
+            this::open,
+            (json, same) -> shape.writeOrNull(new Encoding(this, json, null, echoes), same))
+        .tree();
   }
 }

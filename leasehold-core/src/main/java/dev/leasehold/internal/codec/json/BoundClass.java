@@ -1,7 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.Retired;
-import dev.leasehold.internal.codec.Structure;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -23,10 +21,8 @@ final class BoundClass {
    * Something that can be read from JSON.
    *
    * @param fixedPlace false if it has only methods, whose order varies between JVMs
-   * @param backed a field of its own type holds it
    */
-  record Property(
-      String name, Class<?> type, List<String> aliases, boolean fixedPlace, boolean backed) {}
+  record Property(String name, Class<?> type, List<String> aliases, boolean fixedPlace) {}
 
   /** The fields that must read back, which are all but those that annotations leave out. */
   final Field[] kept;
@@ -48,9 +44,6 @@ final class BoundClass {
   /** The properties of its unwrapped objects, under the names that they are stored by. */
   private final List<Property> unwrapped = new ArrayList<>();
 
-  /** The fields that hold its unwrapped objects, and how each renames its object's properties. */
-  final Map<Field, UnaryOperator<String>> unwrappedFields = new HashMap<>();
-
   /** For each second name under which a field may be stored, its first. */
   final Map<String, String> copies = new HashMap<>();
 
@@ -63,31 +56,13 @@ final class BoundClass {
   /** The field for its type id, if an annotation of the class or a parent names one. */
   @Nullable String typeIdName;
 
-  /** Whether it is stored in an object or an array that has only it and its type id. */
-  boolean isWrappedWithId;
-
-  /** The names of the fields that may hold a time, and are left out if a new object has it too. */
-  final Map<Field, String> omittedIfInitial = new HashMap<>();
-
-  /**
-   * Those that may hold a time and are no property, until one is seen to be stored all the same, or
-   * not to start at a time.
-   */
-  final Set<Field> unnamed = ConcurrentHashMap.newKeySet();
-
-  private final boolean ordered;
-
   private final Map<String, String> namesByAlias = new HashMap<>();
 
   BoundClass(Class<?> type, List<Property> properties, List<Field> kept) {
     Retired dropped = type.getAnnotation(Retired.class);
     this.retired = new ArrayList<>(dropped == null ? List.of() : List.of(dropped.value()));
     this.kept = kept.toArray(new Field[0]);
-    ordered =
-        type.isRecord()
-            || kept.stream()
-                .map(field -> Structure.of(field.getType()).kind)
-                .noneMatch(kind -> kind == Structure.Kind.SET || kind == Structure.Kind.MAP);
+
     for (Property property : properties) {
       readable.put(property.name, property);
       property.aliases.forEach(alias -> namesByAlias.put(alias, property.name));
@@ -98,7 +73,7 @@ final class BoundClass {
   void addUnwrapped(BoundClass inner, UnaryOperator<String> naming) {
     for (Property property : inner.stored()) {
       String name = naming.apply(property.name);
-      unwrapped.add(new Property(name, property.type, List.of(), false, property.backed));
+      unwrapped.add(new Property(name, property.type, List.of(), false));
     }
     inner.namesByAlias.forEach(
         (alias, name) -> {
@@ -144,7 +119,7 @@ final class BoundClass {
   }
 
   /** Whether a stored name is one that the class itself has, or has had. */
-  boolean declares(String storedName) {
+  private boolean declares(String storedName) {
     String name = currentName(storedName);
     return isTaken(name)
         || shown.contains(name)
@@ -152,11 +127,13 @@ final class BoundClass {
         || unwrapped.stream().anyMatch(property -> property.name.equals(name));
   }
 
-  /** Takes the name of some hierarchy's type id, which this class may use for a plain field. */
-  boolean mayBeTypeId(String name) {
-    return typeIdName != null
-        ? typeIdName.equals(name)
-        : !declares(name) && !written.contains(name);
+  /** Whether a name is a key of its map of further fields. */
+  boolean isFurther(String name) {
+    return holdsAnyName
+        && !declares(name)
+        && !written.contains(name)
+        && !name.equals(typeIdName)
+        && !name.startsWith("@");
   }
 
   private boolean isTaken(String name) {
@@ -169,19 +146,8 @@ final class BoundClass {
     return property != null && property.fixedPlace;
   }
 
-  /** False if a getter may make the field's list from a set or a map, in an order that can vary. */
-  boolean keepsOrder(String name) {
-    Property property = readable.get(name);
-    return ordered || (property != null && property.backed);
-  }
-
   /** Whether one process may write the field, and another of the same build not. */
   boolean isOptional(String name) {
     return copies.containsKey(name) || computed.containsKey(name);
-  }
-
-  boolean isTime(String name) {
-    Property property = readable.get(name);
-    return property != null && property.type.getPackageName().equals("java.time");
   }
 }

@@ -53,6 +53,10 @@ final class DerivedGetters extends BeanDeserializerModifier {
       new PerClass<>(unused -> ConcurrentHashMap.newKeySet());
   static volatile boolean anyFoundStored;
 
+  static Set<String> foundStored(Class<?> type) {
+    return FOUND_STORED.get(type);
+  }
+
   static void keepWriting(Class<?> type, String name) {
     FOUND_STORED.get(type).add(name);
     anyFoundStored = true;
@@ -164,9 +168,10 @@ final class DerivedGetters extends BeanDeserializerModifier {
 
   static @Nullable Object readerOf(ObjectMapper mapper, BeanDescription bean) {
     try {
-      return ((DefaultDeserializationContext) mapper.getDeserializationContext())
-          .createDummyInstance(mapper.getDeserializationConfig())
-          .findNonContextualValueDeserializer(bean.getType());
+      return Callbacks.plain(
+          ((DefaultDeserializationContext) mapper.getDeserializationContext())
+              .createDummyInstance(mapper.getDeserializationConfig())
+              .findNonContextualValueDeserializer(bean.getType()));
     } catch (JsonMappingException unreadable) {
       // Reading the value back reports it.
       return null;

@@ -39,7 +39,7 @@ final class FrozenRecords extends SimpleModule {
         });
   }
 
-  private static @Nullable Object freeze(JavaType type, @Nullable Object value) {
+  static @Nullable Object freeze(JavaType type, @Nullable Object value) {
     JavaType content = type.getContentType();
     if (content == null) {
       return value;
@@ -58,7 +58,7 @@ final class FrozenRecords extends SimpleModule {
       Arrays.setAll(elements, i -> freeze(content, elements[i]));
       return value instanceof SortedSet<?> sorted
           ? Collections.unmodifiableSet(sorted)
-          : Containers.frozen(value instanceof Set, elements);
+          : SequenceShape.frozen(value instanceof Set, elements);
     }
     return value;
   }

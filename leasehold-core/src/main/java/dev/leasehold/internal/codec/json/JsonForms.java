@@ -1,9 +1,8 @@
 package dev.leasehold.internal.codec.json;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,37 +15,22 @@ public final class JsonForms {
   /** Returns the same bytes for equal values. They are the given ones, if order cannot vary. */
   public static byte[] canonical(JsonCodec<?> codec, byte[] bytes, Supplier<Object> decoding) {
     if (!codec.binding.reorders && !codec.mayWriteMore()) {
-      return bytes;
+      return codec.withoutGuests(bytes, decoding);
     }
-    Node tree = codec.writing(() -> codec.trace(decoding.get()).tree());
-    return normalize(codec, tree) ? tree.toBytes() : bytes;
+    Node tree = codec.trace(decoding.get());
+    return normalize(codec, tree) ? tree.toBytes() : codec.withoutGuests(bytes, decoding);
   }
 
   /**
-   * Returns canonical JSON without the fields that are null, or primitive and zero, as a build that
-   * lacks them would write it. One stays if this build would read another value without it. A field
-   * with aliases has the first of its names, which is the same before and after a rename.
+   * Returns canonical JSON without the fields that hold their defaults, as a build that lacks them
+   * would write it. A field with aliases has the first of its names, which is the same before and
+   * after a rename.
    */
   public static byte[] lasting(JsonCodec<?> codec, Object value) {
-    Node whole = codec.writing(() -> codec.trace(value).tree());
-    Set<Place> unset = new LinkedHashSet<>();
-    for (Node object : objectsIn(whole)) {
-      object.children.stream()
-          .filter(field -> isUnset(codec, object, field))
-          .forEach(field -> unset.add(new Place(object.type(), field.name)));
-    }
-    Node tree =
-        unset.isEmpty()
-            ? whole
-            : Place.editWhereHarmless(
-                codec,
-                value,
-                unset,
-                (object, place) ->
-                    object.children.removeIf(
-                        field -> field.name.equals(place.name()) && isUnset(codec, object, field)));
+    Node tree = codec.trace(value);
     for (Node object : objectsIn(tree)) {
-      BoundClass bound = codec.bound(object.type());
+      object.children.removeIf(field -> isUnset(codec, object, field));
+      BoundClass bound = codec.binding.bound(object.type());
       object.children.replaceAll(field -> field.named(bound.firstName(field.name)));
     }
     normalize(codec, tree);
@@ -58,9 +42,9 @@ public final class JsonForms {
    * decoded, since every field keeps its place.
    */
   public static byte[] withSortedContents(JsonCodec<?> codec, Object value) {
-    Node tree = codec.writing(() -> codec.trace(value).tree());
+    Node tree = codec.trace(value);
     // An object with an id is written whole where it comes first.
-    if (Collections.disjoint(tree.names(), codec.binding.idNames)) {
+    if (!codec.binding.hasObjectIds) {
       for (Node node : tree.all().toList()) {
         if (node.source instanceof Map) {
           node.children.sort(Comparator.comparing(entry -> entry.name));
@@ -77,7 +61,16 @@ public final class JsonForms {
   }
 
   private static boolean isUnset(JsonCodec<?> codec, Node object, Node field) {
-    BoundClass.Property property = codec.bound(object.type()).readable.get(field.name);
+    ObjectShape shape = codec.binding.objects.get(object.type());
+    for (Outline.Member member : shape == null ? List.<Outline.Member>of() : shape.members()) {
+      String unset = member.defaultJson();
+      if (unset != null && member.name().equals(field.name)) {
+        // Most fields are not at their defaults, and may be large.
+        return (field.children.isEmpty() || unset.length() > "null".length())
+            && field.isWrittenAs(unset.getBytes(StandardCharsets.UTF_8));
+      }
+    }
+    BoundClass.Property property = codec.binding.bound(object.type()).readable.get(field.name);
     return property != null
         && (field.kind == Node.Kind.NULL || (property.type().isPrimitive() && field.isEmpty()));
   }
@@ -88,7 +81,7 @@ public final class JsonForms {
   private static boolean normalize(JsonCodec<?> codec, Node tree) {
     boolean trimmed = false;
     for (Node node : tree.all().filter(node -> node.source != null).toList()) {
-      BoundClass bound = codec.bound(node.type());
+      BoundClass bound = codec.binding.bound(node.type());
       trimmed |= node.children.removeIf(field -> bound.isOptional(field.name));
     }
     return sort(codec, tree) || trimmed;
@@ -109,7 +102,7 @@ public final class JsonForms {
       }
       return sorted || node.source instanceof Set;
     }
-    BoundClass bound = codec.bound(node.type());
+    BoundClass bound = codec.binding.bound(node.type());
     List<Node> loose = new ArrayList<>(node.children);
     loose.removeIf(field -> bound.hasFixedPlace(field.name));
     if (loose.size() < 2) {

@@ -17,17 +17,23 @@ import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import dev.leasehold.internal.codec.Snapshots;
+import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,10 +102,7 @@ final class KeptCollections extends BeanDeserializerModifier {
         throws IOException {
       Object held = holder.getValue(bean);
       boolean byGetter = delegate instanceof SetterlessProperty;
-      if (byGetter
-          && (held instanceof Map<?, ?> map
-              ? !map.isEmpty()
-              : held instanceof Collection<?> all && !all.isEmpty())) {
+      if (byGetter && Snapshots.sizeOf(held) > 0) {
         // What a getter has computed, and perhaps cached, must not get its elements twice.
         in.skipChildren();
       } else if (byGetter || in.hasToken(JsonToken.VALUE_NULL) || emptyLike(held) == null) {
@@ -111,9 +114,50 @@ final class KeptCollections extends BeanDeserializerModifier {
 
     @Override
     public void set(Object bean, @Nullable Object read) throws IOException {
-      Object sorted = emptyLike(holder.getValue(bean));
-      boolean fits = getType().getRawClass().isInstance(sorted) && fill(sorted, read);
-      delegate.set(bean, fits ? sorted : read);
+      Object sorted = sortedLike(holder.getValue(bean), read);
+      delegate.set(bean, getType().getRawClass().isInstance(sorted) ? sorted : read);
+    }
+  }
+
+  /** Returns what has been read, in a collection that sorts as another does if that one sorts. */
+  static @Nullable Object sortedLike(@Nullable Object model, @Nullable Object read) {
+    Object sorted = emptyLike(model);
+    return fill(sorted, read) ? sorted : read;
+  }
+
+  /**
+   * Fills the collection of a getter that has no setter, unless the getter has filled it itself.
+   */
+  static Object fillIfEmpty(Object holder, Method getter, @Nullable Object read)
+      throws IOException {
+    Object held = Creator.call(getter, holder);
+    if (Snapshots.sizeOf(held) == 0) {
+      fill(held, read);
+    }
+    return holder;
+  }
+
+  /**
+   * Returns what makes more of one of the JDK's empty collections, or null if that is not known.
+   */
+  static @Nullable Supplier<Object> makerOf(@Nullable Object empty) {
+    if (empty == null || !Structure.isOfJdk(empty.getClass())) {
+      return null;
+    }
+    if (emptyLike(empty) != null) {
+      return () -> Objects.requireNonNull(emptyLike(empty));
+    }
+    try {
+      Creator creator = new Creator(empty.getClass().getConstructor());
+      return () -> {
+        try {
+          return creator.create(creator.absent, null);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      };
+    } catch (NoSuchMethodException needsArguments) {
+      return null;
     }
   }
 

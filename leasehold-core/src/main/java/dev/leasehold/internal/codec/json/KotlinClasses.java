@@ -14,6 +14,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -79,10 +80,10 @@ final class KotlinClasses {
   static final class Instantiator extends StdValueInstantiator {
     private static final long serialVersionUID = 1;
 
-    private final transient @Nullable Field singleton;
+    final transient @Nullable Field singleton;
 
     /** The compiler's own constructor, which takes a bit for each argument that is left out. */
-    private final transient @Nullable Constructor<?> withDefaults;
+    final transient @Nullable Constructor<?> withDefaults;
 
     Instantiator(StdValueInstantiator plain, Class<?> type) {
       super(plain);
@@ -126,16 +127,12 @@ final class KotlinClasses {
       if (withDefaults == null) {
         return super.createFromObjectWith(context, properties, read);
       }
-      int count = properties.length;
-      int[] missing = new int[masks(count)];
-      for (int i = 0; i < count; i++) {
-        missing[i / Integer.SIZE] |= read.hasParameter(properties[i]) ? 0 : 1 << (i % Integer.SIZE);
+      BitSet stored = new BitSet();
+      for (int i = 0; i < properties.length; i++) {
+        stored.set(i, read.hasParameter(properties[i]));
       }
-      Object[] arguments =
-          Arrays.copyOf(read.getParameters(properties), count + missing.length + 1);
-      for (int i = 0; i < missing.length; i++) {
-        arguments[count + i] = missing[i];
-      }
+      @Nullable Object[] arguments =
+          Creator.masked(read.getParameters(properties), stored, withDefaults);
       try {
         return withDefaults.newInstance(arguments);
       } catch (ReflectiveOperationException e) {

@@ -1,51 +1,127 @@
 package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyName;
-import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
-import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Binds any type that Jackson's mapper can. */
+/** Describes any type that Jackson's mapper can bind. */
 final class MapperBinding extends Binding {
-  private final ObjectMapper mapper;
+  final ObjectMapper mapper;
+
+  /** The whole value as one converted leaf. */
+  final Shape whole;
+
   private final ObjectReader reader;
   private final ObjectWriter writer;
+  private final MapperShapes shapes;
+  private final Shape root;
+  private final Collection<?> types;
+  private final Map<JavaType, Optional<ObjectShape>> inLeaves = new ConcurrentHashMap<>();
+  private final Map<Type, Shape> converted = new ConcurrentHashMap<>();
 
   /** Uses the library's own mapper unless one is given. */
   MapperBinding(@Nullable ObjectMapper given, Type declared) {
-    mapper = given == null ? Mappers.create() : Mappers.copyOf(given);
-    NamedDates.addTo(mapper, namedDates);
+    ObjectMapper plain = given == null ? Mappers.create() : Mappers.copyOf(given);
+    NamedDates.addTo(plain, namedDates);
+    mapper = Mappers.withCallbacks(plain, this);
     JavaType type = mapper.constructType(declared);
     new TypeSurvey(mapper, given == null, this).survey(type);
+    // A type with no class of the application's is read by its mapper's modules, as one thing.
+    types = classes.isEmpty() ? List.of(Objects.requireNonNullElse(given, declared)) : classes;
     writer = mapper.writerFor(type);
-    reader = mapper.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    reader = mapper.readerFor(type);
+    whole =
+        new ConvertedShape(
+            "converted",
+            type.getRawClass(),
+            (value, json, provider) -> writer.writeValue(json, value),
+            (json, context) -> reader.readValue(json),
+            false);
+    shapes = new MapperShapes(this);
+    try {
+      boolean wrapped = mapper.getSerializationConfig().useRootWrapping();
+      // The settings of an application's parser and generator show only in real bytes.
+      copies = given == null;
+      root = wrapped ? whole : shapes.shapeOf(type, MapperShapes.Site.NONE);
+      shapes.finish();
+      // The classes inside converted leaves are held to the rules too, but a leaf's serializer may
+      // never pass them to Jackson. So they fail only the writes that do.
+      shapes.rules.finish();
+    } catch (IOException e) {
+      throw new IllegalArgumentException(
+          declared.getTypeName() + " cannot be stored: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the shape of a class that Jackson has met inside a converted leaf, if it has one. */
+  @Nullable ObjectShape objectShape(JavaType type) throws IOException {
+    Optional<ObjectShape> known = inLeaves.get(type);
+    if (known == null) {
+      Object caller = Callbacks.enter(null);
+      try {
+        synchronized (shapes) {
+          known = Optional.ofNullable(shapes.objectShape(type, MapperShapes.Site.NONE));
+          shapes.finish();
+          shapes.rules.finish();
+        }
+      } finally {
+        Callbacks.enter(caller);
+      }
+      inLeaves.put(type, known);
+    }
+    return known.orElse(null);
+  }
+
+  /** Returns a type as a converted leaf. */
+  Shape converted(Type type) {
+    return converted.computeIfAbsent(
+        type, unused -> Conversions.of(this, mapper.constructType(type), MapperShapes.Site.NONE));
+  }
+
+  DeserializationContext context(@Nullable JsonParser json) {
+    return ((DefaultDeserializationContext) mapper.getDeserializationContext())
+        .createInstance(mapper.getDeserializationConfig(), json, mapper.getInjectableValues());
+  }
+
+  @Override
+  Shape root() {
+    return root;
+  }
+
+  @Override
+  MapperBinding mapped() {
+    return this;
+  }
+
+  @Override
+  Collection<?> types() {
+    return types;
   }
 
   @Override
@@ -54,17 +130,12 @@ final class MapperBinding extends Binding {
   }
 
   @Override
-  void write(JsonGenerator out, @Nullable Object value) throws IOException {
-    writer.writeValue(out, value);
+  JsonParser parse(byte[] bytes) throws IOException {
+    return reader.createParser(bytes);
   }
 
   @Override
-  Parsed read(byte[] bytes) throws IOException {
-    return new Parsed(reader.readValue(bytes), false);
-  }
-
-  @Override
-  BoundClass bound(Class<?> type) {
+  BoundClass bind(Class<?> type) {
     Structure structure = Structure.of(type);
     DeserializationConfig config = mapper.getDeserializationConfig();
     if (structure.kind != Structure.Kind.OBJECT) {
@@ -107,14 +178,7 @@ final class MapperBinding extends Binding {
         bound.written.add(property.getName());
       } else if (bound.readable.containsKey(property.getName())
           && property.getRawPrimaryType() != type) {
-        bound.addUnwrapped(bound(property.getRawPrimaryType()), unwrapping::transform);
-        for (Field field : bound.kept) {
-          if (property.hasField()
-              ? field.equals(property.getField().getAnnotated())
-              : field.getName().equals(property.getInternalName())) {
-            bound.unwrappedFields.put(field, unwrapping::transform);
-          }
-        }
+        bound.addUnwrapped(bind(property.getRawPrimaryType()), unwrapping::transform);
       }
     }
     DerivedGetters.secondNames(written).forEach((name, second) -> bound.copies.put(second, name));
@@ -122,89 +186,8 @@ final class MapperBinding extends Binding {
         config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, bean.getClassInfo());
     if (typing != null) {
       bound.typeIdName = TypeSurvey.idNameOf(typing);
-      bound.isWrappedWithId =
-          typing.getInclusionType() == JsonTypeInfo.As.WRAPPER_OBJECT
-              || typing.getInclusionType() == JsonTypeInfo.As.WRAPPER_ARRAY;
-    }
-    if (!type.isRecord()) {
-      noteTimes(written, bound);
     }
     return bound;
-  }
-
-  private void noteTimes(BeanDescription written, BoundClass bound) {
-    boolean omitsInitial =
-        written.findPropertyInclusion(JsonInclude.Value.empty()).getValueInclusion()
-            == JsonInclude.Include.NON_DEFAULT;
-    Map<Field, String> names = new HashMap<>();
-    for (BeanPropertyDefinition property : written.findProperties()) {
-      if (property.hasField() && property.couldSerialize()) {
-        names.put(property.getField().getAnnotated(), property.getName());
-      }
-    }
-    for (Field field : Arrays.stream(bound.kept).filter(UnstoredTimes::mayHoldOne).toList()) {
-      String name = names.get(field);
-      if (name == null) {
-        bound.unnamed.add(field);
-      } else if (omitsInitial) {
-        bound.omittedIfInitial.put(field, name);
-      }
-    }
-    if (!bound.unnamed.isEmpty() || !bound.omittedIfInitial.isEmpty()) {
-      mayOmitTimes = true;
-    }
-  }
-
-  @Override
-  boolean hasChanged(Object holder, Node stored, Node seen) {
-    BeanDescription bean =
-        mapper.getDeserializationConfig().introspect(mapper.constructType(holder.getClass()));
-    if (!(DerivedGetters.readerOf(mapper, bean) instanceof BeanDeserializerBase fields)) {
-      return false;
-    }
-    SettableBeanProperty property = fields.findProperty(seen.name);
-    Object held = property == null ? null : scalarIn(property, seen);
-    // Where accessors encrypt, the deserializer gives a text that the object does not hold.
-    if (property == null
-        || held == null
-        || Structure.of(holder.getClass()).state().stream()
-            .noneMatch(field -> held.equals(Structure.read(field, holder)))) {
-      return false;
-    }
-    Object before = scalarIn(property, stored);
-    return before != null && !before.equals(held);
-  }
-
-  private @Nullable Object scalarIn(SettableBeanProperty property, Node field) {
-    try (JsonParser in = reader.createParser(field.toBytes())) {
-      in.nextToken();
-      Object value = property.deserialize(in, contextFor(in));
-      return value != null && Structure.of(value.getClass()).kind == Structure.Kind.SCALAR
-          ? value
-          : null;
-    } catch (IOException | RuntimeException needsItsHolder) {
-      return null;
-    }
-  }
-
-  @Override
-  @Nullable Object blank(Class<?> type) {
-    BeanDescription bean = mapper.getDeserializationConfig().introspect(mapper.constructType(type));
-    if (!(DerivedGetters.readerOf(mapper, bean) instanceof BeanDeserializerBase fields)) {
-      return null;
-    }
-    try (JsonParser in = reader.createParser("{}")) {
-      in.nextToken();
-      Object blank = fields.deserialize(in, contextFor(in));
-      return type.isInstance(blank) ? blank : null;
-    } catch (IOException | RuntimeException | AssertionError needsItsFields) {
-      return null;
-    }
-  }
-
-  private DefaultDeserializationContext contextFor(JsonParser in) {
-    return ((DefaultDeserializationContext) mapper.getDeserializationContext())
-        .createInstance(reader.getConfig(), in, mapper.getInjectableValues());
   }
 
   private @Nullable Node resultOf(BeanPropertyDefinition getter, Object holder) {
@@ -226,7 +209,6 @@ final class MapperBinding extends Binding {
         property.getName(),
         property.getRawPrimaryType(),
         aliases == null ? List.of() : aliases.stream().map(PropertyName::getSimpleName).toList(),
-        property.hasField() || property.hasConstructorParameter(),
-        property.hasField() && property.getField().getRawType() == property.getRawPrimaryType());
+        property.hasField() || property.hasConstructorParameter());
   }
 }

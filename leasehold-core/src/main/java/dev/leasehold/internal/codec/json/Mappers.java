@@ -90,6 +90,26 @@ final class Mappers {
     return finished(mapper);
   }
 
+  /**
+   * Returns a copy that hands objects back to their shapes, which also find their unknown fields.
+   */
+  static ObjectMapper withCallbacks(ObjectMapper plain, MapperBinding binding) {
+    return new CallingBack(plain, binding)
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  }
+
+  private static final class CallingBack extends ObjectMapper {
+    private static final long serialVersionUID = 1;
+
+    CallingBack(ObjectMapper plain, MapperBinding binding) {
+      super(plain);
+      _serializerFactory = Callbacks.addTo(_serializerFactory, binding);
+      _deserializationContext =
+          _deserializationContext.with(
+              Callbacks.addTo(_deserializationContext.getFactory(), binding));
+    }
+  }
+
   private static final class CheckedKeys extends BeanSerializerModifier {
     private static final long serialVersionUID = 1;
 

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -31,12 +32,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A format with the names of months or days, which each process writes in its own locale. A text
- * that this one cannot parse is read if the common locales that could have written it all mean the
- * same by it.
+ * A format with the names of months or days. Releases before 0.8.0 let each process write them in
+ * its own locale, so a text that the format's locale cannot parse is read if the common locales
+ * that could have written it all mean the same by it.
  */
 record NamedDates(String pattern, Locale locale) {
   private static final Pattern NAMES = Pattern.compile("MMM|LLL|QQQ|qqq|eee|ccc|[EaBGz]");
+
+  /** The letters of a pattern that stand for the same digits in every locale. */
+  private static final Pattern NUMERIC =
+      Pattern.compile("([yudDHhKkmsSnNAXxV]|(?<!M)MM?(?!M)|(?<!Z)Z{1,3}(?!Z)|ZZZZZ|[^A-Za-z])*");
 
   /** Loading the names of all of the JDK's locales would hold a member up for several seconds. */
   private static final List<Locale> WRITERS =
@@ -71,34 +76,39 @@ record NamedDates(String pattern, Locale locale) {
         new SimpleModule(NamedDates.class.getName()).setDeserializerModifier(translating));
   }
 
-  /** Locales begin their weeks on different days, and the text does not show which was meant. */
-  static void refuseLocalWeeks(JsonFormat.@Nullable Value format, JavaType type, String place) {
-    if (format == null
-        || !holdsDates(type)
-        || !format.hasPattern()
-        || !format.getPattern().replaceAll("'[^']*'", "").matches(".*[wW].*")) {
+  /** Refuses a pattern that processes in different locales would write or read differently. */
+  static void refuseLocal(
+      JsonFormat.@Nullable Value format, JavaType type, String place, SerializationConfig config) {
+    if (format == null || !holdsDates(type) || !format.hasPattern()) {
       return;
     }
-    String cause = "The number of a week depends on the locale, so the @JsonFormat of " + place;
-    if (!format.hasLocale()) {
-      throw new IllegalArgumentException(
-          cause + " needs one. Stored values still read if you name the locale that wrote them");
-    }
-    // Older releases of Jackson take all of "en_GB" for a language, and so count other weeks.
-    if (format.getLocale().getLanguage().matches(".*[-_].*")) {
-      throw new IllegalArgumentException(
-          cause
-              + " needs one that every Jackson reads alike, and this one ignores its country."
-              + " If this Jackson wrote the stored values, name the locale \"en\"."
-              + " If a newer one did, upgrade Jackson");
+    String letters = format.getPattern().replaceAll("'[^']*'", "");
+    if (format.hasLocale()) {
+      // Older releases of Jackson take all of "en_GB" for a language, and so count other weeks.
+      if (letters.matches(".*[wW].*") && format.getLocale().getLanguage().matches(".*[-_].*")) {
+        throw new IllegalArgumentException(
+            "The number of a week depends on the locale, so the @JsonFormat of "
+                + place
+                + " needs one that every Jackson reads alike, and this one ignores its country."
+                + " If this Jackson wrote the stored values, name the locale \"en\"."
+                + " If a newer one did, upgrade Jackson");
+      }
+    } else if (config.getLocale().equals(new ObjectMapper().getSerializationConfig().getLocale())) {
+      if (!NUMERIC.matcher(letters).matches()) {
+        throw new IllegalArgumentException(
+            ("The pattern \"%s\" depends on each process's locale, so the @JsonFormat of %s needs"
+                    + " one. Add the one that wrote your stored values, such as locale = \"%s\"")
+                .formatted(format.getPattern(), place, config.getLocale()));
+      }
+      refuseLocalCalendar(type, place);
     }
   }
 
   /**
    * The pattern of a {@code Date} counts years in its locale's calendar, and does not say which.
    */
-  static void refuseLocalCalendar(JsonFormat.@Nullable Value format, JavaType type, String place) {
-    if (format == null || !format.hasPattern() || format.hasLocale() || !holdsOldDates(type)) {
+  private static void refuseLocalCalendar(JavaType type, String place) {
+    if (!holdsOldDates(type)) {
       return;
     }
     String calendar = Calendar.getInstance(Locale.getDefault()).getCalendarType();

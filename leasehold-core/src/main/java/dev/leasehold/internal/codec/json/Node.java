@@ -11,11 +11,10 @@ import dev.leasehold.internal.codec.Digest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +78,27 @@ final class Node {
       in.nextToken();
       return parse(in, "", sources);
     }
+  }
+
+  /** Reads the value that starts with a parser's current token. */
+  static Node read(JsonParser in) throws IOException {
+    return parse(in, "", Map.of());
+  }
+
+  /**
+   * Reads an object or an array of which a parser has come no further than the first value's start.
+   */
+  static Node resume(JsonParser in, JsonToken start) throws IOException {
+    boolean object = start == JsonToken.START_OBJECT;
+    Node node = new Node(object ? Kind.OBJECT : Kind.ARRAY, "", "", new ArrayList<>());
+    for (JsonToken token = in.currentToken(); !token.isStructEnd(); token = in.nextToken()) {
+      String name = object ? in.currentName() : "";
+      if (token == JsonToken.FIELD_NAME) {
+        in.nextToken();
+      }
+      node.children.add(parse(in, name, Map.of()));
+    }
+    return node;
   }
 
   private static Node parse(JsonParser in, String name, Map<Long, Object> sources)
@@ -164,74 +184,6 @@ final class Node {
     return digest;
   }
 
-  /**
-   * Returns a digest of all that it holds under some names, in any order.
-   *
-   * @param varying the paths at which only a field's shape counts
-   * @param path its own
-   */
-  long look(Predicate<String> names, Set<Long> varying, long path) {
-    long sum = Digest.ofText(text);
-    for (Node child : children) {
-      if (names.test(child.name)) {
-        long at = child.pathFrom(path);
-        long inside = varying.contains(at) ? child.shape(names) : child.look(names, varying, at);
-        sum += Digest.mix(child.name.hashCode(), inside);
-      }
-    }
-    return sum;
-  }
-
-  /** Like {@link #look}, but of nothing else than the shapes at those paths. */
-  long shapesAt(Predicate<String> names, Set<Long> varying, long path) {
-    long sum = 0;
-    for (Node child : children) {
-      if (names.test(child.name)) {
-        long at = child.pathFrom(path);
-        long inside =
-            varying.contains(at) ? child.filledShape(names) : child.shapesAt(names, varying, at);
-        sum += inside == 0 ? 0 : Digest.mix(child.name.hashCode(), inside);
-      }
-    }
-    return sum;
-  }
-
-  /** Returns a digest of the names that lead to it, given that of its parent. */
-  long pathFrom(long parent) {
-    return Digest.mix(parent + 1, name.hashCode());
-  }
-
-  /** Like {@link #shape}, but an empty part counts as absent: decoding may add nulls. */
-  private long filledShape(Predicate<String> names) {
-    if (isEmpty()) {
-      return 0;
-    }
-    long sum = Digest.mix(kind.ordinal(), 2);
-    for (Node child : children) {
-      if (names.test(child.name) && !child.isEmpty()) {
-        sum += Digest.mix(child.name.hashCode(), child.filledShape(names));
-      }
-    }
-    return sum;
-  }
-
-  /** Returns a digest of which parts it has under some names, and of which are empty. */
-  private long shape(Predicate<String> names) {
-    long sum = Digest.mix(kind.ordinal(), isEmpty() ? 1 : 2);
-    for (Node child : children) {
-      sum += names.test(child.name) ? Digest.mix(child.name.hashCode(), child.shape(names)) : 0;
-    }
-    return sum;
-  }
-
-  /** Returns the names of all fields inside it, at any depth. */
-  Set<String> names() {
-    return children.stream()
-        .flatMap(Node::all)
-        .map(node -> node.name)
-        .collect(Collectors.toCollection(HashSet::new));
-  }
-
   /** Returns it and all that is inside it. */
   Stream<Node> all() {
     return Stream.concat(Stream.of(this), children.stream().flatMap(Node::all));
@@ -246,11 +198,6 @@ final class Node {
     return sum;
   }
 
-  /** Returns an object or an array like it, with nothing inside. */
-  Node emptied() {
-    return new Node(kind, name, text, new ArrayList<>());
-  }
-
   /** Returns the same under another name. */
   Node named(String other) {
     Node renamed = new Node(kind, other, text, children);
@@ -258,12 +205,8 @@ final class Node {
     return renamed;
   }
 
-  Node holding(List<Node> others) {
+  private Node holding(List<Node> others) {
     return new Node(kind, name, text, others);
-  }
-
-  Node saying(String other) {
-    return new Node(kind, name, other, children);
   }
 
   /** Returns a copy with another node in the place of one. */
@@ -283,25 +226,42 @@ final class Node {
     return bytes.toByteArray();
   }
 
-  private void write(JsonGenerator out) throws IOException {
+  /** Whether some JSON is exactly what it would be written as. */
+  boolean isWrittenAs(byte[] json) {
+    int quotes = kind == Kind.TEXT ? 1 : 0;
+    boolean same =
+        isScalar()
+            && json.length == text.length() + 2 * quotes
+            && (json[0] == '"') == (kind == Kind.TEXT);
+    for (int i = 0; same && i < text.length(); i++) {
+      same = json[i + quotes] == text.charAt(i) && text.charAt(i) != '\\';
+    }
+    return same || Arrays.equals(json, toBytes());
+  }
+
+  void write(JsonGenerator out) throws IOException {
     switch (kind) {
       case OBJECT -> {
         out.writeStartObject();
-        for (Node child : children) {
-          out.writeFieldName(child.name);
-          child.write(out);
-        }
+        writeContents(out);
         out.writeEndObject();
       }
       case ARRAY -> {
         out.writeStartArray();
-        for (Node child : children) {
-          child.write(out);
-        }
+        writeContents(out);
         out.writeEndArray();
       }
       case TEXT -> out.writeString(text);
       default -> out.writeRawValue(text);
+    }
+  }
+
+  void writeContents(JsonGenerator out) throws IOException {
+    for (Node child : children) {
+      if (kind == Kind.OBJECT) {
+        out.writeFieldName(child.name);
+      }
+      child.write(out);
     }
   }
 }

@@ -1,86 +1,55 @@
 package dev.leasehold.internal.codec.json;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.deser.impl.ObjectIdReader;
+import com.fasterxml.jackson.databind.deser.impl.ReadableObjectId;
+import com.fasterxml.jackson.databind.ser.impl.ObjectIdWriter;
+import com.fasterxml.jackson.databind.ser.impl.WritableObjectId;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The objects of a stored tree, and of its decoding, that {@code JsonIdentityInfo} has given ids.
- * Jackson writes such an object whole where it first meets it, and numbers them in that order. So
- * both can differ between two processes whose hash maps iterate otherwise.
+ * The ids that {@code JsonIdentityInfo} gives the objects of one class. Jackson keeps the lists.
  */
-final class ObjectIds {
-  private final Set<String> idNames;
-
-  /** Each scope numbers its objects by itself, so several may share an id. */
-  private final Map<String, List<Node>> stored = new HashMap<>();
-
-  private final Map<String, List<Node>> seen = new HashMap<>();
-
-  /** The fields that hold such an object somewhere, and may hold its id elsewhere. */
-  private final Set<String> holding = new HashSet<>();
-
-  /** The fields that both trees have. */
-  private final Set<String> common;
-
-  ObjectIds(Node storedTree, Node seenTree, Set<String> idNames) {
-    this.idNames = idNames;
-    add(storedTree, stored);
-    add(seenTree, seen);
-    common = storedTree.names();
-    common.retainAll(seenTree.names());
+record ObjectIds(ObjectIdWriter writer, ObjectIdReader reader) {
+  /** Writes only the id of an object that has been written before, and returns whether it has. */
+  boolean writeReference(Encoding out, Object value) throws IOException {
+    return find(out, value).writeAsId(out.json, out.provider(), writer);
   }
 
-  /** Returns whether the node has an id, or holds one that has. */
-  private boolean add(Node node, Map<String, List<Node>> byId) {
-    boolean any = false;
-    for (Node child : node.children) {
-      if (isId(child)) {
-        byId.computeIfAbsent(child.text, unused -> new ArrayList<>(1)).add(node);
-        any = true;
-      }
-      any |= add(child, byId);
+  void writeField(Encoding out, Object value) throws IOException {
+    WritableObjectId id = find(out, value);
+    id.generateId(value);
+    id.writeAsField(out.json, out.provider(), writer);
+  }
+
+  private WritableObjectId find(Encoding out, Object value) {
+    return out.provider().findObjectId(value, writer.generator);
+  }
+
+  String name() {
+    return reader.propertyName.getSimpleName();
+  }
+
+  @Nullable Object readId(Decoding in) throws IOException {
+    return in.json.hasToken(JsonToken.VALUE_NULL)
+        ? null
+        : reader.readObjectReference(in.json, in.context());
+  }
+
+  Object readReference(Decoding in) throws IOException {
+    Object known = find(in, readId(in)).resolve();
+    if (known == null) {
+      throw new IOException("an id stands for no object that has been read");
     }
-    if (any) {
-      holding.add(node.name);
-    }
-    return any;
+    return known;
   }
 
-  boolean isId(Node field) {
-    return field.isScalar() && idNames.contains(field.name);
+  void bind(Decoding in, Object id, Object value) throws IOException {
+    find(in, id).bindItem(value);
   }
 
-  boolean variesWithIds(String name) {
-    return idNames.contains(name) || (!name.isEmpty() && holding.contains(name));
-  }
-
-  boolean isStoredReference(Node scalar) {
-    return scalar.kind != Node.Kind.NULL && stored.containsKey(scalar.text);
-  }
-
-  List<Node> seenReferents(Node scalar) {
-    return seen.getOrDefault(scalar.text, List.of());
-  }
-
-  /** Whether a stored id, and a seen id or object, stand for objects with the same own contents. */
-  boolean referToAlike(Node reference, Node other) {
-    List<Node> candidates = other.isScalar() ? seenReferents(other) : List.of(unwrapped(other));
-    return stored.getOrDefault(reference.text, List.of()).stream()
-        .anyMatch(one -> candidates.stream().anyMatch(twin -> look(one) == look(twin)));
-  }
-
-  private long look(Node object) {
-    return object.look(name -> common.contains(name) && !variesWithIds(name), Set.of(), 0);
-  }
-
-  /** A wrapper that names a subtype has the object as its last part. */
-  Node unwrapped(Node object) {
-    return object.children.isEmpty() || object.children.stream().anyMatch(this::isId)
-        ? object
-        : object.children.get(object.children.size() - 1);
+  private ReadableObjectId find(Decoding in, @Nullable Object id) {
+    return in.context().findObjectId(id, reader.generator, reader.resolver);
   }
 }

@@ -7,6 +7,7 @@ import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
@@ -15,27 +16,28 @@ import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds a plain record straight to Jackson's parser and generator, and writes the bytes that the
- * mapper would. The mapper takes half a second and 1,400 classes to start, and only decoding can
- * show what it does to a value.
+ * Describes a plain record without Jackson's mapper, which takes half a second and 1,400 classes to
+ * start. Its shapes write the bytes that the mapper's would.
  *
  * <p>A record is plain if it has no type parameter, no getter beside its components, and no
- * annotation but this library's, and holds only the types that {@link Leaf} has, and other plain
- * records. JSON that needs a conversion, such as a number in quotes, is left to the mapper.
+ * annotation but {@code Retired}, and holds only scalars, lists, sets, maps and other plain
+ * records. JSON that needs a conversion is left to the mapper.
  */
 final class RecordBinding extends Binding {
-  private final Class<?> type;
-  private final Map<Class<?>, RecordForm> records = new HashMap<>();
+
+  private final List<Class<?>> records = new ArrayList<>();
   private final StringBuilder description = new StringBuilder();
-  private final @Nullable Form root;
-  private volatile @Nullable Binding converter;
+  private final @Nullable Shape root;
+  private @Nullable MapperBinding mapped;
 
   static {
     // Loads the parser and the generator while a table is opened, and not in an engine's turn.
@@ -47,8 +49,8 @@ final class RecordBinding extends Binding {
   }
 
   private RecordBinding(Class<?> type) {
-    this.type = type;
-    root = formOf(type);
+
+    root = shapeOf(type);
     model = Digest.ofText(description.toString()) | 1;
   }
 
@@ -58,51 +60,97 @@ final class RecordBinding extends Binding {
       return null;
     }
     RecordBinding binding = new RecordBinding(record);
-    return binding.root == null ? null : binding;
+    if (binding.root == null) {
+      return null;
+    }
+    ClassRules rules = new ClassRules(binding);
+    for (Class<?> each : binding.records) {
+      rules.apply(Objects.requireNonNull(binding.objects.get(each)), Map.of());
+    }
+    return binding;
   }
 
-  private @Nullable Form formOf(Type declared) {
+  private @Nullable Shape shapeOf(Type declared) {
+    Supplier<Shape> converted = () -> mapped().converted(declared);
     if (declared instanceof ParameterizedType generic) {
-      description.append(generic.getRawType().getTypeName()).append('<');
-      reorders |= generic.getRawType() != List.class;
+      Type raw = generic.getRawType();
+      description.append(raw.getTypeName()).append('<');
+      reorders |= raw != List.class;
       Type[] arguments = generic.getActualTypeArguments();
-      Form key = generic.getRawType() == Map.class ? formOf(arguments[0]) : null;
-      Form content = formOf(arguments[arguments.length - 1]);
-      return content == null ? null : Containers.of(generic.getRawType(), key, content);
+      Shape key = raw == Map.class ? shapeOf(arguments[0]) : null;
+      Shape content = shapeOf(arguments[arguments.length - 1]);
+      if (content != null && (raw == List.class || raw == Set.class)) {
+        return SequenceShape.frozen(raw == Set.class, content, converted);
+      }
+      return content != null && key instanceof ScalarShape name && name.canBeKey()
+          ? new MapShape(name, content, null, converted)
+          : null;
     }
     if (!(declared instanceof Class<?> plain) || !Annotations.arePlain(plain)) {
       return null;
     }
     if (plain.isRecord()) {
-      return recordForm(plain);
+      return recordShape(plain);
     }
-    description.append(plain.isEnum() ? Leaf.names(plain) : plain.getName()).append(';');
-    return Leaf.of(plain);
-  }
-
-  private @Nullable Form recordForm(Class<?> record) {
-    RecordForm form = records.get(record);
-    if (form != null) {
-      description.append(form.number).append(';');
-      return form;
-    }
-    RecordComponent[] components = record.getRecordComponents();
-    form = hasBeanMethods(record) ? null : RecordForm.of(record, records.size());
-    if (form == null) {
+    description.append(plain.isEnum() ? ScalarShape.namesIn(plain) : plain.getName()).append(';');
+    if (!ScalarShape.takes(plain)) {
       return null;
     }
-    records.put(record, form);
+    ScalarShape scalar = new ScalarShape(plain, converted);
+    for (Object constant : plain.isEnum() ? plain.getEnumConstants() : new Object[0]) {
+      scalar.name(constant, ((Enum<?>) constant).name());
+    }
+    return scalar;
+  }
+
+  private @Nullable Shape recordShape(Class<?> record) {
+    if (records.contains(record)) {
+      description.append(records.indexOf(record)).append(';');
+      return objects.get(record);
+    }
+    List<Field> fields = Structure.of(record).state();
+    Constructor<?> canonical = hasBeanMethods(record) ? null : canonical(record, fields);
+    if (canonical == null) {
+      return null;
+    }
+    ObjectShape shape = new ObjectShape(this, record, new Creator(canonical));
+    records.add(record);
+    objects.put(record, shape);
     classes.add(record);
-    for (int i = 0; i < components.length; i++) {
-      description.append(components[i].getName()).append(':');
-      Form part = formOf(components[i].getGenericType());
+    List<Property> properties = new ArrayList<>();
+    for (Field field : fields) {
+      description.append(field.getName()).append(':');
+      Shape part = shapeOf(field.getGenericType());
       if (part == null) {
         return null;
       }
-      form.parts[i] = part;
+      Property property = new Property(record, field.getName(), field.getType());
+      property.storeField(field);
+      property.parameter = properties.size();
+      property.shape = part;
+      properties.add(property);
     }
+    shape.define(properties, properties, UnaryOperator.identity());
     description.append(BoundClass.declarations(record)).append('}');
-    return form;
+    return shape;
+  }
+
+  /** Returns null if the record cannot be reached, is generic, or has no components. */
+  private static @Nullable Constructor<?> canonical(Class<?> record, List<Field> fields) {
+    List<String> names =
+        Arrays.stream(record.getRecordComponents()).map(RecordComponent::getName).toList();
+    if (names.isEmpty()
+        || record.getTypeParameters().length > 0
+        || !names.equals(fields.stream().map(Field::getName).toList())) {
+      return null;
+    }
+    Class<?>[] types = fields.stream().map(Field::getType).toArray(Class<?>[]::new);
+    try {
+      Constructor<?> canonical = record.getDeclaredConstructor(types);
+      return canonical.trySetAccessible() ? canonical : null;
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("Every record has a canonical constructor", e);
+    }
   }
 
   private static boolean hasBeanMethods(Class<?> record) {
@@ -118,49 +166,34 @@ final class RecordBinding extends Binding {
   }
 
   @Override
+  Shape root() {
+    return Objects.requireNonNull(root);
+  }
+
+  @Override
+  synchronized MapperBinding mapped() {
+    if (mapped == null) {
+      mapped = new MapperBinding(null, Object.class);
+    }
+    return mapped;
+  }
+
+  @Override
   JsonGenerator open(OutputStream bytes) throws IOException {
     return Node.FACTORY.createGenerator(bytes);
   }
 
   @Override
-  void write(JsonGenerator out, @Nullable Object value) throws IOException {
-    root().writeOrNull(out, value);
+  JsonParser parse(byte[] bytes) throws IOException {
+    return Node.FACTORY.createParser(bytes);
   }
 
   @Override
-  Parsed read(byte[] bytes) throws IOException {
-    try (JsonParser parser = Node.FACTORY.createParser(bytes)) {
-      Form.Input in = new Form.Input(parser);
-      Object value = root().readOrNull(in, parser.nextToken());
-      if (parser.nextToken() != null) {
-        throw new IOException("more follows the value");
-      }
-      return new Parsed(value, in.exact);
-    } catch (Form.NeedsConversion e) {
-      Binding mapper = converter;
-      if (mapper == null) {
-        converter = mapper = new MapperBinding(null, type);
-      }
-      return mapper.read(bytes);
-    }
-  }
-
-  @Override
-  @Nullable Object copy(Object value) throws IOException {
-    return root().copyOrNull(value);
-  }
-
-  private Form root() {
-    return Objects.requireNonNull(root);
-  }
-
-  @Override
-  BoundClass bound(Class<?> of) {
+  BoundClass bind(Class<?> of) {
     List<Field> fields = Structure.of(of).state();
     List<BoundClass.Property> properties = new ArrayList<>();
     for (Field field : fields) {
-      properties.add(
-          new BoundClass.Property(field.getName(), field.getType(), List.of(), true, true));
+      properties.add(new BoundClass.Property(field.getName(), field.getType(), List.of(), true));
     }
     return new BoundClass(of, properties, fields);
   }

@@ -1,6 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
-import dev.leasehold.CodecException;
+import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -9,20 +9,12 @@ import org.jspecify.annotations.Nullable;
 final class Renames {
   private Renames() {}
 
-  /**
-   * Throws if a stored object lacks a field that an unknown one could be. That holds for a class
-   * that leaves out its empty fields too: the missing one may be empty, but nothing shows it.
-   */
-  static void refuse(BoundClass bound, Node stored, Class<?> type, List<Node> unknown) {
-    List<String> present = stored.children.stream().map(f -> bound.currentName(f.name)).toList();
-    for (BoundClass.Property property : bound.stored()) {
-      if (present.contains(property.name())) {
-        continue;
-      }
-      for (Node field : unknown) {
-        if (couldBe(field, kindOf(property.type()))) {
-          throw perhapsRenamed(type, field.name, property.name());
-        }
+  /** Throws if one of an object's unknown fields could be a known one that it lacks. */
+  static void refuse(Class<?> holder, String missing, Class<?> type, List<Node> unknown)
+      throws IOException {
+    for (Node field : unknown) {
+      if (couldBe(field, kindOf(type))) {
+        throw perhapsRenamed(holder, field.name, missing);
       }
     }
   }
@@ -46,13 +38,12 @@ final class Renames {
         || (kind == Node.Kind.NUMBER && field.text.matches("-?[0-9.]+"));
   }
 
-  private static CodecException perhapsRenamed(Class<?> type, String stored, String known) {
-    return new CodecException(
+  private static IOException perhapsRenamed(Class<?> type, String stored, String known) {
+    return new IOException(
         String.format(
             "A stored %1$s has the unknown field '%2$s' and lacks '%3$s', which may be the same"
                 + " field under another name. If so, put @JsonAlias(\"%2$s\") on '%3$s'. If '%2$s'"
                 + " is no longer used, put @Retired(\"%2$s\") on the class. If a newer build has added it, do neither, and use that build",
-            type.getName(), stored, known),
-        null);
+            type.getName(), stored, known));
   }
 }

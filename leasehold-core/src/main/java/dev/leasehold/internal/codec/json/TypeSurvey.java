@@ -20,7 +20,6 @@ import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
-import com.fasterxml.jackson.databind.introspect.ObjectIdInfo;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
 import dev.leasehold.internal.codec.Digest;
@@ -88,7 +87,7 @@ final class TypeSurvey {
       visit(type.getContentType(), explained);
     } else if (raw.isEnum()) {
       Annotations.refuseForeign(raw, ownMapper);
-      note(Leaf.names(raw).toString());
+      note(ScalarShape.namesIn(raw).toString());
       Arrays.stream(raw.getFields()).forEach(this::addAliases);
     } else if (!isOfApplication(raw)) {
       note(raw.getName());
@@ -111,10 +110,6 @@ final class TypeSurvey {
         config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, annotated);
     if (typing != null) {
       refuseClassNames(typing.getIdType(), "the @JsonTypeInfo of " + annotated.getName());
-      String name = idNameOf(typing);
-      if (name != null) {
-        found.typeIdNames.add(name);
-      }
     }
     return typing != null;
   }
@@ -167,7 +162,7 @@ final class TypeSurvey {
     }
     custom |= isCustom(annotated) || bean.findJsonValueAccessor() != null || delegates(bean);
     custom |= bean.findAnyGetter() != null;
-    addIdName(introspector.findObjectIdInfo(annotated));
+    found.hasObjectIds |= introspector.findObjectIdInfo(annotated) != null;
     found.classes.add(raw);
     omitsInitial |= noteInclusion(annotated) == JsonInclude.Include.NON_DEFAULT && !raw.isRecord();
     Map<String, BeanPropertyDefinition> properties = new TreeMap<>();
@@ -187,13 +182,10 @@ final class TypeSurvey {
     String mark = DerivedGetters.isFilled(property) ? "" : "()";
     note(property.getName() + mark + introspector.findPropertyAliases(member));
     found.reorders |= !property.hasField() && !property.hasConstructorParameter();
-    addIdName(introspector.findObjectIdInfo(member));
+    found.hasObjectIds |= introspector.findObjectIdInfo(member) != null;
     noteInclusion(member);
-    if (ownMapper) {
-      JsonFormat.Value format = introspector.findFormat(member);
-      NamedDates.refuseLocalWeeks(format, property.getPrimaryType(), member.getFullName());
-      NamedDates.refuseLocalCalendar(format, property.getPrimaryType(), member.getFullName());
-    }
+    NamedDates.refuseLocal(
+        introspector.findFormat(member), property.getPrimaryType(), member.getFullName(), config);
     boolean typed = isTyped(config, member);
     custom |= isCustom(member);
     visit(property.getPrimaryType(), typed || isCustom(member));
@@ -230,12 +222,6 @@ final class TypeSurvey {
   private static boolean delegates(BeanDescription bean) {
     return Stream.concat(bean.getConstructors().stream(), bean.getFactoryMethods().stream())
         .anyMatch(c -> c.getParameterCount() == 1 && c.hasAnnotation(JsonCreator.class));
-  }
-
-  private void addIdName(@Nullable ObjectIdInfo id) {
-    if (id != null) {
-      found.idNames.add(id.getPropertyName().getSimpleName());
-    }
   }
 
   private void addAliases(Field constant) {

@@ -1,14 +1,17 @@
 /**
- * Values as JSON, through Jackson, for a fleet in which two builds of a model run side by side.
+ * Values as JSON. What is stored is an object's state, and decoding gives that state back or says
+ * that it has not.
  *
- * <p>{@code JsonCodec} is the way in. It has one of two bindings: {@code RecordBinding} for plain
- * records, and otherwise {@code MapperBinding}, for which {@code Mappers} sets Jackson up and
- * {@code TypeSurvey} decides what can be decided once for a type.
+ * <p>{@code JsonCodec} is the way in. A {@code Binding} describes its type once, as a graph of
+ * {@code Shape}s from a closed set: {@code RecordBinding} does so for plain records, and {@code
+ * MapperBinding} asks Jackson's mapper for the names of all others. The shapes write and read.
  *
- * <p>Decoding must give every stored field back, or find it unknown. {@code RoundTrip} compares the
- * stored JSON with what this build would write for it. A value with an unknown field can be read,
- * and {@code internal.value} refuses every write that might rest on it.
- *
- * <p>No tree is built for a value that this build would write exactly as it is stored.
+ * <ul>
+ *   <li>{@code ClassRules} refuses a class whose stored state would depend on a clock or the like.
+ *   <li>{@code Assembly} runs constructors and setters, and {@code Settling} then sees to it that
+ *       each field holds what was stored.
+ *   <li>What Jackson or the application converts is a {@code ConvertedShape}, which {@code
+ *       LeafCheck} judges alone. {@code Callbacks} hands the objects inside it back to the shapes.
+ * </ul>
  */
 package dev.leasehold.internal.codec.json;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonParser;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
@@ -59,9 +60,9 @@ class RecordBindingTest {
 
   /** Returns what a binding stores after reading some JSON. */
   private static String rewritten(Binding binding, String json) {
-    try {
-      Binding.Parsed parsed = binding.read(json.replace('\'', '"').getBytes(UTF_8));
-      return new String(binding.write(parsed.value()), UTF_8);
+    try (JsonParser parser = binding.parse(json.replace('\'', '"').getBytes(UTF_8))) {
+      Object value = new Decoding(binding, parser, null, false).readAll(binding.root());
+      return new String(binding.write(binding.root(), value, null, Map.of()), UTF_8);
     } catch (IOException | IllegalArgumentException e) {
       return "refused";
     }

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ScalarsTest {
+class SpellingsTest {
   private static Node number(String text) throws IOException {
     return Node.parse(text.getBytes(UTF_8), Map.of());
   }
@@ -22,7 +22,7 @@ class ScalarsTest {
     "-2.7225473902999294E25, -2.7225473902999295E25"
   })
   void aDoubleIsTheSameAsJdk17AndLaterOnesPrintIt(String older, String newer) throws IOException {
-    assertThat(Scalars.same(number(older), number(newer))).isTrue();
-    assertThat(Scalars.same(number(newer), number(older))).isTrue();
+    assertThat(Spellings.same(number(older), number(newer))).isTrue();
+    assertThat(Spellings.same(number(newer), number(older))).isTrue();
   }
 }

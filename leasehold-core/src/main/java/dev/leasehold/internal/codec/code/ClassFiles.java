@@ -1,0 +1,173 @@
+package dev.leasehold.internal.codec.code;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+
+/** Reads class files with ASM, and keeps them while one type is described. For one thread. */
+public final class ClassFiles {
+  /** A method, and the class that declares it. It has no body if that is a known library's. */
+  record Body(Class<?> owner, @Nullable MethodNode code) {}
+
+  private static final int VERSION_OFFSET = 4;
+
+  private final Map<Class<?>, Optional<ClassNode>> read = new HashMap<>();
+  private final Map<List<Object>, Optional<Flow>> flows = new HashMap<>();
+
+  /** Returns what a method or a constructor does to an object of exactly this class. */
+  public Flow flowOf(Class<?> self, Executable code) {
+    return code instanceof Method method
+        ? flowOf(self, find(self, method.getName(), Type.getMethodDescriptor(method)))
+        : flowOf(self, find(code));
+  }
+
+  Flow flowOf(Class<?> self, @Nullable Body body) {
+    if (body == null || body.code == null) {
+      return Flow.unseen(self);
+    }
+    List<Object> key = List.of(self, body);
+    Optional<Flow> known = flows.putIfAbsent(key, Optional.empty());
+    if (known != null) {
+      return known.orElseGet(() -> Flow.unseen(self));
+    }
+    Flow flow;
+    try {
+      flow = new FlowGraph(this, self, body.owner, body.code).flow();
+    } catch (AnalyzerException notUnderstood) {
+      flow = Flow.unseen(self);
+    }
+    flows.put(key, Optional.of(flow));
+    return flow;
+  }
+
+  /** Whether a method is being followed at the moment, so that a call of it is a recursion. */
+  boolean isUnderWay(Class<?> self, Body body) {
+    return Optional.empty().equals(flows.get(List.of(self, body)));
+  }
+
+  /** Whether a method, or any that it calls, may take something from outside its arguments. */
+  boolean reachesOutside(Executable code) {
+    return new Reach(this, find(code)).outside != null;
+  }
+
+  /** Returns the fields that a method may assign after their objects have been constructed. */
+  Set<Field> assignedLaterBy(Executable code) {
+    return new Reach(this, find(code)).writes;
+  }
+
+  /** False for a class that was made at run time, and in a native image. */
+  public boolean canRead(Class<?> type) {
+    return node(type) != null;
+  }
+
+  private @Nullable Body find(Executable code) {
+    return code instanceof Method method
+        ? find(code.getDeclaringClass(), code.getName(), Type.getMethodDescriptor(method))
+        : find(
+            code.getDeclaringClass(),
+            "<init>",
+            Type.getConstructorDescriptor((Constructor<?>) code));
+  }
+
+  /** Resolves a call on an object of exactly this class. Returns null if its code is not found. */
+  @Nullable Body find(Class<?> type, String name, String descriptor) {
+    List<Class<?>> places = new ArrayList<>();
+    Class<?> library = type;
+    for (; library != null && !KnownCalls.covers(library); library = library.getSuperclass()) {
+      places.add(library);
+    }
+    for (int i = 0; i < places.size(); i++) {
+      Class<?> place = places.get(i);
+      ClassNode node = node(place);
+      if (node == null) {
+        return null;
+      }
+      for (MethodNode method : node.methods) {
+        if (method.name.equals(name) && method.desc.equals(descriptor)) {
+          return method.instructions.size() == 0 ? null : new Body(place, method);
+        }
+      }
+      Stream.of(place.getInterfaces())
+          .filter(each -> !KnownCalls.covers(each))
+          .forEach(places::add);
+    }
+    return new Body(library == null ? Object.class : library, null);
+  }
+
+  List<Body> methodsOf(Class<?> type) {
+    ClassNode node = node(type);
+    return node == null ? List.of() : node.methods.stream().map(m -> new Body(type, m)).toList();
+  }
+
+  /** Returns the class that some code names, or null if it is not on the class path. */
+  static @Nullable Class<?> load(Class<?> user, String internalName) {
+    try {
+      return Class.forName(internalName.replace('/', '.'), false, user.getClassLoader());
+    } catch (ClassNotFoundException | LinkageError absent) {
+      return null;
+    }
+  }
+
+  static @Nullable Field field(Class<?> user, FieldInsnNode access) {
+    return declared(load(user, access.owner), access.name);
+  }
+
+  private static @Nullable Field declared(@Nullable Class<?> type, String name) {
+    if (type == null) {
+      return null;
+    }
+    for (Field field : type.getDeclaredFields()) {
+      if (field.getName().equals(name)) {
+        return field;
+      }
+    }
+    for (Class<?> parent : type.getInterfaces()) {
+      Field constant = declared(parent, name);
+      if (constant != null) {
+        return constant;
+      }
+    }
+    return declared(type.getSuperclass(), name);
+  }
+
+  private @Nullable ClassNode node(Class<?> type) {
+    return read.computeIfAbsent(type, ClassFiles::parse).orElse(null);
+  }
+
+  private static Optional<ClassNode> parse(Class<?> type) {
+    // A module never hides its class files, whether or not it opens their package.
+    try (InputStream file = type.getResourceAsStream("/" + Type.getInternalName(type) + ".class")) {
+      if (file == null) {
+        return Optional.empty();
+      }
+      byte[] bytes = file.readAllBytes();
+      // ASM rejects the number of any JDK that is newer than itself. Later ones have added only
+      // attributes, which it skips. It would still reject a new instruction or kind of constant.
+      ByteBuffer.wrap(bytes).putInt(VERSION_OFFSET, Opcodes.V11);
+      ClassNode node = new ClassNode();
+      new ClassReader(bytes).accept(node, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+      return Optional.of(node);
+    } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException unreadable) {
+      return Optional.empty();
+    }
+  }
+}

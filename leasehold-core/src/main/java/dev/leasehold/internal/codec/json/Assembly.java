@@ -1,0 +1,322 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.leasehold.internal.codec.Snapshots;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One object while it is read. Its constructor and its setters run here. */
+final class Assembly {
+  /** Stands for a stored null among the given values, where null means that nothing is stored. */
+  private static final Object NULL = new Object();
+
+  final Decoding in;
+
+  /** Whether a setter has been given something that is stored under a former name. */
+  boolean converts;
+
+  private final ObjectShape shape;
+  private final @Nullable Slot outer;
+  private final @Nullable Object[] given;
+
+  /** Is null if no code runs that could change what it is given. */
+  private final @Nullable Settling settling;
+
+  /**
+   * The object or its builder. One that needs no arguments is made first, so cycles can reach it.
+   */
+  private @Nullable Object target;
+
+  private @Nullable Object id;
+  private @Nullable Extras extras;
+
+  /** What few objects need. */
+  private static final class Extras {
+    final Map<Property, Assembly> unwrapped = new HashMap<>();
+    final Map<String, @Nullable Object> further = new LinkedHashMap<>();
+    final Map<OutputSlot, Node> outputs = new LinkedHashMap<>();
+    final List<Node> unknown = new ArrayList<>();
+
+    /** Those of the unknown fields that no other build is known to have added. */
+    final List<Node> strangers = new ArrayList<>();
+  }
+
+  Assembly(ObjectShape shape, Decoding in) throws IOException {
+    this.shape = shape;
+    this.in = in;
+    outer = in.at;
+    given = new Object[shape.properties.length];
+    settling = shape.onlyAssigns ? null : new Settling(shape, in);
+    if (shape.creator.absent.length == 0) {
+      target = shape.creator.create(shape.creator.absent, null);
+    }
+  }
+
+  Object readRow() throws IOException {
+    int index = 0;
+    for (JsonToken token; (token = in.json.nextToken()) != JsonToken.END_ARRAY; index++) {
+      if (index < given.length) {
+        read(shape.properties[index], token);
+      } else {
+        extras().unknown.add(Node.read(in.json).named(Integer.toString(index)));
+      }
+    }
+    return finish();
+  }
+
+  /** Reads the fields after the parser's current token. They mostly come in this build's order. */
+  Object readRest() throws IOException {
+    JsonParser json = in.json;
+    Slot[] slots = shape.slots;
+    int next = shape.unnamed.isEmpty() ? 0 : slots.length;
+    while (next < slots.length && json.nextFieldName(slots[next].quoted)) {
+      read(slots[next++], json.nextToken());
+    }
+    if (next == slots.length) {
+      json.nextToken();
+    }
+    return readFromName();
+  }
+
+  /** Reads the fields from the parser's current token on, which is a name or the object's end. */
+  Object readFromName() throws IOException {
+    for (JsonParser json = in.json; json.hasToken(JsonToken.FIELD_NAME); json.nextToken()) {
+      String name = json.currentName();
+      json.nextToken();
+      take(name);
+    }
+    return finish();
+  }
+
+  private void read(Slot slot, JsonToken token) throws IOException {
+    in.at = slot;
+    slot.read(this, token);
+  }
+
+  /** Reads the value of one field, which starts with the parser's current token. */
+  void take(String name) throws IOException {
+    Slot slot = shape.byName.get(name);
+    if (slot != null) {
+      read(slot, in.json.currentToken());
+    } else if (shape.ids != null && name.equals(shape.ids.name())) {
+      identify(shape.ids.readId(in));
+    } else if (!takeUnwrapped(name, inner -> inner.withUnwrapped().anyMatch(o -> o.declares(name)))
+        && !takeFurther(name)) {
+      if (shape.declares(name) || name.equals(shape.typeIdName)) {
+        in.json.skipChildren();
+      } else if (!takeUnwrapped(name, ObjectShape::open)) {
+        takeUnknown(Node.read(in.json).named(name));
+      }
+    }
+  }
+
+  private boolean takeUnwrapped(String name, Predicate<ObjectShape> wants) throws IOException {
+    for (Property property : shape.unnamed) {
+      if (property.shape instanceof ObjectShape inner && wants.test(inner)) {
+        unwrapped(property).take(name);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Assembly unwrapped(Property property) throws IOException {
+    Assembly inner = extras().unwrapped.get(property);
+    if (inner == null) {
+      inner = new Assembly((ObjectShape) property.shape, in);
+      extras().unwrapped.put(property, inner);
+    }
+    return inner;
+  }
+
+  private boolean takeFurther(String name) throws IOException {
+    for (Property property : shape.unnamed) {
+      if (property.shape instanceof MapShape map) {
+        in.at = property;
+        extras().further.put(name, map.content.readOrNull(in, in.json.currentToken()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void takeUnknown(Node field) {
+    Guest guest = in.view == null ? null : in.view.guests.apply(shape).get(field.name);
+    if (guest == null || !field.isWrittenAs(guest.json().getBytes(StandardCharsets.UTF_8))) {
+      extras().unknown.add(field);
+    }
+    if (guest == null) {
+      extras().strangers.add(field);
+    }
+  }
+
+  void checkLater(OutputSlot slot, Node stored) {
+    extras().outputs.put(slot, stored);
+  }
+
+  boolean has(String name) {
+    return shape.byName.get(name) instanceof Property property && given[property.index] != null;
+  }
+
+  void give(Property property, @Nullable Object value) throws IOException {
+    Object earlier = given[property.index];
+    if (earlier != null
+        && !property.aliases.isEmpty()
+        && in.snapshots().compare(valueOf(earlier), value) != Snapshots.Change.NONE) {
+      in.changed("two of its names hold different values");
+    }
+    given[property.index] = value == null ? NULL : value;
+    if (shape.ids != null && property.name.equals(shape.ids.name())) {
+      identify(value);
+    }
+    if (target != null) {
+      remember(property, value);
+      target = Objects.requireNonNull(property.setter).set(target, value);
+    }
+  }
+
+  private void remember(Property property, @Nullable Object value) {
+    if (settling != null) {
+      settling.remember(property, value);
+    }
+  }
+
+  private void identify(@Nullable Object stored) throws IOException {
+    if (stored != null && target != null && shape.creator.build == null) {
+      Objects.requireNonNull(shape.ids).bind(in, stored, target);
+      in.unfinished().add(target);
+    } else {
+      id = stored;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static @Nullable Object valueOf(Object given) {
+    return given == NULL ? null : given;
+  }
+
+  private Object finish() throws IOException {
+    if (extras != null && !extras.strangers.isEmpty()) {
+      refuseRenames(shape.type, extras.strangers);
+    }
+    if (!shape.unnamed.isEmpty()) {
+      giveUnnamed();
+    }
+    in.at = outer;
+    Object made = target != null ? target : create();
+    if (shape.creator.build != null) {
+      made = Creator.call(shape.creator.build, made);
+    }
+    if (made == null) {
+      throw new IOException("the creator of " + shape.type.getName() + " returned null");
+    }
+    if (shape.ids != null) {
+      in.unfinished().remove(made);
+      if (id != null) {
+        shape.ids.bind(in, id, made);
+      }
+    }
+    for (int i = 0; i < given.length; i++) {
+      if (given[i] == null) {
+        for (Field field : shape.properties[i].backing) {
+          in.missing(made, field);
+        }
+      }
+    }
+    for (int i = 0; i < shape.lazyGetters.size(); i++) {
+      Creator.call(shape.lazyGetters.get(i), made);
+    }
+    if (settling != null) {
+      settling.settle(made, !converts);
+    }
+    if (extras != null) {
+      noteUnknown(made, extras);
+    }
+    return made;
+  }
+
+  private void giveUnnamed() throws IOException {
+    for (Property property : shape.unnamed) {
+      if (property.placement == Property.Placement.UNWRAPPED) {
+        give(property, unwrapped(property).finish());
+      } else {
+        give(property, extras().further);
+      }
+    }
+  }
+
+  private Object create() throws IOException {
+    Creator creator = shape.creator;
+    @Nullable Object[] arguments = creator.absent.clone();
+    BitSet stored = creator.withDefaults == null ? null : new BitSet();
+    int left = 0;
+    for (int i = 0; i < given.length; i++) {
+      Object each = given[i];
+      if (each != null) {
+        Property property = shape.properties[i];
+        remember(property, valueOf(each));
+        if (property.parameter < 0) {
+          left++;
+          continue;
+        }
+        arguments[property.parameter] = valueOf(each);
+        if (stored != null) {
+          stored.set(property.parameter);
+        }
+      } else if (shape.properties[i].required) {
+        throw new IOException("the required field " + shape.properties[i].place + " is missing");
+      }
+    }
+    Object made = creator.create(arguments, stored);
+    for (int i = 0; left > 0 && i < given.length; i++) {
+      Object each = given[i];
+      Property.Setter setter = shape.properties[i].setter;
+      if (each != null && setter != null) {
+        made = setter.set(made, valueOf(each));
+      }
+    }
+    return made;
+  }
+
+  private void refuseRenames(Class<?> holder, List<Node> strangers) throws IOException {
+    for (Slot slot : shape.slots) {
+      if (slot instanceof Property property && given[property.index] == null) {
+        if (property.placement == Property.Placement.UNWRAPPED) {
+          unwrapped(property).refuseRenames(holder, strangers);
+        } else if (property.placement == Property.Placement.NAMED && property.omission == null) {
+          Renames.refuse(holder, property.name, property.type, strangers);
+        }
+      }
+    }
+  }
+
+  private void noteUnknown(Object made, Extras found) throws IOException {
+    for (Map.Entry<OutputSlot, Node> output : found.outputs.entrySet()) {
+      if (!output.getKey().isExplained(this, made, output.getValue())) {
+        found.unknown.add(output.getValue());
+        refuseRenames(shape.type, List.of(output.getValue()));
+      }
+    }
+    if (!found.unknown.isEmpty()) {
+      in.unknown(shape.withUnwrapped().map(each -> each.type).toList(), shape.type, found.unknown);
+    }
+  }
+
+  private Extras extras() {
+    if (extras == null) {
+      extras = new Extras();
+    }
+    return extras;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leaf that Jackson or the application converts, such as a date, a cipher's text or a module's
+ * collection. It is judged alone: what is read must encode to what was stored.
+ */
+final class ConvertedShape extends Shape {
+  interface Writer {
+    void write(Object value, JsonGenerator json, SerializerProvider provider) throws IOException;
+  }
+
+  /** It is also called for JSON's null. */
+  interface Reader {
+    @Nullable Object read(JsonParser json, DeserializationContext context) throws IOException;
+  }
+
+  private final String kind;
+  private final Class<?> type;
+  private final Writer writer;
+  private final Reader reader;
+
+  /** Whether a scalar is the id of an object that is stored, and checked, in another place. */
+  private final boolean refers;
+
+  ConvertedShape(String kind, Class<?> type, Writer writer, Reader reader, boolean refers) {
+    this.type = type;
+    this.kind = kind;
+    this.writer = writer;
+    this.reader = reader;
+    this.refers = refers;
+  }
+
+  @Override
+  void write(Encoding out, Object value) throws IOException {
+    Object outer = Callbacks.enter(out);
+    try {
+      writer.write(value, out.json, out.provider());
+    } finally {
+      Callbacks.enter(outer);
+    }
+  }
+
+  @Override
+  @Nullable Object read(Decoding in, JsonToken token) throws IOException {
+    if (in.checked || (refers && token.isScalarValue())) {
+      return convert(in, in.json);
+    }
+    Node stored = Node.read(in.json);
+    Object value = stored.isScalar() ? convert(in, in.json) : convert(in, stored);
+    if (value == null || !stored.isWrittenAs(in.binding.write(this, value, null, in.echoes()))) {
+      new LeafCheck(in).judge(this, stored, value);
+    }
+    in.forgetEchoes();
+    return value;
+  }
+
+  @Override
+  @Nullable Object readNull(Decoding in) throws IOException {
+    Object value = convert(in, in.json);
+    if (value != null && !in.checked) {
+      new LeafCheck(in).judge(this, Node.read(in.json), value);
+    }
+    return value;
+  }
+
+  @Nullable Object convert(Decoding in, Node stored) throws IOException {
+    try (JsonParser json = in.binding.parse(stored.toBytes())) {
+      json.nextToken();
+      return convert(in, json);
+    }
+  }
+
+  private @Nullable Object convert(Decoding in, JsonParser json) throws IOException {
+    Object outer = Callbacks.enter(in);
+    try {
+      return reader.read(json, in.context());
+    } finally {
+      Callbacks.enter(outer);
+    }
+  }
+
+  @Override
+  @Nullable Object sample(int depth) {
+    OffsetDateTime time = Instant.EPOCH.atOffset(ZoneOffset.UTC);
+    return Stream.<Object>of(
+            BigDecimal.ONE,
+            BigInteger.ONE,
+            Duration.ZERO,
+            time,
+            time.toLocalDate(),
+            time.toLocalDateTime(),
+            time.toZonedDateTime())
+        .filter(type::isInstance)
+        .findFirst()
+        .orElse(Creator.zeroOf(type));
+  }
+
+  @Override
+  public String kind() {
+    return kind;
+  }
+
+  @Override
+  public boolean open() {
+    return kind.equals("converted") || kind.equals("any");
+  }
+}

@@ -1,0 +1,234 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import dev.leasehold.internal.codec.MissingFields;
+import dev.leasehold.internal.codec.Snapshots;
+import dev.leasehold.internal.codec.UnknownFields;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One reading of a value, and what it has found that this build could not write again. */
+final class Decoding implements Snapshots.Knowledge {
+  /** Reading would not give what is stored. */
+  static final class Changed extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Changed(String place, String how) {
+      super(
+          "this build would change what is stored in %s: %s. If that is meant, list the field in its class's @Retired"
+              .formatted(place, how));
+    }
+  }
+
+  private record Echo(Object object, Node stored) {}
+
+  final Binding binding;
+  final @Nullable TableView view;
+
+  /** Whether an earlier reading has found that this build knows all that these bytes hold. */
+  final boolean checked;
+
+  JsonParser json;
+
+  /** The innermost field that is being read. */
+  @Nullable Slot at;
+
+  /** Whether Jackson reads the objects inside converted leaves too. */
+  boolean leavesAllToJackson;
+
+  @Nullable UnknownFields unknown;
+
+  private @Nullable DeserializationContext context;
+  private @Nullable Snapshots snapshots;
+  private @Nullable List<Echo> echoes;
+  private @Nullable Set<Object> unfinished;
+  private @Nullable List<MissingFields.Place> missing;
+
+  /** The first {@link #indexed} of the missing fields, by their objects. */
+  private @Nullable IdentityHashMap<Object, List<Field>> missingByHolder;
+
+  private int indexed;
+
+  Decoding(Binding binding, JsonParser json, @Nullable TableView view, boolean checked) {
+    this.binding = binding;
+    this.json = json;
+    this.view = view;
+    this.checked = checked;
+  }
+
+  /** Reads all of the JSON. */
+  @Nullable Object readAll(Shape shape) throws IOException {
+    JsonToken first = json.nextToken();
+    if (first == null) {
+      throw new IOException("they are empty");
+    }
+    Object value;
+    try {
+      value = shape.readOrNull(this, first);
+    } catch (Changed e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      String reason = e instanceof IOException ? e.getMessage() : e.toString();
+      throw new IOException(at == null ? reason : "in " + at.place + ", " + reason, e);
+    }
+    if (json.nextToken() != null) {
+      throw new IOException("more follows the value");
+    }
+    if (missing != null) {
+      MissingFields.report(missing);
+    }
+    return value;
+  }
+
+  /** Reads a piece that has been taken out of the JSON. */
+  @Nullable Object read(Shape shape, Node piece) throws IOException {
+    JsonParser outer = json;
+    List<Echo> outerEchoes = echoes;
+    try (JsonParser inner = binding.parse(piece.toBytes())) {
+      json = inner;
+      echoes = null;
+      return shape.readOrNull(this, inner.nextToken());
+    } finally {
+      json = outer;
+      echoes = outerEchoes;
+    }
+  }
+
+  /** One serves the whole value, since it knows the objects that have ids. */
+  DeserializationContext context() {
+    if (context == null) {
+      context = binding.mapped().context(json);
+    }
+    return context;
+  }
+
+  /** Takes the context of a conversion that has made its own. Returns the one before. */
+  @Nullable DeserializationContext use(@Nullable DeserializationContext other) {
+    DeserializationContext before = context;
+    context = other;
+    return before;
+  }
+
+  String place() {
+    return at == null ? "the value" : at.place;
+  }
+
+  boolean isRetired() {
+    return at != null && at.retired;
+  }
+
+  /** Fails the reading, unless the field's class has said that a change is meant. */
+  void changed(String how) throws Changed {
+    if (!isRetired()) {
+      throw new Changed(place(), how);
+    }
+  }
+
+  /** Notes fields that an object's class does not have. */
+  void unknown(Collection<?> types, Class<?> holder, List<Node> fields) {
+    List<String> names = fields.stream().map(field -> field.name).toList();
+    unwritable(
+        binding.types().containsAll(types) ? types : binding.types(),
+        "a " + holder.getName() + " with the fields " + names,
+        "list them in the class's @Retired");
+  }
+
+  /** Notes that a field has all that was stored, but also more, or in another order. */
+  void altered(String place, Snapshots.Change change) {
+    unwritable(
+        binding.types(),
+        "a form of "
+            + place
+            + (change == Snapshots.Change.GROWN
+                ? " without the elements that decoding adds"
+                : " in another order than decoding gives it"),
+        "or if that change is meant, list the field in its class's @Retired");
+  }
+
+  void unwritable(Collection<?> types, String example, String removal) {
+    if (unknown == null) {
+      unknown = new UnknownFields(types, example, removal);
+    } else if (!unknown.types().containsAll(types)) {
+      Set<Object> all = new HashSet<>(unknown.types());
+      all.addAll(types);
+      unknown = new UnknownFields(all, unknown.example(), unknown.removal());
+    }
+  }
+
+  /** Notes what was stored for an object inside the converted leaf that is being read. */
+  void echo(@Nullable Object object, Node stored) {
+    if (object != null) {
+      echoes = echoes == null ? new ArrayList<>() : echoes;
+      echoes.add(new Echo(object, stored));
+    }
+  }
+
+  /** Returns them for one {@link Encoding}. */
+  Map<Object, Deque<Node>> echoes() {
+    if (echoes == null) {
+      return Collections.emptyMap();
+    }
+    IdentityHashMap<Object, Deque<Node>> all = new IdentityHashMap<>();
+    for (Echo echo : echoes) {
+      all.computeIfAbsent(echo.object, unused -> new ArrayDeque<>(1)).add(echo.stored);
+    }
+    return Collections.unmodifiableMap(all);
+  }
+
+  void forgetEchoes() {
+    echoes = null;
+  }
+
+  Snapshots snapshots() {
+    if (snapshots == null) {
+      snapshots = new Snapshots(this);
+    }
+    return snapshots;
+  }
+
+  /** Returns the objects with ids that are still being read, and that others can refer to. */
+  Set<Object> unfinished() {
+    if (unfinished == null) {
+      unfinished = Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+    return unfinished;
+  }
+
+  void missing(Object holder, Field field) {
+    missing = missing == null ? new ArrayList<>() : missing;
+    missing.add(new MissingFields.Place(holder, field));
+  }
+
+  @Override
+  public Field[] storedIn(Object holder) {
+    return unfinished != null && unfinished.contains(holder)
+        ? new Field[0]
+        : binding.storedIn(holder.getClass());
+  }
+
+  @Override
+  public boolean wasMissing(Object holder, Field field) {
+    if (missing == null) {
+      return false;
+    }
+    missingByHolder = missingByHolder == null ? new IdentityHashMap<>() : missingByHolder;
+    for (; indexed < missing.size(); indexed++) {
+      MissingFields.Place place = missing.get(indexed);
+      missingByHolder.computeIfAbsent(place.holder(), h -> new ArrayList<>(1)).add(place.field());
+    }
+    return missingByHolder.getOrDefault(holder, List.of()).contains(field);
+  }
+}

@@ -1,0 +1,282 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.type.WritableTypeId;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import dev.leasehold.Retired;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Member;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A record or a class. Its fields are set as it is described. */
+final class ObjectShape extends Shape {
+  private static final int MAX_SAMPLE_DEPTH = 4;
+
+  final Binding binding;
+  final Class<?> type;
+  final Creator creator;
+
+  /** Whether it is written as an array of its fields. */
+  boolean isRow;
+
+  /** Whether the class files show that its creator and its setters only assign their fields. */
+  boolean onlyAssigns;
+
+  @Nullable ObjectIds ids;
+
+  /** The field for its own type id, which it passes over unless it has a property of that name. */
+  @Nullable String typeIdName;
+
+  /** In the order in which they are written. */
+  Slot[] slots = {};
+
+  /** All that decoding gives to the object, what is only read included. */
+  Property[] properties = {};
+
+  /**
+   * Those of the properties that take their names from elsewhere. The unwrapped ones come first.
+   */
+  List<Property> unnamed = List.of();
+
+  /** The written getters that fill a field. They run on a decoded object as on a written one. */
+  final List<Method> lazyGetters = new ArrayList<>(0);
+
+  Field[] storedFields = {};
+  Map<String, Slot> byName = new HashMap<>();
+  private final Set<String> retired = new HashSet<>();
+  private volatile @Nullable List<Member> members;
+
+  ObjectShape(Binding binding, Class<?> type, Creator creator) {
+    this.binding = binding;
+    this.type = type;
+    this.creator = creator;
+  }
+
+  /** Takes its slots and properties, and what its names get if it is unwrapped. */
+  void define(List<? extends Slot> all, List<Property> given, UnaryOperator<String> naming) {
+    Retired declared = type.getAnnotation(Retired.class);
+    for (String name : declared == null ? new String[0] : declared.value()) {
+      retired.add(naming.apply(name));
+    }
+    slots = all.toArray(new Slot[0]);
+    properties = given.toArray(new Property[0]);
+    List<Field> fields = new ArrayList<>();
+    unnamed = new ArrayList<>(0);
+    for (Slot slot : slots) {
+      slot.retired = retired.contains(slot.name) || !Collections.disjoint(retired, slot.aliases);
+      if (slot instanceof Property property && !slot.retired) {
+        fields.addAll(property.backing);
+      }
+      if (slot instanceof Property property && property.placement != Property.Placement.NAMED) {
+        unnamed.add(
+            property.placement == Property.Placement.FURTHER ? unnamed.size() : 0, property);
+      } else {
+        byName.putIfAbsent(slot.name, slot);
+      }
+    }
+    for (Slot slot : slots) {
+      for (String alias : slot.aliases) {
+        byName.putIfAbsent(alias, slot);
+      }
+    }
+    for (int i = 0; i < properties.length; i++) {
+      properties[i].index = i;
+    }
+    storedFields = fields.toArray(new Field[0]);
+  }
+
+  @Override
+  void write(Encoding out, Object value) throws IOException {
+    if (isRow) {
+      out.json.writeStartArray(value);
+      writeContents(out, value);
+      out.json.writeEndArray();
+    } else if (ids == null || !ids.writeReference(out, value)) {
+      out.json.writeStartObject(value);
+      writeContents(out, value);
+      out.json.writeEndObject();
+    }
+  }
+
+  void writeTyped(Encoding out, Object value, TypeSerializer typeIds) throws IOException {
+    if (ids == null || !ids.writeReference(out, value)) {
+      JsonToken start = isRow ? JsonToken.START_ARRAY : JsonToken.START_OBJECT;
+      WritableTypeId id = typeIds.typeId(value, start);
+      typeIds.writeTypePrefix(out.json, id);
+      out.json.assignCurrentValue(value);
+      writeContents(out, value);
+      typeIds.writeTypeSuffix(out.json, id);
+    }
+  }
+
+  private void writeContents(Encoding out, Object value) throws IOException {
+    if (isRow) {
+      for (Property property : properties) {
+        property.shape.writeOrNull(out, property.valueIn(value));
+      }
+      return;
+    }
+    if (ids != null) {
+      ids.writeField(out, value);
+    }
+    writeFields(out, value);
+    Map<String, Guest> guests = out.view == null ? Map.of() : out.view.guests.apply(this);
+    if (!guests.isEmpty()) {
+      for (Map.Entry<String, Guest> guest : guests.entrySet()) {
+        if (guest.getValue().written()) {
+          out.json.writeFieldName(guest.getKey());
+          out.json.writeRawValue(guest.getValue().json());
+        }
+      }
+    }
+  }
+
+  void writeFields(Encoding out, Object value) throws IOException {
+    for (Slot slot : slots) {
+      slot.write(out, value);
+    }
+  }
+
+  @Override
+  @Nullable Object read(Decoding in, JsonToken token) throws IOException {
+    if (token == (isRow ? JsonToken.START_ARRAY : JsonToken.START_OBJECT)) {
+      Assembly assembly = new Assembly(this, in);
+      return isRow ? assembly.readRow() : assembly.readRest();
+    }
+    return ids != null && token.isScalarValue()
+        ? ids.readReference(in)
+        : binding.mapped().converted(type).read(in, token);
+  }
+
+  /** A copy runs the constructor, as decoding would. */
+  @Override
+  Object copy(Object value) throws IOException {
+    @Nullable Object[] arguments = new Object[properties.length];
+    boolean same = onlyAssigns;
+    for (Property property : properties) {
+      Object part = property.valueIn(value);
+      Object copy = property.shape.copyOrNull(part);
+      arguments[property.parameter] = copy;
+      same &= isSameObject(part, copy);
+    }
+    return same ? value : creator.create(arguments, null);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isSameObject(@Nullable Object one, @Nullable Object other) {
+    return one == other;
+  }
+
+  @Override
+  @Nullable Object sample(int depth) throws IOException {
+    return depth < MAX_SAMPLE_DEPTH ? sampleWithout(null, depth + 1) : null;
+  }
+
+  /** Makes an object for which one property is missing. Its creator gets samples of the others. */
+  Object sampleWithout(@Nullable Property missing, int depth) throws IOException {
+    @Nullable Object[] arguments = creator.absent.clone();
+    BitSet given = new BitSet();
+    for (Property other : properties) {
+      if (other.parameter >= 0 && !other.equals(missing)) {
+        arguments[other.parameter] = other.shape.sample(depth);
+        given.set(other.parameter, arguments[other.parameter] != null);
+      }
+    }
+    Object made = creator.create(arguments, given);
+    return creator.build == null ? made : Objects.requireNonNull(Creator.call(creator.build, made));
+  }
+
+  /** Returns it and the objects that are unwrapped in it, at any depth. */
+  Stream<ObjectShape> withUnwrapped() {
+    return Stream.concat(
+        Stream.of(this),
+        unnamed.stream()
+            .flatMap(
+                p -> p.shape instanceof ObjectShape inner ? inner.withUnwrapped() : Stream.of()));
+  }
+
+  /** Whether it has a place of its own for a name, or has had one. */
+  boolean declares(String name) {
+    return byName.containsKey(name) || retired.contains(name);
+  }
+
+  @Override
+  public String kind() {
+    return isRow ? "row" : "object";
+  }
+
+  @Override
+  public Class<?> type() {
+    return type;
+  }
+
+  @Override
+  public List<Member> members() {
+    List<Member> known = members;
+    if (known == null) {
+      known =
+          withUnwrapped()
+              .flatMap(each -> Stream.of(each.slots))
+              .flatMap(ObjectShape::memberOf)
+              .toList();
+      members = known;
+    }
+    return known;
+  }
+
+  private static Stream<Member> memberOf(Slot slot) {
+    if (slot instanceof Property own && own.placement == Property.Placement.NAMED) {
+      return Stream.of(
+          new Member(
+              own.name,
+              Set.copyOf(own.aliases),
+              own.shape.outline(),
+              own.required ? null : own.missing.json(),
+              own.mayBeLeftOut(),
+              false));
+    }
+    return slot instanceof OutputSlot output
+            && (output.sort == OutputSlot.Sort.SHOWN || output.sort == OutputSlot.Sort.READ_ONLY)
+        ? Stream.of(output.asMember())
+        : Stream.of();
+  }
+
+  @Override
+  public Set<String> retired() {
+    return withUnwrapped().flatMap(each -> each.retired.stream()).collect(Collectors.toSet());
+  }
+
+  @Override
+  public Set<String> tolerated() {
+    Set<String> names = new HashSet<>();
+    withUnwrapped().forEach(each -> names.addAll(each.byName.keySet()));
+    Stream.ofNullable(ids).forEach(each -> names.add(each.name()));
+    Stream.ofNullable(typeIdName).forEach(names::add);
+    for (Member member : members()) {
+      names.remove(member.name());
+      names.removeAll(member.aliases());
+    }
+    return names;
+  }
+
+  @Override
+  public boolean open() {
+    return withUnwrapped()
+        .flatMap(each -> each.unnamed.stream())
+        .anyMatch(property -> property.placement == Property.Placement.FURTHER);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.leasehold.internal.codec.json;
+
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import dev.leasehold.internal.codec.Structure;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A piece of an object's state, which is both written and read. */
+final class Property extends Slot {
+  /** Where its value stands in its holder's JSON. */
+  enum Placement {
+    NAMED,
+    /** It is an object whose fields stand among its holder's. */
+    UNWRAPPED,
+    /** It is a map of all fields that its holder has no other place for. */
+    FURTHER
+  }
+
+  interface Setter {
+    /** Returns the object to go on with, which a builder may have replaced. */
+    Object set(Object target, @Nullable Object value) throws IOException;
+  }
+
+  /** Says whether a {@code JsonInclude} asks for a value to be left out. */
+  interface Omission {
+    boolean covers(Supplier<SerializerProvider> providers, @Nullable Object value)
+        throws IOException;
+  }
+
+  final Class<?> type;
+  Placement placement = Placement.NAMED;
+
+  /** Its number among its holder's properties. */
+  int index;
+
+  /** Set once all objects have their shapes, since a class may hold itself. */
+  @SuppressWarnings("NullAway.Init")
+  Shape shape;
+
+  /** The field that is stored as it is. Without one, {@link #getter} converts the state. */
+  @Nullable Field field;
+
+  @Nullable Method getter;
+
+  /** The fields that hold its state. */
+  List<Field> backing = List.of();
+
+  /** Its number among the creator's parameters. If that is -1, it has a {@link #setter}. */
+  int parameter = -1;
+
+  @Nullable Setter setter;
+  boolean required;
+
+  /** Whether its setter is Jackson's assignment to {@link #field}. */
+  boolean isSetDirectly;
+
+  /** Whether the creator puts its argument into {@link #field}, also if nothing is stored. */
+  boolean isAssignedAsGiven;
+
+  /** Whether {@code Stored} vouches for a getter that the class files cannot. */
+  boolean isDeclaredConversion;
+
+  @Nullable Omission omission;
+  FieldDefault missing = FieldDefault.UNSTEADY;
+
+  Property(Class<?> holder, String name, Class<?> type) {
+    super(holder, name);
+    this.type = type;
+  }
+
+  void storeField(Field stored) {
+    field = stored;
+    backing = List.of(stored);
+  }
+
+  @Nullable Object valueIn(Object holder) throws IOException {
+    return field != null
+        ? Structure.read(field, holder)
+        : Creator.call(Objects.requireNonNull(getter), holder);
+  }
+
+  @Override
+  void write(Encoding out, Object holder) throws IOException {
+    Object value = valueIn(holder);
+    if (placement == Placement.NAMED) {
+      if (omission == null || !isLeftOut(out, omission, value)) {
+        out.json.writeFieldName(quoted);
+        shape.writeOrNull(out, value);
+      }
+    } else if (value != null && shape instanceof ObjectShape inner) {
+      inner.writeFields(out, value);
+    } else if (value != null) {
+      ((MapShape) shape).writeEntries(out, value);
+    }
+  }
+
+  private boolean isLeftOut(Encoding out, Omission asked, @Nullable Object value)
+      throws IOException {
+    return asked.covers(out::provider, value)
+        && missing.standsFor(value)
+        && (out.view == null || !out.view.alwaysStored.contains(this));
+  }
+
+  boolean mayBeLeftOut() {
+    return omission != null && missing.isSteady();
+  }
+
+  @Override
+  void read(Assembly object, JsonToken token) throws IOException {
+    Decoding in = object.in;
+    Object value = shape.readOrNull(in, token);
+    if (omission != null
+        && in.view != null
+        && !in.checked
+        && !retired
+        && FieldDefault.isEmpty(value)) {
+      noteIfStoredNeedlessly(in, in.view, omission, value);
+    }
+    object.give(this, value);
+  }
+
+  private void noteIfStoredNeedlessly(
+      Decoding in, TableView view, Omission asked, @Nullable Object value) throws IOException {
+    if (!view.alwaysStored.contains(this)
+        && missing.standsFor(value)
+        && asked.covers(in.binding.mapped().mapper::getSerializerProviderInstance, value)) {
+      view.alwaysStored.add(this);
+    }
+  }
+}

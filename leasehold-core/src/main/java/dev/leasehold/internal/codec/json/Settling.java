@@ -1,0 +1,112 @@
+package dev.leasehold.internal.codec.json;
+
+import dev.leasehold.internal.codec.Snapshots.Change;
+import dev.leasehold.internal.codec.Structure;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees to it that an object holds what was stored, after its constructor and its setters have run.
+ * They must run, since they build what is not stored.
+ *
+ * <p>A class's field that they have changed is put back. A record's cannot be, so its reading
+ * fails. If they have only added elements, or reordered a record's, the value can be read but not
+ * written.
+ */
+final class Settling {
+  private final ObjectShape shape;
+  private final Decoding in;
+  private final boolean[] stored;
+  private final @Nullable Object[] snapshots;
+
+  Settling(ObjectShape shape, Decoding in) {
+    this.shape = shape;
+    this.in = in;
+    stored = new boolean[shape.properties.length];
+    snapshots = new Object[stored.length];
+  }
+
+  /** Takes a stored value, before any of the object's code has seen it. */
+  void remember(Property property, @Nullable Object value) {
+    if (!property.retired && (property.field != null || property.getter != null)) {
+      stored[property.index] = true;
+      snapshots[property.index] = in.snapshots().take(value);
+    }
+  }
+
+  /**
+   * Checks each stored field of the finished object.
+   *
+   * @param mayPutBack false if a change may be the conversion of a former field, which would be
+   *     lost
+   */
+  void settle(Object made, boolean mayPutBack) throws IOException {
+    boolean putsBack = mayPutBack && !shape.type.isRecord();
+    // Putting a getter's value back runs its setter, which may change the plain fields again.
+    for (Property property : shape.properties) {
+      if (stored[property.index] && property.field == null) {
+        settle(made, property, putsBack);
+      }
+    }
+    for (Property property : shape.properties) {
+      if (stored[property.index] && property.field != null) {
+        settle(made, property, putsBack);
+      }
+    }
+  }
+
+  private void settle(Object made, Property property, boolean putsBack) throws IOException {
+    Change change = changeOf(made, property);
+    if (change == Change.NONE) {
+      return;
+    }
+    if (change == Change.GROWN
+        || (change == Change.REORDERED && (!putsBack || property.field == null))) {
+      in.altered(property.place, change);
+    } else if (!putsBack && snapshots[property.index] == null && !property.missing.isSteady()) {
+      // A constructor cannot tell a stored null from a missing field, and gives both a new id.
+      property.backing.forEach(field -> in.missing(made, field));
+    } else if (!putsBack || !putBack(made, property)) {
+      throw new Decoding.Changed(property.place, "its constructor or a setter changes it");
+    }
+  }
+
+  private Change changeOf(Object made, Property property) throws IOException {
+    Object snapshot = snapshots[property.index];
+    Object held = property.valueIn(made);
+    if (held == null && property.placement == Property.Placement.FURTHER) {
+      held = Map.of();
+    }
+    Change change = in.snapshots().compare(snapshot, held);
+    if (change == Change.NONE || property.field != null) {
+      return change;
+    }
+    // A getter that lists a set or a map gives it an order that is no part of the state.
+    boolean unordered =
+        property.backing.stream().anyMatch(f -> LeafCheck.holdsUnordered(Structure.read(f, made)));
+    if (snapshot instanceof String before && held instanceof String after
+        ? Spellings.sameText(before, after) || (unordered && Spellings.sameLetters(before, after))
+        : unordered && change == Change.REORDERED) {
+      return Change.NONE;
+    }
+    // A cipher never gives the same twice, so its result says nothing.
+    return in.snapshots().compare(held, property.valueIn(made)) == Change.OTHER
+        ? Change.NONE
+        : change;
+  }
+
+  private boolean putBack(Object made, Property property) throws IOException {
+    try {
+      Object value = in.snapshots().restore(snapshots[property.index]);
+      if (property.field != null) {
+        property.field.set(made, KeptCollections.sortedLike(property.valueIn(made), value));
+      } else if (property.setter != null && shape.creator.build == null) {
+        property.setter.set(made, value);
+      }
+    } catch (IllegalAccessException | IllegalArgumentException | UnsupportedOperationException no) {
+      return false;
+    }
+    return changeOf(made, property) == Change.NONE;
+  }
+}
