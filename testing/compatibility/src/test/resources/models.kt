@@ -105,3 +105,33 @@ fun richHero() = Hero().apply { deposit(500) }
 fun withDefault() = Scores(mapOf("a" to 1).withDefault { 0 }, mutableListOf(), listOf())
 
 fun reversedView() = mutableListOf(1, 2).let { Scores(mapOf(), it, it.asReversed()) }
+
+class Clan(val name: String, val size: Int = name.length, val tax: Int = 5, val id: java.util.UUID = java.util.UUID.randomUUID()) {
+  lateinit var leader: String
+  private val lock = Any()
+  private val _members = mutableListOf<String>()
+  val members: List<String> get() = _members
+  var updated: Long = 0
+  var gold: Long = 0
+    set(value) { field = value; updated = System.nanoTime() }
+  var motto: String by kotlin.properties.Delegates.observable("") { _, _, _ -> }
+  val title: String by lazy { name.uppercase() }
+
+  init { require(name.isNotBlank()) { "a clan has a name" } }
+
+  fun join(member: String) = synchronized(lock) { _members.add(member) }
+  override fun toString() = "$title $size $tax $id $leader $members $updated $gold $motto"
+}
+
+class Visit(val name: String) { val day: java.time.LocalDate by lazy { java.time.LocalDate.now() } }
+
+class Ledger : Funds {
+  private val opened = java.time.LocalDate.now()
+  override fun deposit(more: Long) { require(opened.year > more) }
+}
+
+class Banker(val name: String) : Funds by Ledger()
+
+fun clan() = Clan("red").apply { leader = "ada"; join("bob"); gold = 5; motto = "on" }
+fun visit() = Visit("ada")
+fun banker() = Banker("ada")

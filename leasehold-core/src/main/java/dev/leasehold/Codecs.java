@@ -45,13 +45,14 @@ public final class Codecs {
    * java.time} values and other such objects, is shared by all readers. Anything else is decoded
    * for each read.
    *
-   * <p>A value with stored fields that this class does not have can be read, but not written or
-   * used by a function, so an old build does not damage what a newer one wrote. Once a process has
-   * read one, it writes no value that can hold that class. Reading fails if this class would change
-   * a stored field. See {@link Retired}.
+   * <p>Decoding runs constructors and setters, and then sees to it that each field holds what was
+   * stored. A class's field that they have changed is put back. A record's cannot be, so reading
+   * fails: see {@link Retired}. A value with stored fields that this class does not have can be
+   * read, but not written, so an old build does not damage what a newer one wrote.
    *
-   * @throws IllegalArgumentException if the JSON would have to name a class to load, if it would
-   *     not say which subclass it holds, or if another JSON library's annotation would be ignored
+   * @throws IllegalArgumentException if the type cannot be stored rightly, with the change that
+   *     mends it. For example, a stored getter reads a clock (see {@link Stored}), a field that is
+   *     not stored is filled from one, or the JSON would not say which subclass it holds
    */
   public static <V> Codec<V> json(Class<V> type) {
     return JsonCodec.of(null, type);

@@ -36,6 +36,7 @@ import dev.leasehold.Codecs;
 import dev.leasehold.Command;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Retired;
+import dev.leasehold.Stored;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.io.IOException;
 import java.time.Instant;
@@ -609,6 +610,7 @@ class ReproductionTest {
 
   /** Its accessors do the sealing, so its deserializer sees only sealed texts. */
   static final class Diary {
+    @Stored(Stored.As.GETTER)
     private String text;
 
     public String getText() {

@@ -9,6 +9,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Value;
 import java.io.ByteArrayOutputStream;
@@ -18,7 +19,9 @@ import java.io.PrintStream;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import kotlin.Unit;
 import org.jetbrains.kotlin.cli.common.ExitCode;
@@ -108,6 +111,46 @@ class KotlinTest {
   void aDelegateThatLosesNothingOrIsExcusedIsNoObstacle(String sample) {
     Object value = call(sample);
     assertThat(Value.encode(codecOf(value), value).bytes()).isNotEmpty();
+  }
+
+  @Test
+  void ordinaryIdiomsNeedNoAnnotation() {
+    Object clan = call("clan");
+    String written = clan.toString();
+    assertThat(Value.of(Value.encode(codecOf(clan), clan).bytes()).decode(codecOf(clan)))
+        .hasToString(written);
+  }
+
+  @Test
+  void onlyADefaultThatIsAConstantIsKnownToOtherBuilds() {
+    Map<String, String> defaults = new HashMap<>();
+    ((JsonCodec<?>) codecOf(call("clan")))
+        .outline()
+        .members()
+        .forEach(field -> defaults.put(field.name(), field.defaultJson()));
+    assertThat(defaults)
+        .containsEntry("tax", "5")
+        .containsEntry("gold", "0")
+        .containsEntry("size", null)
+        .containsEntry("id", null)
+        .containsEntry("updated", null);
+  }
+
+  @Test
+  void aLazyValueThatReadsTheClockIsRefusedAtOnce() {
+    assertThatThrownBy(() -> codecOf(call("visit")))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("LocalDate.now", "@delegate:Transient");
+  }
+
+  @Test
+  void aDelegateThatNoAnnotationCanReachStillReads() {
+    Object banker = call("banker");
+    assertThat(json("{'name':'ada'}").decode(codecOf(banker)))
+        .hasFieldOrPropertyWithValue("name", "ada");
+    assertThatThrownBy(() -> Value.encode(codecOf(banker), banker))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining("LocalDate.now");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.code;
 
+import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Constructor;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -35,9 +37,7 @@ public final class ClassFiles {
 
   /** Returns what a method or a constructor does to an object of exactly this class. */
   public Flow flowOf(Class<?> self, Executable code) {
-    return code instanceof Method method
-        ? flowOf(self, find(self, method.getName(), Type.getMethodDescriptor(method)))
-        : flowOf(self, find(code));
+    return flowOf(self, find(code instanceof Method ? self : code.getDeclaringClass(), code));
   }
 
   Flow flowOf(Class<?> self, @Nullable Body body) {
@@ -66,12 +66,12 @@ public final class ClassFiles {
 
   /** Whether a method, or any that it calls, may take something from outside its arguments. */
   boolean reachesOutside(Executable code) {
-    return new Reach(this, find(code)).outside != null;
+    return new Reach(this, find(code.getDeclaringClass(), code)).outside != null;
   }
 
   /** Returns the fields that a method may assign after their objects have been constructed. */
   Set<Field> assignedLaterBy(Executable code) {
-    return new Reach(this, find(code)).writes;
+    return new Reach(this, find(code.getDeclaringClass(), code)).writes;
   }
 
   /** False for a class that was made at run time, and in a native image. */
@@ -79,20 +79,29 @@ public final class ClassFiles {
     return node(type) != null;
   }
 
-  private @Nullable Body find(Executable code) {
+  /**
+   * A library's class that is itself stored, such as Kotlin's {@code Pair}, is read like any other.
+   */
+  private @Nullable Body find(Class<?> type, Executable code) {
     return code instanceof Method method
-        ? find(code.getDeclaringClass(), code.getName(), Type.getMethodDescriptor(method))
+        ? find(type, code.getName(), Type.getMethodDescriptor(method), Structure::isOfJdk)
         : find(
-            code.getDeclaringClass(),
+            type,
             "<init>",
-            Type.getConstructorDescriptor((Constructor<?>) code));
+            Type.getConstructorDescriptor((Constructor<?>) code),
+            Structure::isOfJdk);
   }
 
   /** Resolves a call on an object of exactly this class. Returns null if its code is not found. */
   @Nullable Body find(Class<?> type, String name, String descriptor) {
+    return find(type, name, descriptor, KnownCalls::covers);
+  }
+
+  private @Nullable Body find(
+      Class<?> type, String name, String descriptor, Predicate<Class<?>> isKnown) {
     List<Class<?>> places = new ArrayList<>();
     Class<?> library = type;
-    for (; library != null && !KnownCalls.covers(library); library = library.getSuperclass()) {
+    for (; library != null && !isKnown.test(library); library = library.getSuperclass()) {
       places.add(library);
     }
     for (int i = 0; i < places.size(); i++) {
@@ -106,9 +115,7 @@ public final class ClassFiles {
           return method.instructions.size() == 0 ? null : new Body(place, method);
         }
       }
-      Stream.of(place.getInterfaces())
-          .filter(each -> !KnownCalls.covers(each))
-          .forEach(places::add);
+      Stream.of(place.getInterfaces()).filter(each -> !isKnown.test(each)).forEach(places::add);
     }
     return new Body(library == null ? Object.class : library, null);
   }

@@ -71,12 +71,15 @@ public record Flow(
 
   /** Returns the fields that its result depends on. */
   public List<Field> fieldsRead() {
-    return result.stream().filter(Field.class::isInstance).map(Field.class::cast).toList();
+    return reachable(result, writes).stream()
+        .filter(Field.class::isInstance)
+        .map(Field.class::cast)
+        .toList();
   }
 
   /** Names something outside the object that its result depends on, or returns null. */
   public @Nullable String outside() {
-    return outsideIn(result);
+    return outsideIn(reachable(result, writes));
   }
 
   static @Nullable String outsideIn(Set<Object> inputs) {

@@ -235,6 +235,9 @@ final class BeanShapes {
 
   private void add(BeanPropertyWriter output) throws IOException {
     String name = output.getName();
+    if (output instanceof DerivedGetters.IfFoundStored && !bound.isOptional(name)) {
+      return; // A creator has taken this second name, so it is never written.
+    }
     OpenedWriter opened = new OpenedWriter(output);
     isConverted |= !MapperShapes.isStandard(output) || output.isVirtual() || opened.convertsNull();
     SettableBeanProperty input = bound.isOptional(name) ? null : takeInput(output);
@@ -250,16 +253,19 @@ final class BeanShapes {
     Property property = propertyOf(input, name);
     slots.add(property);
     link(property, opened.source(), StoredMarks.on(output, bean));
-    property.isSetDirectly = input.getMember().getMember().equals(property.field);
-    property.omission = opened.mayOmit() ? opened::omits : null;
+    property.assignedField = input.getMember().getMember() instanceof Field direct ? direct : null;
+
     Field field = property.field;
     // A getter may wrap a field that can be null in an Optional.
     boolean wraps =
-        output.getType().isReferenceType() && field != null && field.getType() != Optional.class;
-    JavaType written =
-        wraps && !input.getType().isReferenceType()
-            ? output.getType().getContentType()
-            : output.getType();
+        output.getType().hasRawClass(Optional.class)
+            && field != null
+            && !input.getType().hasRawClass(Optional.class);
+    if (opened.mayOmit()) {
+      property.omission =
+          (providers, value) -> opened.omits(providers, wraps ? Optional.ofNullable(value) : value);
+    }
+    JavaType written = wraps ? output.getType().getContentType() : output.getType();
     if (StoredMarks.on(output, bean) == Stored.As.FIELD
         && field != null
         && !ScalarShape.boxed(written.getRawClass())

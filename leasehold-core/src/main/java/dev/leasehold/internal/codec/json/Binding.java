@@ -27,7 +27,7 @@ abstract class Binding {
   boolean copies = true;
 
   /** Whether {@code JsonIdentityInfo} gives some of its objects ids. */
-  boolean hasObjectIds;
+  volatile boolean hasObjectIds;
 
   /** For each enum constant and subtype, the texts that may stand for it. */
   final Map<Object, Set<String>> synonyms = new HashMap<>();
@@ -93,10 +93,21 @@ abstract class Binding {
   /** Returns a value's JSON, with the Java object behind each JSON object and array. */
   final Node trace(Shape shape, @Nullable Object value, Map<Object, Deque<Node>> echoes)
       throws IOException {
+    return traced(shape, value, echoes).tree(false);
+  }
+
+  /**
+   * Like {@link #trace}, for a whole value. Stored receipts hold checksums that are made from it.
+   */
+  final Node traceValue(Object value) throws IOException {
+    return traced(root(), value, Map.of()).tree(true);
+  }
+
+  private Trace traced(Shape shape, @Nullable Object value, Map<Object, Deque<Node>> echoes)
+      throws IOException {
     return new Trace(
-            value,
-            this::open,
-            (json, same) -> shape.writeOrNull(new Encoding(this, json, null, echoes), same))
-        .tree();
+        value,
+        this::open,
+        (json, same) -> shape.writeOrNull(new Encoding(this, json, null, echoes), same));
   }
 }

@@ -306,6 +306,9 @@ final class Callbacks {
       this.bean = bean;
       this.declared = declared;
       this.isUsual = isUsual;
+      if (plain.getObjectIdReader() != null) {
+        binding.hasObjectIds = true;
+      }
       AnnotatedMethod build = buildMethod();
       type = build == null ? bean.getType() : build.getType();
     }

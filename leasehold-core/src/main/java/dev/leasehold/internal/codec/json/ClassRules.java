@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,7 @@ final class ClassRules {
     shape.onlyAssigns =
         creating != null
             && shape.lazyGetters.isEmpty()
+            && Stream.of(shape.storedFields).distinct().count() == shape.storedFields.length
             && (creator.absent.length == 0 || creating.onlyAssigns());
     for (Property property : shape.properties) {
       Method setter = setters.get(property);
@@ -102,7 +104,7 @@ final class ClassRules {
           flow != null && flow.assigns(property.field, Math.max(0, property.parameter));
       shape.onlyAssigns &=
           property.parameter < 0 && setter == null
-              ? property.field != null && property.isSetDirectly
+              ? property.field != null && property.field.equals(property.assignedField)
               : assigned && (setter == null || (flow.onlyAssigns() && flow.writes().size() == 1));
       Executable taker = setter != null ? setter : takerOf(creator);
       int parameter = setter != null ? 0 : property.parameter;
@@ -165,14 +167,9 @@ final class ClassRules {
     }
     Set<Field> stored = new HashSet<>();
     for (Property property : all) {
-      Method setter = setters.get(property);
       for (Field field : property.backing) {
         boolean taken =
-            !direct
-                || (setter != null
-                    ? construction.takes(field, setter, 0)
-                    : property.parameter < 0
-                        || construction.takes(field, takerOf(creator), property.parameter));
+            !direct || isGiven(field, property, setters.get(property), creator, construction);
         if (taken || property.field != null || !files.canRead(type)) {
           stored.add(field);
         }
@@ -203,6 +200,25 @@ final class ClassRules {
       }
     }
     return construction;
+  }
+
+  /** Whether what is stored for a property reaches one of the fields that its getter reads. */
+  private static boolean isGiven(
+      Field field,
+      Property property,
+      @Nullable Method setter,
+      Creator creator,
+      Construction construction) {
+    if (setter != null) {
+      return construction.takes(field, setter, 0);
+    }
+    if (property.parameter >= 0) {
+      return construction.takes(field, takerOf(creator), property.parameter);
+    }
+    // Otherwise Jackson assigns a field, or fills a collection.
+    return property.assignedField != null
+        ? field.equals(property.assignedField)
+        : Structure.of(field.getType()).kind != Structure.Kind.SCALAR;
   }
 
   /** Refuses a stored getter that takes something from outside, itself or through a field. */

@@ -142,7 +142,7 @@ final class DerivedGetters extends BeanDeserializerModifier {
     return names;
   }
 
-  private static final class IfFoundStored extends BeanPropertyWriter {
+  static final class IfFoundStored extends BeanPropertyWriter {
     private static final long serialVersionUID = 1;
 
     private final transient Set<String> found;

@@ -167,7 +167,7 @@ public final class JsonCodec<V> implements Schema<V> {
   }
 
   Node trace(Object value) {
-    return writing(() -> binding.trace(binding.root(), value, Map.of()));
+    return writing(() -> binding.traceValue(value));
   }
 
   /** Returns a number that two builds share only if they know the same fields, or 0 if unsure. */

@@ -142,6 +142,8 @@ final class LeafCheck {
     Node seen = in.binding.trace(shape, value, in.echoes());
     unordered = !isContainer(value) && holdsUnordered(value);
     if (stored.kind == Node.Kind.NUMBER
+        && in.at instanceof Property field
+        && field.type.isInstance(value)
         && (value instanceof TemporalAccessor || value instanceof TemporalAmount)
         && !stored.text.equals(seen.text)) {
       // A time that was not written as one may be in any unit.
@@ -192,8 +194,9 @@ final class LeafCheck {
         Node twin = again.field(counterpart.name);
         compare(inner, field, counterpart, twin == null ? counterpart : twin);
       } else if (entries || bound.readable.containsKey(name)) {
-        // A class may leave out its empty fields.
-        if (entries || !field.isEmpty()) {
+        // A class or a map may leave out what is empty, although it holds it.
+        if (!field.isEmpty()
+            || (entries && Snapshots.sizeOf(seen.source) < stored.children.size())) {
           differences.add(new Difference(inner, field, null));
         }
       } else if (isDerived(bound, field, stored, seen)) {

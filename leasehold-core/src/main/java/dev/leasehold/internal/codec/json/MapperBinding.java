@@ -195,7 +195,7 @@ final class MapperBinding extends Binding {
       getter.getAccessor().fixAccess(true);
       Object result = getter.getAccessor().getValue(holder);
       ObjectWriter typed = mapper.writerFor(getter.getPrimaryType());
-      return new Trace(result, typed::createGenerator, typed::writeValue).tree();
+      return new Trace(result, typed::createGenerator, typed::writeValue).tree(false);
     } catch (IOException | IllegalArgumentException getterFailed) {
       return null;
     }

@@ -57,8 +57,8 @@ final class Property extends Slot {
   @Nullable Setter setter;
   boolean required;
 
-  /** Whether its setter is Jackson's assignment to {@link #field}. */
-  boolean isSetDirectly;
+  /** The field that its setter assigns, if that is Jackson's and no method of the class. */
+  @Nullable Field assignedField;
 
   /** Whether the creator puts its argument into {@link #field}, also if nothing is stored. */
   boolean isAssignedAsGiven;
@@ -114,7 +114,14 @@ final class Property extends Slot {
   @Override
   void read(Assembly object, JsonToken token) throws IOException {
     Decoding in = object.in;
-    Object value = shape.readOrNull(in, token);
+    // A class that leaves out a zero makes no difference between that and null.
+    boolean unset =
+        token == JsonToken.VALUE_NULL
+            && omission != null
+            && type.isPrimitive()
+            && omission.covers(
+                in.binding.mapped().mapper::getSerializerProviderInstance, Creator.zeroOf(type));
+    Object value = unset ? Creator.zeroOf(type) : shape.readOrNull(in, token);
     if (omission != null
         && in.view != null
         && !in.checked

@@ -3,6 +3,7 @@ package dev.leasehold.internal.codec.json;
 import dev.leasehold.internal.codec.Snapshots.Change;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ final class Settling {
   private final Decoding in;
   private final boolean[] stored;
   private final @Nullable Object[] snapshots;
+
+  /** The properties that have been found to hold what was stored. */
+  private final BitSet settled = new BitSet();
 
   Settling(ObjectShape shape, Decoding in) {
     this.shape = shape;
@@ -59,6 +63,7 @@ final class Settling {
   private void settle(Object made, Property property, boolean putsBack) throws IOException {
     Change change = changeOf(made, property);
     if (change == Change.NONE) {
+      settled.set(property.index);
       return;
     }
     if (change == Change.GROWN
@@ -107,6 +112,13 @@ final class Settling {
     } catch (IllegalAccessException | IllegalArgumentException | UnsupportedOperationException no) {
       return false;
     }
-    return changeOf(made, property) == Change.NONE;
+    // One field may be stored under two names, which must not disagree.
+    settled.set(property.index);
+    for (Property each : shape.properties) {
+      if (settled.get(each.index) && changeOf(made, each) != Change.NONE) {
+        return false;
+      }
+    }
+    return true;
   }
 }

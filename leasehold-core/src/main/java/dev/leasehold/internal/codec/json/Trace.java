@@ -35,10 +35,16 @@ final class Trace {
     }
   }
 
-  Node tree() throws IOException {
+  /**
+   * Parses what has been written.
+   *
+   * @param isRootOfValue the outermost object counts as the value's, even if a part of it wrote
+   *     that
+   */
+  Node tree(boolean isRootOfValue) throws IOException {
     Node root = Node.parse(json.toByteArray(), sourcesByEnd);
     boolean wrapper = root.children.size() == 1 && root.children.get(0).source == value;
-    if (root.kind == Node.Kind.OBJECT && !wrapper) {
+    if (root.kind == Node.Kind.OBJECT && !wrapper && (root.source == null || isRootOfValue)) {
       root.source = value;
     }
     return root;

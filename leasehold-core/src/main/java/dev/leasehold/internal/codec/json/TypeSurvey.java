@@ -162,7 +162,7 @@ final class TypeSurvey {
     }
     custom |= isCustom(annotated) || bean.findJsonValueAccessor() != null || delegates(bean);
     custom |= bean.findAnyGetter() != null;
-    found.hasObjectIds |= introspector.findObjectIdInfo(annotated) != null;
+
     found.classes.add(raw);
     omitsInitial |= noteInclusion(annotated) == JsonInclude.Include.NON_DEFAULT && !raw.isRecord();
     Map<String, BeanPropertyDefinition> properties = new TreeMap<>();
@@ -170,6 +170,12 @@ final class TypeSurvey {
     properties.values().forEach(property -> visitProperty(config, property));
     note("}");
     note(BoundClass.declarations(raw));
+    for (AnnotatedMember other :
+        Arrays.asList(bean.findAnyGetter(), bean.findJsonValueAccessor())) {
+      if (other != null) {
+        visit(other.getType(), true);
+      }
+    }
     visitSubtypes(type, introspector.findSubtypes(annotated));
   }
 
@@ -182,7 +188,7 @@ final class TypeSurvey {
     String mark = DerivedGetters.isFilled(property) ? "" : "()";
     note(property.getName() + mark + introspector.findPropertyAliases(member));
     found.reorders |= !property.hasField() && !property.hasConstructorParameter();
-    found.hasObjectIds |= introspector.findObjectIdInfo(member) != null;
+
     noteInclusion(member);
     NamedDates.refuseLocal(
         introspector.findFormat(member), property.getPrimaryType(), member.getFullName(), config);

@@ -3,14 +3,13 @@ package dev.leasehold.lab.micro;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.leasehold.Cell;
 import dev.leasehold.Codec;
-import dev.leasehold.Codecs;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.value.Effect;
 import dev.leasehold.internal.value.Logic;
 import dev.leasehold.internal.value.Value;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +39,43 @@ public class CodecBenchmark {
   /** The stored value. */
   public record Player(long gold, List<Item> items) {}
 
+  /** An element as a bean. */
+  public static final class ItemBean {
+    private String name = "";
+    private int count;
+
+    public String getName() {
+      return name;
+    }
+
+    public void setName(String name) {
+      this.name = name;
+    }
+
+    public int getCount() {
+      return count;
+    }
+
+    public void setCount(int count) {
+      this.count = count;
+    }
+  }
+
+  /** The value as a bean. */
+  public static final class PlayerBean {
+    public long gold;
+    public List<ItemBean> items = new ArrayList<>();
+  }
+
   private static final Logic EARN =
       cells -> {
-        Cell<Player> cell = cells.at(0);
-        Player player = Objects.requireNonNull(cell.get());
-        cell.set(new Player(player.gold + 1, player.items));
+        Cell<Object> cell = cells.at(0);
+        if (cell.get() instanceof Player player) {
+          cell.set(new Player(player.gold + 1, player.items));
+        } else if (cell.get() instanceof PlayerBean bean) {
+          bean.gold++;
+          cell.set(bean);
+        }
         return Value.ABSENT;
       };
 
@@ -52,22 +83,31 @@ public class CodecBenchmark {
   @Param({"16", "30000"})
   public int items;
 
-  @Param({"plain", "mapper"})
+  @Param({"plain", "mapper", "bean"})
   public String model = "";
 
-  private Codec<Player> codec = Codecs.json(Player.class);
-  private Player player = new Player(0, List.of());
+  private Codec<Object> codec = JsonCodec.of(null, Player.class);
+  private Object player = new Player(0, List.of());
   private Value stored = Value.ABSENT;
 
   @Setup
   public void store() {
+    byte[] bytes =
+        codec.encode(
+            new Player(
+                0, IntStream.range(0, items).mapToObj(i -> new Item("item-" + i, i)).toList()));
     if (model.equals("mapper")) {
       // A Jackson type in place of the class leads to the library's own mapper.
       codec = JsonCodec.of(null, TypeFactory.defaultInstance().constructType(Player.class));
+    } else if (model.equals("bean")) {
+      codec = JsonCodec.of(null, PlayerBean.class);
     }
-    player =
-        new Player(0, IntStream.range(0, items).mapToObj(i -> new Item("item-" + i, i)).toList());
-    stored = Value.of(codec.encode(player));
+    player = codec.decode(bytes);
+    if (player instanceof Player decoded) {
+      // A decoded list would not be copied again, unlike a program's own.
+      player = new Player(0, List.copyOf(decoded.items));
+    }
+    stored = Value.of(bytes);
   }
 
   /** The least that a write could cost. */
@@ -90,7 +130,7 @@ public class CodecBenchmark {
   }
 
   @Benchmark
-  public @Nullable Player readElsewhere() {
+  public @Nullable Object readElsewhere() {
     return Value.of(stored.bytes()).decode(codec);
   }
 }
