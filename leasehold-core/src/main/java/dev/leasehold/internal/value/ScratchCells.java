@@ -101,7 +101,7 @@ public final class ScratchCells implements Cells {
     }
   }
 
-  private final class Scratch<V> implements Cell<V> {
+  private static final class Scratch<V> implements Cell<V> {
     private final Codec<V> codec;
 
     /** What the key held before this write, without its expiry time. */

@@ -186,7 +186,7 @@ final class FlowGraph {
     for (int i = first; i < arguments.size(); i++) {
       int index = i - (arguments.size() - declared.length);
       boolean changed =
-          call != null && target != null && KnownCalls.covers(target)
+          (call != null && target != null && KnownCalls.covers(target))
               ? KnownCalls.changes(call, i)
               : reach.changes || (index < 0 && call != null && call.name.equals("<init>"));
       if (changed && (index < 0 ? isMadeOrCanChange(call, target) : canChange(declared[index]))) {

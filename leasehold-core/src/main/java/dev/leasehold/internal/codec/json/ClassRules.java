@@ -103,9 +103,11 @@ final class ClassRules {
       boolean assigned =
           flow != null && flow.assigns(property.field, Math.max(0, property.parameter));
       shape.onlyAssigns &=
-          property.parameter < 0 && setter == null
+          (property.parameter < 0 && setter == null)
               ? property.field != null && property.field.equals(property.assignedField)
-              : assigned && (setter == null || (flow.onlyAssigns() && flow.writes().size() == 1));
+              : flow != null
+                  && assigned
+                  && (setter == null || (flow.onlyAssigns() && flow.writes().size() == 1));
       Executable taker = setter != null ? setter : takerOf(creator);
       int parameter = setter != null ? 0 : property.parameter;
       if (property.backing.stream().anyMatch(field -> construction.outside(field) != null)) {

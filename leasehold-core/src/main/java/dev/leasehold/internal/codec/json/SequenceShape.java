@@ -24,14 +24,14 @@ final class SequenceShape extends Shape {
   private final boolean keepsOrder;
 
   /** Makes the container of some elements, and may take their list over. */
-  private final Function<ArrayList<@Nullable Object>, Object> maker;
+  private final Function<List<@Nullable Object>, Object> maker;
 
   private final Supplier<Shape> converted;
 
   SequenceShape(
       Shape element,
       boolean keepsOrder,
-      Function<ArrayList<@Nullable Object>, Object> maker,
+      Function<List<@Nullable Object>, Object> maker,
       Supplier<Shape> converted) {
     this.element = element;
     this.keepsOrder = keepsOrder;

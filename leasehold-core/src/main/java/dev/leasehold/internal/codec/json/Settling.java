@@ -90,7 +90,7 @@ final class Settling {
     // A getter that lists a set or a map gives it an order that is no part of the state.
     boolean unordered =
         property.backing.stream().anyMatch(f -> LeafCheck.holdsUnordered(Structure.read(f, made)));
-    if (snapshot instanceof String before && held instanceof String after
+    if ((snapshot instanceof String before && held instanceof String after)
         ? Spellings.sameText(before, after) || (unordered && Spellings.sameLetters(before, after))
         : unordered && change == Change.REORDERED) {
       return Change.NONE;

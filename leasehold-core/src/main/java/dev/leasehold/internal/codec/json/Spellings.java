@@ -65,7 +65,7 @@ final class Spellings {
       if (seen.equals("Z")) {
         return ZoneOffset.of(stored).equals(ZoneOffset.UTC);
       }
-      return WITH_EXPONENT.matcher(stored).matches() && WITH_EXPONENT.matcher(seen).matches()
+      return (WITH_EXPONENT.matcher(stored).matches() && WITH_EXPONENT.matcher(seen).matches())
           ? sameNumber(stored, seen)
           : sameTime(TIME.matcher(stored), TIME.matcher(seen));
     } catch (DateTimeException noTime) {
