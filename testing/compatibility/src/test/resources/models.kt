@@ -130,8 +130,8 @@ class Ledger : Funds {
   override fun deposit(more: Long) { require(opened.year > more) }
 }
 
-class Banker(val name: String) : Funds by Ledger()
+class Banker : Funds by Ledger() { var name = "bob" }
 
 fun clan() = Clan("red").apply { leader = "ada"; join("bob"); gold = 5; motto = "on" }
 fun visit() = Visit("ada")
-fun banker() = Banker("ada")
+fun banker() = Banker()
