@@ -335,7 +335,7 @@ class StoredStateTest {
   }
 
   static final class NewOrder extends OldOrder {
-    public int count = 1;
+    public int count = Integer.getInteger("orders.count", 1);
     public List<String> notes = new ArrayList<>();
   }
 

@@ -110,17 +110,17 @@ final class ClassRules {
                   && (setter == null || (flow.onlyAssigns() && flow.writes().size() == 1));
       Executable taker = setter != null ? setter : takerOf(creator);
       int parameter = setter != null ? 0 : property.parameter;
+      FieldDefault.Proof proof = FieldDefault.Proof.DERIVED;
       if (property.backing.stream().anyMatch(field -> construction.outside(field) != null)) {
-        property.missing = FieldDefault.UNSTEADY;
+        proof = FieldDefault.Proof.UNSTEADY;
       } else if (!property.isDeclaredConversion
           && property.backing.stream()
               .allMatch(field -> construction.isConstantWithout(field, taker, parameter))) {
-        property.missing = new FieldDefault(shape, property);
+        proof = FieldDefault.Proof.CONSTANT;
         property.isAssignedAsGiven =
             assigned && property.parameter >= 0 && creator.withDefaults == null;
-      } else {
-        property.missing = FieldDefault.DERIVED;
       }
+      property.missing = new FieldDefault(shape, property, proof);
     }
   }
 

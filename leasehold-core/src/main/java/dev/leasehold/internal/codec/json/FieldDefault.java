@@ -6,47 +6,61 @@ import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What one field reads as if nothing is stored for it. */
 final class FieldDefault {
-  /** It may take something from outside the value, such as the time. */
-  static final FieldDefault UNSTEADY = new FieldDefault(null, null);
-
-  /** It may depend on the object's other fields, and on nothing else. */
-  static final FieldDefault DERIVED = new FieldDefault(null, null);
+  /** What the class files show of it. */
+  enum Proof {
+    CONSTANT,
+    /** It may depend on the object's other fields, and on nothing else. */
+    DERIVED,
+    /** It may take something from outside the value, such as the time or a setting. */
+    UNSTEADY
+  }
 
   private record Constant(@Nullable Object value, @Nullable String json) {}
 
   private static final Constant UNKNOWN = new Constant(null, null);
 
-  private final @Nullable ObjectShape holder;
-  private final @Nullable Property property;
+  private final ObjectShape holder;
+  private final Property property;
+  private final Proof proof;
 
   /** Found at its first use, since a codec is often made before its class has been initialised. */
   private volatile @Nullable Constant constant;
 
-  /** Takes a property whose default the class files have shown to be a constant. */
-  FieldDefault(@Nullable ObjectShape holder, @Nullable Property property) {
+  FieldDefault(ObjectShape holder, Property property, Proof proof) {
+    this.proof = proof;
     this.holder = holder;
     this.property = property;
   }
 
   boolean isSteady() {
-    return !equals(UNSTEADY);
+    return proof != Proof.UNSTEADY;
   }
 
   /** Returns the constant as JSON, or null if none is known. */
   @Nullable String json() {
-    return constant().json;
+    return proven().json;
+  }
+
+  /** As {@link #json}, but also for what only two new objects of this process have agreed on. */
+  @Nullable String observedJson() {
+    return proof == Proof.DERIVED ? null : observed().json;
+  }
+
+  private Constant proven() {
+    return proof == Proof.CONSTANT ? observed() : UNKNOWN;
   }
 
   /**
    * Whether a value can be left out, as far as that is known. The check of a write sees the rest.
    */
   boolean standsFor(@Nullable Object value) {
-    Constant known = constant();
+    Constant known = proven();
     if (known.json == null) {
       return isSteady();
     }
@@ -70,16 +84,17 @@ final class FieldDefault {
         || "".equals(value);
   }
 
-  private Constant constant() {
+  private Constant observed() {
     Constant known = constant;
     if (known == null) {
-      known = holder == null || property == null ? UNKNOWN : find(holder, property);
+      known = find();
+      known = Objects.equals(known.json, find().json) ? known : UNKNOWN;
       constant = known;
     }
     return known;
   }
 
-  private static Constant find(ObjectShape holder, Property property) {
+  private Constant find() {
     try {
       Object value =
           property.isAssignedAsGiven

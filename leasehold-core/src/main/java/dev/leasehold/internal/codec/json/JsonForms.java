@@ -62,9 +62,11 @@ public final class JsonForms {
 
   private static boolean isUnset(JsonCodec<?> codec, Node object, Node field) {
     ObjectShape shape = codec.binding.objects.get(object.type());
-    for (Outline.Member member : shape == null ? List.<Outline.Member>of() : shape.members()) {
-      String unset = member.defaultJson();
-      if (unset != null && member.name().equals(field.name)) {
+    for (ObjectShape part :
+        shape == null ? List.<ObjectShape>of() : shape.withUnwrapped().toList()) {
+      String unset =
+          part.byName.get(field.name) instanceof Property own ? own.missing.observedJson() : null;
+      if (unset != null) {
         // Most fields are not at their defaults, and may be large.
         return (field.children.isEmpty() || unset.length() > "null".length())
             && field.isWrittenAs(unset.getBytes(StandardCharsets.UTF_8));

@@ -67,7 +67,10 @@ final class Property extends Slot {
   boolean isDeclaredConversion;
 
   @Nullable Omission omission;
-  FieldDefault missing = FieldDefault.UNSTEADY;
+
+  /** Set by {@link ClassRules}. */
+  @SuppressWarnings("NullAway.Init")
+  FieldDefault missing;
 
   Property(Class<?> holder, String name, Class<?> type) {
     super(holder, name);
