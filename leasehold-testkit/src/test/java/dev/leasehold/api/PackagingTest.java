@@ -45,7 +45,7 @@ class PackagingTest {
   private String run(String pathOption, String main) throws Exception {
     String library =
         Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-            .filter(entry -> entry.matches(".*\\W(leasehold-core|jackson|slf4j|jspecify)\\W.*"))
+            .filter(entry -> entry.matches(".*\\W(leasehold-core|jackson|asm|slf4j|jspecify)\\W.*"))
             .collect(Collectors.joining(File.pathSeparator));
     String classes = folder.resolve("classes").toString();
     assertThat(
