@@ -144,13 +144,24 @@ class ClassRulesTest {
         "final List<Year> u = new ArrayList<>(); A() { List.of(1).forEach(n -> u.add(Year.now())); }",
         "B u = new B(); static class B { Year made = Year.now(); }",
         "int u; public void setV(long v) { this.v = v; touch(); } void touch() { u = Year.now().getValue(); }",
-        "int u; @JsonCreator static A of(@JsonProperty(\"v\") long v) { A a = new A(); a.v = v; a.u = Year.now().getValue(); return a; }",
-        "final Year u = Year.now(); @JsonCreator(mode = JsonCreator.Mode.DELEGATING) A(long v) { this.v = v; } @JsonValue long v() { return v; }"
+        "int u; @JsonCreator static A of(@JsonProperty(\"v\") long v) { A a = new A(); a.v = v; a.u = Year.now().getValue(); return a; }"
       })
   void soIsAFieldThatIsNotStoredAndThatDecodingFillsFromOutside(String field) {
     assertThatThrownBy(() -> codecOf("public long v; " + field))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll("A.u is not stored", "transient");
+  }
+
+  @Test
+  void suchAFieldBehindASerializerRefusesOnlyWrites() throws Exception {
+    String converted =
+        "long v; long u = Year.now().getValue(); @JsonCreator(mode = JsonCreator.Mode.DELEGATING) static A of(long n) { A a = new A(); a.%1$s = n; return a; } @JsonValue long json() { return %1$s; }";
+    Codec<?> losing = codecOf(converted.formatted("v"));
+    assertThat(json("5").decode(losing)).hasFieldOrPropertyWithValue("v", 5L);
+    assertThat(Writes.update(losing, json("5"), a -> a).cause())
+        .hasMessageContaining("A.u is not stored");
+    assertThat(stored(Writes.update(codecOf(converted.formatted("u")), json("5"), a -> a)))
+        .containsExactly("5");
   }
 
   @Test

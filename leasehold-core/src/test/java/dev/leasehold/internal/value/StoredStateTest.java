@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -34,6 +36,7 @@ import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -150,8 +153,40 @@ class StoredStateTest {
     }
   }
 
+  static final class Parent {
+    public long at;
+    @JsonManagedReference public Child child;
+  }
+
+  static final class Child {
+    public int age;
+    private Parent parent;
+
+    @JsonBackReference
+    void setParent(Parent given) {
+      parent = given;
+      parent.at++;
+    }
+  }
+
+  static final class Rewarding {
+    public List<Long> logins;
+    private long gold;
+
+    public long getGold() {
+      return gold;
+    }
+
+    public void setGold(long gold) {
+      this.gold = gold;
+      logins.add(System.currentTimeMillis());
+    }
+  }
+
   static Stream<Arguments> stamping() {
     return Stream.of(
+        Arguments.of(Parent.class, "{'at':7,'child':{'age':1}}"),
+        Arguments.of(Rewarding.class, "{'logins':[7],'gold':5}"),
         Arguments.of(Stamped.class, "{'at':7,'gold':5}"),
         Arguments.of(Unwrapping.class, "{'in_at':7,'in_gold':5}"),
         Arguments.of(Further.class, "{'ada':{'at':7,'gold':5}}"),
@@ -350,6 +385,16 @@ class StoredStateTest {
     order.count = 0;
     assertThat(lasting(NewOrder.class, order))
         .isNotEqualTo(lasting(OldOrder.class, new OldOrder()));
+  }
+
+  record Maybe(Optional<String> crest) {}
+
+  @Test
+  @SuppressWarnings("NullOptional")
+  void aNullOptionalIsRefusedSinceItWouldReadAsAnEmptyOne() {
+    assertThatThrownBy(() -> Value.encode(Codecs.json(Maybe.class), new Maybe(null)))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining(".crest");
   }
 
   record Sparse(long gold, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fame) {}

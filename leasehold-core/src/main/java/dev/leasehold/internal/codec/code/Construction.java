@@ -73,8 +73,8 @@ public final class Construction {
   }
 
   /**
-   * Names something outside from which every constructor fills a field, whatever its arguments, if
-   * no other code can assign that field. Otherwise returns null.
+   * Names something outside from which every constructor fills a field, whatever its arguments.
+   * Otherwise returns null.
    */
   public static @Nullable String outsideInAllConstructors(
       ClassFiles files, Class<?> type, Field field) {
@@ -86,13 +86,7 @@ public final class Construction {
         return null;
       }
     }
-    boolean closed =
-        Modifier.isFinal(field.getModifiers())
-            || (Modifier.isPrivate(field.getModifiers())
-                && Stream.of(field.getDeclaringClass().getNestMembers())
-                    .flatMap(mate -> Stream.of(mate.getDeclaredMethods()))
-                    .noneMatch(method -> files.assignedLaterBy(method).contains(field)));
-    return closed ? outside : null;
+    return outside;
   }
 
   /** As {@link #outside}, but only for what setters do. */

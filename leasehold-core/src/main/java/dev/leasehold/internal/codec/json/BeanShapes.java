@@ -126,6 +126,9 @@ final class BeanShapes {
     ObjectShape shape = new ObjectShape(shapes.binding, raw, creator);
     shape.isRow = writer instanceof BeanAsArraySerializer;
     shape.ids = idsOf(fields);
+    shape.isReachedByItsParts =
+        shape.ids != null
+            || bean.findProperties().stream().anyMatch(each -> each.findReferenceType() != null);
     shape.typeIdName = bound.typeIdName;
     shape.lazyGetters.addAll(lazyGetters);
     if (fields.isCaseInsensitive()) {

@@ -44,6 +44,8 @@ abstract class Binding {
   /** The classes that can be read but not written, each with the reason. */
   final Map<Class<?>, String> unwritable = new ConcurrentHashMap<>();
 
+  final DoubtfulFields doubtful = new DoubtfulFields();
+
   private final Map<Class<?>, BoundClass> bound = new ConcurrentHashMap<>();
 
   abstract Shape root();

@@ -92,9 +92,10 @@ final class ClassRules {
     Construction construction = check(type, creator, List.of(shape.properties), setters);
     boolean direct = creator.build == null && creator.code instanceof Constructor;
     Flow creating = direct ? files.flowOf(type, creator.code) : null;
-    shape.onlyAssigns =
+    boolean onlyAssigns =
         creating != null
             && shape.lazyGetters.isEmpty()
+            && !shape.isReachedByItsParts
             && Stream.of(shape.storedFields).distinct().count() == shape.storedFields.length
             && (creator.absent.length == 0 || creating.onlyAssigns());
     for (Property property : shape.properties) {
@@ -102,7 +103,7 @@ final class ClassRules {
       Flow flow = setter != null && direct ? files.flowOf(type, setter) : creating;
       boolean assigned =
           flow != null && flow.assigns(property.field, Math.max(0, property.parameter));
-      shape.onlyAssigns &=
+      onlyAssigns &=
           (property.parameter < 0 && setter == null)
               ? property.field != null && property.field.equals(property.assignedField)
               : flow != null
@@ -122,6 +123,7 @@ final class ClassRules {
       }
       property.missing = new FieldDefault(shape, property, proof);
     }
+    shape.proveOnlyAssigns(onlyAssigns);
   }
 
   /** Checks a class that Jackson reads, so that what its setters change cannot be put back. */
@@ -142,7 +144,7 @@ final class ClassRules {
     for (Field field : files.canRead(type) ? binding.bound(type).kept : new Field[0]) {
       String outside = Construction.outsideInAllConstructors(files, type, field);
       if (outside != null) {
-        refuse(type, field, unstored(field, outside));
+        binding.doubtful.add(field, unstored(field, outside));
       }
     }
   }

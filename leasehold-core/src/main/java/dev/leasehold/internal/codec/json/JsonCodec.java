@@ -80,6 +80,9 @@ public final class JsonCodec<V> implements Schema<V> {
   public byte[] write(V value) {
     // Writing comes first, since it describes the classes that it meets inside converted leaves.
     byte[] bytes = writing(() -> binding.write(binding.root(), value, view, Map.of()));
+    if (!binding.copies) {
+      binding.doubtful.tryIn(this, bytes, value);
+    }
     if (!binding.unwritable.isEmpty()) {
       Object part =
           Contents.find(value, keptFields, p -> binding.unwritable.containsKey(p.getClass()));

@@ -93,8 +93,14 @@ final class MapperShapes {
       // A field of such a type does no harm while it is null. Using it gives Jackson's reason.
       shape = null;
     }
-    binding.copies &= shape != null;
-    return shape != null ? shape : Conversions.of(binding, type, site);
+    if (shape != null) {
+      return shape;
+    }
+    binding.copies = false;
+    if (!type.isAbstract() && !type.isArrayType() && !Structure.isOfJdk(type.getRawClass())) {
+      rules.applyToOpaque(type.getRawClass());
+    }
+    return Conversions.of(binding, type, site);
   }
 
   private @Nullable Shape plainShapeOf(JavaType type, Site site) throws IOException {

@@ -1,9 +1,12 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.type.WritableTypeId;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import dev.leasehold.Retired;
+import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
@@ -35,6 +38,17 @@ final class ObjectShape extends Shape {
 
   /** Whether the class files show that its creator and its setters only assign their fields. */
   boolean onlyAssigns;
+
+  /** Whether each slot is a field that is always written under its name. */
+  private boolean hasOnlyFields;
+
+  /**
+   * Whether those are also the arguments of a creator that only assigns them, as in most records.
+   */
+  private boolean isBare;
+
+  /** Whether the setters of the objects inside it may be given it, and so change it. */
+  boolean isReachedByItsParts;
 
   @Nullable ObjectIds ids;
 
@@ -99,9 +113,33 @@ final class ObjectShape extends Shape {
     storedFields = fields.toArray(new Field[0]);
   }
 
+  /** Notes whether the class files show that its code only assigns, and picks its short paths. */
+  void proveOnlyAssigns(boolean proven) {
+    onlyAssigns = proven;
+    hasOnlyFields = !isRow && ids == null && unnamed.isEmpty() && slots.length == properties.length;
+    isBare = proven && properties.length == creator.absent.length;
+    for (Property property : properties) {
+      hasOnlyFields &= property.field != null && property.omission == null;
+      isBare &= property.parameter == property.index;
+    }
+    isBare &= hasOnlyFields;
+  }
+
   @Override
   void write(Encoding out, Object value) throws IOException {
-    if (isRow) {
+    if (hasOnlyFields) {
+      JsonGenerator json = out.json;
+      json.writeStartObject(value);
+      for (Property property : properties) {
+        json.writeFieldName(property.quoted);
+        property.shape.writeOrNull(
+            out, Structure.read(Objects.requireNonNull(property.field), value));
+      }
+      if (out.view != null) {
+        writeGuests(json, out.view.guests.apply(this));
+      }
+      json.writeEndObject();
+    } else if (isRow) {
       out.json.writeStartArray(value);
       writeContents(out, value);
       out.json.writeEndArray();
@@ -134,12 +172,18 @@ final class ObjectShape extends Shape {
       ids.writeField(out, value);
     }
     writeFields(out, value);
-    Map<String, Guest> guests = out.view == null ? Map.of() : out.view.guests.apply(this);
+    if (out.view != null) {
+      writeGuests(out.json, out.view.guests.apply(this));
+    }
+  }
+
+  private static void writeGuests(JsonGenerator json, Map<String, Guest> guests)
+      throws IOException {
     if (!guests.isEmpty()) {
       for (Map.Entry<String, Guest> guest : guests.entrySet()) {
         if (guest.getValue().written()) {
-          out.json.writeFieldName(guest.getKey());
-          out.json.writeRawValue(guest.getValue().json());
+          json.writeFieldName(guest.getKey());
+          json.writeRawValue(guest.getValue().json());
         }
       }
     }
@@ -153,6 +197,9 @@ final class ObjectShape extends Shape {
 
   @Override
   @Nullable Object read(Decoding in, JsonToken token) throws IOException {
+    if (isBare && token == JsonToken.START_OBJECT) {
+      return readBare(in);
+    }
     if (token == (isRow ? JsonToken.START_ARRAY : JsonToken.START_OBJECT)) {
       Assembly assembly = new Assembly(this, in);
       return isRow ? assembly.readRow() : assembly.readRest();
@@ -160,6 +207,27 @@ final class ObjectShape extends Shape {
     return ids != null && token.isScalarValue()
         ? ids.readReference(in)
         : binding.mapped().converted(type).read(in, token);
+  }
+
+  /** Needs no {@link Assembly} as long as the fields come as this build writes them. */
+  private Object readBare(Decoding in) throws IOException {
+    JsonParser json = in.json;
+    Slot outer = in.at;
+    @Nullable Object[] arguments = new Object[properties.length];
+    int count = 0;
+    for (; count < arguments.length && json.nextFieldName(properties[count].quoted); count++) {
+      in.at = properties[count];
+      arguments[count] = properties[count].shape.readOrNull(in, json.nextToken());
+    }
+    in.at = outer;
+    if (count == arguments.length && json.nextToken() == JsonToken.END_OBJECT) {
+      return creator.create(arguments, null);
+    }
+    Assembly assembly = new Assembly(this, in);
+    for (int i = 0; i < count; i++) {
+      assembly.give(properties[i], arguments[i]);
+    }
+    return assembly.readFromName();
   }
 
   /** A copy runs the constructor, as decoding would. */

@@ -33,6 +33,11 @@ final class OptionalShape extends Shape {
   }
 
   @Override
+  Object copyOfNull() {
+    return Optional.ofNullable(content.copyOfNull());
+  }
+
+  @Override
   Object sample(int depth) {
     return Optional.empty();
   }

@@ -97,6 +97,7 @@ final class RecordBinding extends Binding {
       return null;
     }
     ScalarShape scalar = new ScalarShape(plain, converted);
+    scalar.hasOnlyItsNames = plain.isEnum();
     for (Object constant : plain.isEnum() ? plain.getEnumConstants() : new Object[0]) {
       scalar.name(constant, ((Enum<?>) constant).name());
     }

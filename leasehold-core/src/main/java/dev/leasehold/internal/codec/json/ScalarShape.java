@@ -59,6 +59,9 @@ final class ScalarShape extends Shape {
 
   private final Map<Object, String> texts = new HashMap<>();
 
+  /** Whether an enum has no aliases and no fallback, so that no mapper need be started to ask. */
+  boolean hasOnlyItsNames;
+
   /** Takes a class that {@link #takes}. An enum's constants must then be {@link #name}d. */
   ScalarShape(Class<?> type, Supplier<Shape> converted) {
     this.type = type;
@@ -157,6 +160,9 @@ final class ScalarShape extends Shape {
       value = token == JsonToken.VALUE_TRUE;
     } else if (token == JsonToken.VALUE_STRING) {
       value = sort == Sort.BYTES ? json.getBinaryValue() : readText(json.getText());
+    }
+    if (value == null && hasOnlyItsNames && json.getText().matches("\\p{L}.*")) {
+      throw new IOException(type.getName() + " has no constant " + json.getText());
     }
     return value != null ? value : converted.get().read(in, token);
   }

@@ -66,7 +66,8 @@ final class Settling {
       settled.set(property.index);
       return;
     }
-    if (change == Change.GROWN
+    // What a class adds by the clock is no part of its make-up, as a starter item is.
+    if ((change == Change.GROWN && (!putsBack || property.missing.isSteady()))
         || (change == Change.REORDERED && (!putsBack || property.field == null))) {
       in.altered(property.place, change);
     } else if (!putsBack && snapshots[property.index] == null && !property.missing.isSteady()) {

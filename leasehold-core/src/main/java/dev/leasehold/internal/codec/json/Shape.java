@@ -51,7 +51,11 @@ abstract sealed class Shape implements Outline
   }
 
   final @Nullable Object copyOrNull(@Nullable Object value) throws IOException {
-    return value == null ? null : copy(value);
+    return value == null ? copyOfNull() : copy(value);
+  }
+
+  @Nullable Object copyOfNull() {
+    return null;
   }
 
   /** Returns itself, unless it leaves no trace in the JSON. */
