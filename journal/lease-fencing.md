@@ -55,7 +55,7 @@ Each rule was taken out in turn.
 | the member counts from when it sent the renewal | `aRenewalReplyThatIsFiveSecondsLateExtendsNothing` |
 | a new leader counts on from logged silence | `aDeadMemberExpiresThoughTheLeaderChangesEveryTwoSeconds` |
 | silence is taken back through the log | `aNewLeaderHonoursARenewalThatEndedALoggedSilence` |
-| a rebuilt coordinator waits out the old leases | `anEmptyCoordinatorWaitsOutOldLeasesAndReusesNoIdOrEpoch` |
+| a rebuilt coordinator waits out the old leases | `aRebuiltCoordinatorWaitsOutOldLeasesAndReusesNoIdOrEpoch` |
 | a quorum confirms each renewal | `aRenewalWaitsForAQuorumRoundThatBeganAfterItArrived` |
 | no renewal once expiry is proposed | `aRenewalThatArrivesOnceExpiryIsProposedIsNotGranted` |
 | a stall does not count | `aLeaderThatWakesRunsItsTimersBeforeItsMailAndExpiresNobody` |

@@ -11,3 +11,5 @@
 **Not fixed.** No attempt was made. Restart the member with the present addresses.
 
 **Test.** The program `MemberMissesSecondRebuild` is expected to fail.
+
+**Fixed in 0.8.0.** A member now takes all of a higher generation's addresses with its first word from it. `RetiredHostsTest.aMemberKnowsAllOfARebuiltCoordinatorAsSoonAsItHasJoined` took the program's place. A member that hears nothing of a rebuild, and whose addresses are all given up, still needs a restart.

@@ -14,4 +14,4 @@ Of 50,000 fresh seeds with expiry on 0.7.2, seed 82041312 fails: a transaction s
 So that time was behind until the next one came, and a key is due only by both clocks. That is the case of a clock that is behind in docs/promises.md. No call had found the key absent, so P10 held.
 
 The checker objects because the simulated machine sets its monotonic clock back only at the end of a suspension, and the call began before that. With the checker reading the stopped clock instead, the seed passes.
-That was an experiment, and the checker is unchanged, so the seed still fails.
+So the checker was wrong, and now reads `Machine.leastNanosToCome`. That differs only while a member is suspended, and the checks of order are unchanged. A seed means another run in each build, so this was shown on 0.7.2: the seed fails there, and passes with only that change.

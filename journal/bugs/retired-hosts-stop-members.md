@@ -24,3 +24,5 @@ So a rebuild on the first addresses, or a `replace` back to them, is still found
 `CutOffMemberStaysWithRetired` shows it. In some runs the member was still out of service 20 s after the old hosts had stopped. That, and two other regressions of this fix, [are mended](alias-taken-for-retired-host.md).
 
 **Test.** `RetiredHostsTest`: two cases fail without the fix, and three guard the ways back. The program showed the fault before, and not in three runs after.
+
+**Since 0.8.0** a member follows [only its own coordinator or a higher generation](../generations.md), which ends `CutOffMemberStaysWithRetired`. `RetiredHostsTest.aRivalOnOneOfTheLastKnownAddressesIsShunnedAndTheLeaseIsKept` took its place.

@@ -18,3 +18,5 @@ It takes a member that is cut off from the store too, while the coordinators com
 No member can call back what its socket holds. Closing that needs epochs that never go back, which only `rebuild-coordinator` gives.
 
 **Tests.** `UnownedWritesTest.anEpochThatWasNeverClaimedIsNotUsedALeaseLater`, and `oneThatWasClaimedIsUsedWhileTheCoordinatorIsAway` for what must go on working. The program read the stale value before, and not in three runs after.
+
+**Since 0.8.0** [the store grants the generation](../generations.md), which ends `LateClaimFencesNewOwner`. `ShardFenceTest`, `MandateTest` and the seeds with rebuilds took its place.
