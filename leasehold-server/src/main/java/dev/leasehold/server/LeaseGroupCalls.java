@@ -1,6 +1,6 @@
 package dev.leasehold.server;
 
-import dev.leasehold.internal.net.Node;
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.GroupId;
@@ -10,26 +10,32 @@ import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.coordinator.LeaseRole;
 import dev.leasehold.server.coordinator.RegistryMessages;
+import dev.leasehold.server.replication.CommandNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 
 /** A command's calls to the lease group's leader, which the cluster file need not list. */
 final class LeaseGroupCalls implements AutoCloseable {
-  private final Node node;
+  private final CommandNode node;
   private final ReplicaGroup leases;
 
   LeaseGroupCalls(ClusterFile cluster) {
-    this.node =
-        Node.bind(
+    this(
+        CommandNode.bind(
             new NodeSettings(
                     "command", Envelopes.reader(LeaseRole.READER.or(RegistryMessages.READER)))
                 .clusterId(cluster.clusterId())
-                .security(cluster.protection().load()));
-    Rpc rpc = Rpc.following(node.env(), cluster.coordinators());
-    this.leases = rpc.group(GroupId.LEASES, cluster.coordinators());
+                .security(cluster.protection().load())),
+        cluster.coordinators());
+  }
+
+  LeaseGroupCalls(CommandNode node, List<Address> coordinators) {
+    this.node = node;
+    Rpc rpc = Rpc.following(node.env(), coordinators);
+    this.leases = rpc.group(GroupId.LEASES, coordinators);
     node.start(rpc);
   }
 
@@ -37,15 +43,20 @@ final class LeaseGroupCalls implements AutoCloseable {
   Message call(Message body, Duration patience, String otherwise) throws IOException {
     CompletableFuture<Message> reply = new CompletableFuture<>();
     node.env().execute(() -> leases.call(body, reply::complete));
-    try {
-      return reply.orTimeout(patience.toSeconds(), TimeUnit.SECONDS).join();
-    } catch (CompletionException e) {
-      throw new IOException(otherwise, e);
+    if (!node.await(reply, patience)) {
+      throw new IOException(otherwise);
     }
+    return reply.join();
+  }
+
+  /** See {@link CommandNode#poll}. */
+  <T> Optional<T> poll(Duration limit, Duration gap, CommandNode.Attempt<T> attempt)
+      throws IOException {
+    return node.poll(limit, gap, attempt);
   }
 
   @Override
   public void close() {
-    node.abort();
+    node.close();
   }
 }

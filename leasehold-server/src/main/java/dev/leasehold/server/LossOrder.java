@@ -1,7 +1,6 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
@@ -17,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -35,7 +33,7 @@ final class LossOrder {
 
   private static final Duration POLL = Duration.ofMillis(100);
 
-  private final ClusterFile cluster;
+  private final Inspection inspection;
   private final ReplicaClient client;
   private final RegistryCalls registry;
   private final Group group;
@@ -43,6 +41,27 @@ final class LossOrder {
   private final List<Address> gone;
   private final boolean asListed;
   private final PrintWriter out;
+
+  /** What the command must find out from others than the shard's replicas and the registry. */
+  interface Inspection {
+    void requireNoMembers(Group shard) throws IOException;
+
+    boolean hasMissedMove(Group shard) throws IOException;
+
+    static Inspection of(ClusterFile cluster) {
+      return new Inspection() {
+        @Override
+        public void requireNoMembers(Group shard) throws IOException {
+          LostData.requireNoMembers(cluster, shard);
+        }
+
+        @Override
+        public boolean hasMissedMove(Group shard) throws IOException {
+          return MapCheck.isOutdated(cluster, shard);
+        }
+      };
+    }
+  }
 
   private interface Condition {
     boolean holds() throws IOException;
@@ -52,11 +71,12 @@ final class LossOrder {
       ClusterFile cluster,
       ReplicaClient client,
       RegistryCalls registry,
+      Inspection inspection,
       Address server,
       List<Address> gone,
       boolean asListed,
       PrintWriter out) {
-    this.cluster = cluster;
+    this.inspection = inspection;
     this.client = client;
     this.registry = registry;
     this.group = cluster.groupsOf(server).get(0);
@@ -95,10 +115,10 @@ final class LossOrder {
     if (!accepted) {
       return true;
     }
-    LostData.requireNoMembers(cluster, group);
+    inspection.requireNoMembers(group);
     // Nothing that waits may come between this look and the entry in the registry.
     List<ReplicaStatus> now = settledAnswers();
-    long term = ReplicaClient.nextHistory(registered.map(Registration::term).orElse(0L), now);
+    long term = client.nextHistory(registered.map(Registration::term).orElse(0L), now);
     if (isLed(now) != led
         || !absent(now).equals(absent(answers))
         || (!led && !registry.trust(group, registered, term))) {
@@ -221,7 +241,7 @@ final class LossOrder {
   }
 
   private boolean isOutdated() throws IOException {
-    return group.kind() == Group.Kind.SHARD && MapCheck.isOutdated(cluster, group);
+    return inspection.hasMissedMove(group);
   }
 
   private static String missedMove() {
@@ -268,15 +288,10 @@ final class LossOrder {
     return answer.state() != State.CATCHING_UP;
   }
 
-  private static boolean await(Duration limit, Condition condition) throws IOException {
-    long endNanos = Clock.SYSTEM.nanos() + limit.toNanos();
-    while (!condition.holds()) {
-      if (Clock.SYSTEM.nanos() >= endNanos || Thread.currentThread().isInterrupted()) {
-        return false;
-      }
-      LockSupport.parkNanos(POLL.toNanos());
-    }
-    return true;
+  private boolean await(Duration limit, Condition condition) throws IOException {
+    return client
+        .poll(limit, POLL, () -> condition.holds() ? Optional.of(true) : Optional.empty())
+        .isPresent();
   }
 
   private void say(String line) {

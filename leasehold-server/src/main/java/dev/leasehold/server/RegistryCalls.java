@@ -1,6 +1,5 @@
 package dev.leasehold.server;
 
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.server.config.ClusterFile;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.coordinator.Registration;
@@ -12,7 +11,6 @@ import dev.leasehold.server.coordinator.RegistryMessages.TrustHistory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 
 /** A command's calls to the coordinator's registry of the shards. Calls block. */
@@ -23,7 +21,11 @@ public final class RegistryCalls implements AutoCloseable {
   private final LeaseGroupCalls leases;
 
   public RegistryCalls(ClusterFile cluster) {
-    this.leases = new LeaseGroupCalls(cluster);
+    this(new LeaseGroupCalls(cluster));
+  }
+
+  RegistryCalls(LeaseGroupCalls leases) {
+    this.leases = leases;
   }
 
   /** Returns nothing if the shard has had no leader since an upgrade or a rebuild. */
@@ -45,13 +47,9 @@ public final class RegistryCalls implements AutoCloseable {
 
   private Registration await(RegistryCall call, Duration limit, Predicate<Registration> wanted)
       throws IOException {
-    long endNanos = Clock.SYSTEM.nanos() + limit.toNanos();
-    while (Clock.SYSTEM.nanos() < endNanos && !Thread.currentThread().isInterrupted()) {
-      Optional<Registration> registered = call(call).filter(wanted);
-      if (registered.isPresent()) {
-        return registered.get();
-      }
-      LockSupport.parkNanos(POLL.toNanos());
+    Optional<Registration> registered = leases.poll(limit, POLL, () -> call(call).filter(wanted));
+    if (registered.isPresent()) {
+      return registered.get();
     }
     throw new IOException(
         "The coordinator has found no leader of %s within %d s. See status"

@@ -1,7 +1,6 @@
 package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.server.config.Group;
 import dev.leasehold.server.config.ListedServers;
 import dev.leasehold.server.replication.ReplicaClient;
@@ -12,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -37,14 +35,7 @@ record Replacement(ReplicaClient client, Group wanted, Address old, Address succ
    * @throws IOException if the group is neither as it is to be, nor as it was before this change
    */
   boolean check(Duration patience) throws IOException {
-    long deadlineNanos = Clock.SYSTEM.nanos() + patience.toNanos();
-    Optional<ReplicaStatus> leader = leader();
-    while (leader.isEmpty()
-        && Clock.SYSTEM.nanos() < deadlineNanos
-        && !Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(POLL.toNanos());
-      leader = leader();
-    }
+    Optional<ReplicaStatus> leader = client.poll(patience, POLL, this::leader);
     if (leader.isEmpty()) {
       return false;
     }
@@ -80,18 +71,18 @@ record Replacement(ReplicaClient client, Group wanted, Address old, Address succ
 
   /** Has the leader fill the successor and switch to it, and waits until that has caught up. */
   void make(Duration limit) throws IOException {
-    long deadlineNanos = Clock.SYSTEM.nanos() + limit.toNanos();
     // Another replace may be made while this one waits, so each try is checked.
-    while (!(check(POLL) && trySwitch())) {
-      if (Clock.SYSTEM.nanos() >= deadlineNanos || Thread.currentThread().isInterrupted()) {
-        throw new IOException(
-            "%s did not become %s within %d s%s"
-                .formatted(
-                    wanted.name(),
-                    wanted.replicas(),
-                    limit.toSeconds(),
-                    client.lastProblem().map(problem -> ". " + problem).orElse("")));
-      }
+    if (client
+        .poll(
+            limit, POLL, () -> check(POLL) && trySwitch() ? Optional.of(wanted) : Optional.empty())
+        .isEmpty()) {
+      throw new IOException(
+          "%s did not become %s within %d s%s"
+              .formatted(
+                  wanted.name(),
+                  wanted.replicas(),
+                  limit.toSeconds(),
+                  client.lastProblem().map(problem -> ". " + problem).orElse("")));
     }
     client.awaitCaughtUp(successor, limit);
   }

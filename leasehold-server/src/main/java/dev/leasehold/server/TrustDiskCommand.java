@@ -65,7 +65,16 @@ final class TrustDiskCommand implements Callable<Integer> {
     try (ReplicaClient client = cluster.client();
         RegistryCalls registry = new RegistryCalls(cluster)) {
       needed =
-          new LossOrder(cluster, client, registry, server, gone, asListed, out).give(acceptLoss);
+          new LossOrder(
+                  cluster,
+                  client,
+                  registry,
+                  LossOrder.Inspection.of(cluster),
+                  server,
+                  gone,
+                  asListed,
+                  out)
+              .give(acceptLoss);
     }
     if (acceptLoss) {
       out.println(needed ? "Done." : "Nothing was changed.");

@@ -6,11 +6,10 @@ import dev.leasehold.server.replication.ReplicaStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * What the replicas at some addresses say that they are. A cluster file may be an old or an edited
@@ -23,17 +22,13 @@ public record ListedServers(Map<Address, ReplicaStatus> answers) {
   private static final int ROUNDS = 3;
 
   public static ListedServers ask(ReplicaClient client, Collection<Address> replicas) {
-    List<ReplicaStatus> heard = new ArrayList<>();
+    Map<Address, ReplicaStatus> heard = new LinkedHashMap<>();
     List<Address> missing = new ArrayList<>(replicas);
     for (int round = 0; round < ROUNDS; round++) {
-      heard.addAll(client.statuses(missing));
-      heard.forEach(status -> missing.remove(status.replica()));
+      client.statuses(missing).forEach(status -> heard.put(status.replica(), status));
+      missing.removeAll(heard.keySet());
     }
-    return new ListedServers(
-        heard.stream()
-            .collect(
-                Collectors.toUnmodifiableMap(
-                    ReplicaStatus::replica, Function.identity(), (earlier, later) -> later)));
+    return new ListedServers(heard);
   }
 
   /** Returns the answers of a group's replicas, and fails if any of them runs another group. */

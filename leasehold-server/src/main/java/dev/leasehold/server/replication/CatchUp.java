@@ -5,7 +5,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.GroupId;
-import dev.leasehold.server.replication.log.VoteFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +31,7 @@ final class CatchUp {
   private final Env env;
   private final ReplicaSettings settings;
   private final NodeImpl raft;
-  private final VoteFile votes;
+  private final ReplicaDisk disk;
   private final RestartRule rule;
   private final GroupMemory memory;
   private final Applier<?> applier;
@@ -46,21 +45,21 @@ final class CatchUp {
       Env env,
       ReplicaSettings settings,
       NodeImpl raft,
-      VoteFile votes,
+      ReplicaDisk disk,
       RestartRule rule,
       GroupMemory memory,
       Applier<?> applier) {
     this.env = env;
     this.settings = settings;
     this.raft = raft;
-    this.votes = votes;
+    this.disk = disk;
     this.rule = rule;
     this.memory = memory;
     this.applier = applier;
     this.explainNanos = env.clock().nanos() + EXPLAIN_NANOS;
     // A lone replica asks nobody for a vote, so only its own can be withheld.
     withholding = settings.replicas().size() == 1;
-    votes.withhold(withholding);
+    disk.withholdVotes(withholding);
     if (rule.hasLog()) {
       memory.sawLog();
     }
@@ -77,8 +76,7 @@ final class CatchUp {
   }
 
   private void obey(BeginHistory given) {
-    if (!given.isFor(settings.self())
-        || Terms.history(given.term()) < Terms.history(votes.getTerm())) {
+    if (!given.isFor(settings.self()) || Terms.history(given.term()) < Terms.history(disk.term())) {
       LOG.warn("{} ignores an order that is late, or is not for it: {}", settings.name(), given);
       return;
     }
@@ -107,7 +105,7 @@ final class CatchUp {
 
   /** JRaft takes up the term of any request. One of these, from a later term, does nothing more. */
   private void raiseTerm(long term) {
-    if (term > votes.getTerm()) {
+    if (term > disk.term()) {
       String self = raft.getServerId().toString();
       TimeoutNowRequest.Builder request = TimeoutNowRequest.newBuilder().setTerm(term);
       raft.handleTimeoutNowRequest(
@@ -134,7 +132,7 @@ final class CatchUp {
     rule.remembered(
         memory.isOrderedToBegin(settings.group()), sharesOldFolder() ? null : committed);
     if (isEmpty() && rule.mayBeginLog()) {
-      if (Terms.history(votes.getTerm()) == 0) {
+      if (Terms.history(disk.term()) == 0) {
         beginHistory();
       }
       applier.setFounder(!rule.isBeginningHistory());
@@ -142,7 +140,7 @@ final class CatchUp {
     }
     if (withholding && rule.mayLeadAlone()) {
       withholding = false;
-      votes.withhold(false);
+      disk.withholdVotes(false);
     }
     if (raft.isLeader(false)) {
       rule.catchUp();

@@ -10,9 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A replica's folder, as the {@link RestartRule} sees it. */
-final class GroupFolder implements RestartRule.Disk {
-  final VoteFile votes;
-
+final class GroupFolder implements ReplicaDisk {
+  private final VoteFile votes;
   private final Path refillingFile;
   private final FileLog log;
   private volatile boolean refilling;
@@ -46,6 +45,11 @@ final class GroupFolder implements RestartRule.Disk {
   @Override
   public long term() {
     return votes.getTerm();
+  }
+
+  @Override
+  public void withholdVotes(boolean withheld) {
+    votes.withhold(withheld);
   }
 
   @Override

@@ -29,7 +29,7 @@ import java.util.function.Consumer;
  *
  * <p>All else, and all that may wait, goes to the background as it would in JRaft.
  */
-final class Pipeline {
+final class Pipeline implements Rounds {
   private static final long SLOW_SYNC_NANOS = 100 * Timing.MILLISECOND_NANOS;
   private static final long DISTRUST_DISK_NANOS = 10_000 * Timing.MILLISECOND_NANOS;
   private static final int SMALL_ROUND_BYTES = 256 << 10;
@@ -127,8 +127,8 @@ final class Pipeline {
     }
   }
 
-  /** Appends a round's entries, and sends them at the end of this turn of the Raft thread. */
-  void propose(List<Task> entries) {
+  @Override
+  public void propose(List<Task> entries) {
     long now = env.clock().nanos();
     busyNanos = now - proposedNanos < BUSY_GAP_NANOS ? now : busyNanos;
     proposedNanos = now;
@@ -139,8 +139,8 @@ final class Pipeline {
         });
   }
 
-  /** Has JRaft take a leader's entries, which are synced at the end of this turn. */
-  void follow(int bytes, Runnable append) {
+  @Override
+  public void follow(int bytes, Runnable append) {
     receivedBytes += bytes;
     step(append);
   }
@@ -150,15 +150,13 @@ final class Pipeline {
     sends.add(send);
   }
 
-  /**
-   * Whether rounds have come so often since that time that followers sync on their Raft threads.
-   */
-  boolean wasBusySince(long nanos) {
+  @Override
+  public boolean wasBusySince(long nanos) {
     return busyNanos >= nanos;
   }
 
-  /** Finishes what this turn of the Raft thread began, and says whether more is left. */
-  boolean endTurn() {
+  @Override
+  public boolean endTurn() {
     while (!sends.isEmpty()) {
       sends.remove().run();
     }

@@ -53,7 +53,7 @@ final class RaftLink implements Actor {
 
   private final ReplicaSettings settings;
   private final NodeImpl raft;
-  private final GroupFolder folder;
+  private final ReplicaDisk folder;
   private final Applier<?> applier;
   private final SnapshotStore snapshots;
   private final Executor background;
@@ -63,7 +63,7 @@ final class RaftLink implements Actor {
   private final RoleWatch role;
   private final Installs installs = new Installs();
 
-  private @Nullable Pipeline pipeline;
+  private @Nullable Rounds pipeline;
   private long applyNanos;
   private long expectNanos = Long.MIN_VALUE;
 
@@ -71,7 +71,7 @@ final class RaftLink implements Actor {
       Env env,
       ReplicaSettings settings,
       NodeImpl raft,
-      GroupFolder folder,
+      ReplicaDisk folder,
       GroupMemory memory,
       Applier<?> applier,
       SnapshotStore snapshots,
@@ -94,11 +94,11 @@ final class RaftLink implements Actor {
         new RestartRule(settings.self(), settings.replicas(), folder, env.random().nextLong(), now);
     this.role = new RoleWatch(settings.name(), roleThread, applier.entriesApplied::get);
     this.calls = new RaftCalls(env, rule, role, this::voters, () -> ReplicaLists.of(raft));
-    this.catchUp = new CatchUp(env, settings, raft, folder.votes, rule, memory, applier);
+    this.catchUp = new CatchUp(env, settings, raft, folder, rule, memory, applier);
   }
 
   /** The JRaft node has loaded its disk. */
-  void start(Pipeline started) {
+  void start(Rounds started) {
     pipeline = started;
   }
 

@@ -3,8 +3,6 @@ package dev.leasehold.server.replication;
 import dev.leasehold.Security;
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
-import dev.leasehold.internal.actor.Clock;
-import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.Reply;
@@ -13,49 +11,46 @@ import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 
 /** Asks single replicas for their status, and gives them an operator's orders. Calls block. */
 public final class ReplicaClient implements AutoCloseable {
-  private static final long ANSWER_MILLIS = 1000;
-  private static final long ORDER_MILLIS = 10_000;
-  private static final long RETRY_MILLIS = 20;
+  private static final Duration ANSWER = Duration.ofSeconds(1);
+  private static final Duration ORDER = Duration.ofSeconds(10);
+  private static final Duration RETRY = Duration.ofMillis(20);
 
-  private final Node node;
+  private final CommandNode node;
   private final Map<Long, Waiting> waiting = new HashMap<>();
   private final AtomicLong lastId = new AtomicLong();
 
   public ReplicaClient(String clusterId, Security security) {
-    node =
-        Node.bind(
+    this(
+        CommandNode.bind(
             new NodeSettings("replica-client", Envelopes.reader(ReplicaStatus.READER))
                 .clusterId(clusterId)
-                .security(security));
+                .security(security)));
+  }
+
+  public ReplicaClient(CommandNode node) {
+    this.node = node;
     node.start(new Answers());
   }
 
   /** Returns a replica's status, or nothing if it is down or silent for a second. */
   public Optional<ReplicaStatus> status(Address replica) {
-    return ask(replica, ReplicaOrder.Kind.STATUS, List.of()).join();
+    return statuses(List.of(replica)).stream().findFirst();
   }
 
   /** Returns the status of each replica that answers within a second. */
   public List<ReplicaStatus> statuses(List<Address> replicas) {
-    return replicas.stream()
-        .map(replica -> ask(replica, ReplicaOrder.Kind.STATUS, List.of()))
-        .toList()
-        .stream()
-        .flatMap(answer -> answer.join().stream())
-        .toList();
+    return ask(replicas, ReplicaOrder.STATUS, ANSWER);
   }
 
   /** Returns the replica that leads in the highest term, if any says that it leads. */
@@ -81,18 +76,19 @@ public final class ReplicaClient implements AutoCloseable {
 
   /** Has a group's leader fill the replicas that are new in this list, and then switch to it. */
   public void setReplicas(List<Address> replicas, Duration limit) throws IOException {
+    ReplicaOrder order = new ReplicaOrder(ReplicaOrder.Kind.SET_REPLICAS, replicas);
     await(
         "The group did not become " + replicas,
         limit,
         () ->
             leaderOfEither(replicas)
-                .flatMap(l -> ask(l, ReplicaOrder.Kind.SET_REPLICAS, replicas).join()));
+                .flatMap(l -> ask(List.of(l), order, ANSWER).stream().findFirst()));
   }
 
   /** Returns the first term of a history that is later than a term's, and than these replicas'. */
-  public static long nextHistory(long term, List<ReplicaStatus> present) {
+  public long nextHistory(long term, List<ReplicaStatus> present) {
     long highest = present.stream().mapToLong(ReplicaStatus::term).reduce(term, Math::max);
-    return Terms.beginHistory(Clock.SYSTEM.wallMillis(), highest);
+    return Terms.beginHistory(node.env().clock().wallMillis(), highest);
   }
 
   /**
@@ -110,9 +106,8 @@ public final class ReplicaClient implements AutoCloseable {
 
   /** Whether a replica that has just answered is of a release that goes by the registry. */
   public boolean canBeginHistory(Address replica) {
-    return CompletableFuture.supplyAsync(() -> node.env().level(replica), node.env())
-        .join()
-        .has(Level.V0_8);
+    var level = CompletableFuture.supplyAsync(() -> node.env().level(replica), node.env());
+    return node.await(level, ORDER) && level.join().has(Level.V0_8);
   }
 
   /** Lets the replicas of a shard that has missed a move give up the keys that are elsewhere. */
@@ -122,13 +117,17 @@ public final class ReplicaClient implements AutoCloseable {
 
   /** Sends them all the order before it waits for any. */
   private void order(List<Address> replicas, Message order) throws IOException {
-    var answers = replicas.stream().map(replica -> ask(replica, order, ORDER_MILLIS)).toList();
-    for (int i = 0; i < replicas.size(); i++) {
-      if (answers.get(i).join().isEmpty()) {
-        throw new IOException(
-            replicas.get(i) + " did not answer the order. Run this command again");
-      }
+    List<Address> silent = new ArrayList<>(replicas);
+    ask(replicas, order, ORDER).forEach(answer -> silent.remove(answer.replica()));
+    if (!silent.isEmpty()) {
+      throw new IOException(silent.get(0) + " did not answer the order. Run this command again");
     }
+  }
+
+  /** See {@link CommandNode#poll}. */
+  public <T> Optional<T> poll(Duration limit, Duration gap, CommandNode.Attempt<T> attempt)
+      throws IOException {
+    return node.poll(limit, gap, attempt);
   }
 
   /** Returns the release that a replica runs, if it has just answered. */
@@ -153,31 +152,24 @@ public final class ReplicaClient implements AutoCloseable {
                         .toList()));
   }
 
-  private <R> R await(String otherwise, Duration limit, Supplier<Optional<R>> attempt)
+  private <R> R await(String otherwise, Duration limit, CommandNode.Attempt<R> attempt)
       throws IOException {
-    long deadline = Clock.SYSTEM.nanos() + limit.toNanos();
-    do {
-      Optional<R> result = attempt.get();
-      if (result.isPresent()) {
-        return result.get();
-      }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
-    } while (Clock.SYSTEM.nanos() < deadline && !Thread.currentThread().isInterrupted());
-    throw new IOException(
-        otherwise
-            + " within "
-            + limit.toSeconds()
-            + " s"
-            + node.lastProblem().map(problem -> ". " + problem).orElse(""));
+    Optional<R> result = node.poll(limit, RETRY, attempt);
+    if (result.isEmpty()) {
+      String cause = node.lastProblem().map(problem -> ". " + problem).orElse("");
+      throw new IOException(otherwise + " within " + limit.toSeconds() + " s" + cause);
+    }
+    return result.get();
   }
 
-  private CompletableFuture<Optional<ReplicaStatus>> ask(
-      Address replica, ReplicaOrder.Kind kind, List<Address> replicas) {
-    return ask(replica, new ReplicaOrder(kind, replicas), ANSWER_MILLIS);
+  private List<ReplicaStatus> ask(List<Address> replicas, Message order, Duration patience) {
+    var answers = replicas.stream().map(replica -> send(replica, order)).toList();
+    node.await(CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)), patience);
+    answers.forEach(answer -> answer.complete(Optional.empty()));
+    return answers.stream().flatMap(answer -> answer.join().stream()).toList();
   }
 
-  private CompletableFuture<Optional<ReplicaStatus>> ask(
-      Address replica, Message order, long patienceMillis) {
+  private CompletableFuture<Optional<ReplicaStatus>> send(Address replica, Message order) {
     CompletableFuture<Optional<ReplicaStatus>> answer = new CompletableFuture<>();
     long id = lastId.incrementAndGet();
     node.env()
@@ -187,12 +179,12 @@ public final class ReplicaClient implements AutoCloseable {
               waiting.put(id, new Waiting(replica, answer));
               node.env().send(replica, new Request(id, order));
             });
-    return answer.completeOnTimeout(Optional.empty(), patienceMillis, TimeUnit.MILLISECONDS);
+    return answer;
   }
 
   @Override
   public void close() {
-    node.abort();
+    node.close();
   }
 
   private record Waiting(Address replica, CompletableFuture<Optional<ReplicaStatus>> answer) {}

@@ -35,7 +35,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
   private final NodeImpl raft;
   private final Consumer<List<Task>> propose;
   private final LongPredicate lease;
-  private final GroupFolder disk;
+  private final ReplicaDisk disk;
   private final Consumer<Throwable> onFailure;
   private @Nullable Role<T> role;
   private @Nullable LeaderTerm<T> leading;
@@ -64,7 +64,7 @@ final class RoleHost<T> implements ReplicatedLog<T>, Succession.Leadership {
       NodeImpl raft,
       Consumer<List<Task>> propose,
       LongPredicate lease,
-      GroupFolder disk,
+      ReplicaDisk disk,
       Consumer<Level> levelRaised,
       Consumer<Throwable> onFailure) {
     this.groupLevel = new GroupLevel(env, levelRaised);

@@ -264,7 +264,7 @@ class ReplicaGroupTest {
     do {
       answers = group.client.statuses(present);
     } while (answers.size() < present.size());
-    group.client.beginHistory(ReplicaClient.nextHistory(0, answers), group.addresses, present);
+    group.client.beginHistory(group.client.nextHistory(0, answers), group.addresses, present);
   }
 
   @Test

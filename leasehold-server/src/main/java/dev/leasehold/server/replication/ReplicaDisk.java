@@ -1,0 +1,7 @@
+package dev.leasehold.server.replication;
+
+/** What a replica has stored: in its {@link GroupFolder}, or in a simulation. */
+interface ReplicaDisk extends RestartRule.Disk {
+  /** While votes are withheld none is stored, so the replica casts none, even for itself. */
+  void withholdVotes(boolean withheld);
+}
