@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,12 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--expiry", description = "Give half of all writes a time to live.")
   private boolean expiry;
 
+  @Option(
+      names = "--recovery",
+      description =
+          "Simulate whole servers instead, with disks that come back old or empty, and an operator.")
+  private boolean recovery;
+
   public static void main(String[] args) throws ReflectiveOperationException {
     // The warnings of members and servers are all about faults that the simulation made.
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
@@ -78,15 +85,19 @@ public final class Main implements Callable<Integer> {
     return traced != null ? trace(traced) : sweep();
   }
 
+  private Simulation.Result runSeed(long seed, @Nullable Consumer<String> trace) {
+    return recovery
+        ? Simulation.runRecovery(seed, trace)
+        : Simulation.run(seed, fault, expiry, trace);
+  }
+
   private int trace(long seed) {
     Pattern wanted =
         Pattern.compile(
             "^[ \\d.]+(?!CALL|STORE|KEY)[A-Z]{3,} |/(" + String.join("|", keys) + ")\\b");
     Simulation.Result result =
-        Simulation.run(
+        runSeed(
             seed,
-            fault,
-            expiry,
             line -> {
               if (keys.isEmpty() || wanted.matcher(line).find()) {
                 System.out.println(line);
@@ -106,7 +117,7 @@ public final class Main implements Callable<Integer> {
         () -> {
           for (long seed;
               failed.get() < failures && (seed = next.getAndIncrement()) < first + seeds; ) {
-            Simulation.Result result = Simulation.run(seed, fault, expiry, null);
+            Simulation.Result result = runSeed(seed, null);
             totals.merge("seeds", 1L, Long::sum);
             result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
             if (result.failure() != null) {
@@ -114,7 +125,8 @@ public final class Main implements Callable<Integer> {
               System.out.println(
                   result.report()
                       + (fault == null ? "" : " --fault " + fault)
-                      + (expiry ? " --expiry" : ""));
+                      + (expiry ? " --expiry" : "")
+                      + (recovery ? " --recovery" : ""));
             }
           }
         };
@@ -139,7 +151,7 @@ public final class Main implements Callable<Integer> {
       System.out.println("The search for a serial order gave up on too many seeds");
       return 1;
     }
-    List<Transition> missed = missedTransitions(totals);
+    List<Transition> missed = recovery ? List.of() : missedTransitions(totals);
     if (!missed.isEmpty()) {
       System.out.println("No seed reached the transitions " + missed);
     }

@@ -12,6 +12,7 @@ import dev.leasehold.sim.game.Rules.Temper;
 import dev.leasehold.sim.game.Trails;
 import dev.leasehold.sim.log.Group;
 import dev.leasehold.sim.log.Replica;
+import dev.leasehold.sim.recovery.Recovery;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.Violation;
 import dev.leasehold.sim.world.World;
@@ -123,6 +124,17 @@ public final class Simulation {
       cluster.count("events", world.eventCount());
       return new Result(seed, null, world.digest(), cluster.counts);
     } catch (RuntimeException | Violation | AssertionError | StackOverflowError e) {
+      return new Result(seed, e, world.digest(), Map.of());
+    }
+  }
+
+  /** Runs one seed of the simulation of lost disks. */
+  static Result runRecovery(long seed, @Nullable Consumer<String> trace) {
+    World world = new World(seed, trace);
+    try {
+      Map<String, Long> counts = Recovery.run(world);
+      return new Result(seed, null, world.digest(), counts);
+    } catch (RuntimeException | Violation e) {
       return new Result(seed, e, world.digest(), Map.of());
     }
   }

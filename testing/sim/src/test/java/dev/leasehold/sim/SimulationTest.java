@@ -24,6 +24,19 @@ class SimulationTest {
   }
 
   @Test
+  void nothingIsLostOrServedFromOldOrEmptyDisks() throws ReflectiveOperationException {
+    assertThat(Main.run("--seeds", "300", "--recovery")).isZero();
+  }
+
+  @Test
+  void aSeedWithLostDisksReplaysExactly() {
+    for (long seed = 1; seed <= 5; seed++) {
+      assertThat(Simulation.runRecovery(seed, line -> {}).digest())
+          .isEqualTo(Simulation.runRecovery(seed, null).digest());
+    }
+  }
+
+  @Test
   void aRunFailsIfManyOfItsHistoriesWentUnchecked() {
     assertThat(Main.gaveUpTooOften(Map.of("seeds", 1000L, Simulation.GIVEN_UP, 13L))).isFalse();
     assertThat(Main.gaveUpTooOften(Map.of("seeds", 1000L, Simulation.GIVEN_UP, 50L))).isTrue();

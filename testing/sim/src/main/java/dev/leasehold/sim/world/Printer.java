@@ -1,5 +1,8 @@
 package dev.leasehold.sim.world;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.MessageOrBuilder;
+import com.google.protobuf.TextFormat;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.store.Key;
@@ -24,6 +27,14 @@ public final class Printer {
       }
       int from = Math.max(0, bytes.length - MOST_BYTES);
       return (from > 0 ? "#.." : "#") + HexFormat.of().formatHex(bytes, from, bytes.length);
+    }
+    if (value instanceof AppendEntriesRequest append && append.hasData()) {
+      return print(append.toBuilder().clearData().clearEntries().build())
+          + " entries: "
+          + append.getEntriesCount();
+    }
+    if (value instanceof MessageOrBuilder raft) {
+      return value.getClass().getSimpleName() + " " + TextFormat.shortDebugString(raft);
     }
     if (value instanceof Collection<?> items) {
       return items.stream().map(Printer::print).toList().toString();
