@@ -115,7 +115,8 @@ final class CatchUp {
 
   /** Returns when another turn is needed. */
   long endTurn() {
-    if (order != null) {
+    // The new history must be later than every marked one, whatever the command's clock says.
+    if (order != null && memory.committedBy(settings.group()) != null) {
       obey(order);
       order = null;
     }
