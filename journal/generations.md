@@ -41,7 +41,7 @@ So the price is paid only when the coordinator and the whole store are down toge
 - **A refused claim told the claimer the key's epoch,** and a directory grants above whatever the store reports. An old directory would have climbed over the fence. A barred claim is now told only its own epoch.
   The directory's rule stays, since stores of 0.7.2 may hold epochs of a higher generation than their coordinator's.
 - **Moves.** The rebuilt coordinator's file may lack a shard. So each answer brings the shard's map and its sealed move, and all that may serve keys are fenced. Any later move carries the source's fence.
-- **A partition asks every listed coordinator for the roster,** from which it takes its generation. Where a rebuild reuses one address, the old partitions would have issued the new epochs a second time. A new generation now counts only from the partition's own server.
+- **A partition asks every listed coordinator for the roster,** from which it takes its generation. Where a rebuild reuses one address, the old partitions would have issued the new epochs a second time. It now takes only the generation that the lease group's replica in its own process has.
 - **The loser of a race.** Trying the next number looked friendlier. But the folders of an abandoned rebuild would then take the store from the coordinator that serves. The loser stops, and at worst both do.
 - **Members are told a generation only once it is granted.** Otherwise they follow a rebuild that is abandoned, and shun the next, which chooses the same number.
 
@@ -51,6 +51,7 @@ So the price is paid only when the coordinator and the whole store are down toge
 |---|---|
 | Two coordinators served as generation 1 | A store of 0.7.2 has no fence, and counted as having had no coordinator. One that has been used now counts as generation 1. For more, only the cluster file can speak, until the upgrade has fenced it |
 | A member called a partition that did not exist, for ever | A late answer had given it the old coordinator's map of partitions, whose version is higher than the new one's. The lease leader's map now displaces any other. By reading, 0.7.2 has this too |
+| A rebuilt partition issued the old generation's epochs again | A roster of the old lease group arrived late. Our first rule trusted any roster from the partition's own address, which the old coordinator had had too. Real connections end with their process, but the rule should not rest on that |
 | The lease leader threw in `Plan.nextMove` | Just after a rebuild it agreed, by the file's old map, to remove the only shard that was left. The plan is dropped when the newer map comes. By reading, 0.7.2 has this too |
 
 [The simulation of lost disks](recovery-simulation.md) has the table of rules taken out.

@@ -1,4 +1,5 @@
 package dev.leasehold.server.coordinator;
+import java.util.function.IntPredicate;
 
 import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
@@ -53,7 +54,7 @@ final class DirectoryLeader {
   private final Env env;
   private final ReplicatedLog<Runnable> log;
   private final AddressBook book;
-  private final @Nullable Address ownLeases;
+  private final IntPredicate isOwnGeneration;
   private final DirectoryTable table;
   private final Waiters waiters;
   private final Shedder shedder;
@@ -90,14 +91,14 @@ final class DirectoryLeader {
       ReplicatedLog<Runnable> log,
       Rpc rpc,
       Layout layout,
-      @Nullable Address ownLeases,
+      IntPredicate isOwnGeneration,
       DirectoryTable table,
       DirectoryMemory memory,
       MapMemory maps) {
     this.env = env;
     this.log = log;
     this.book = rpc.book();
-    this.ownLeases = ownLeases;
+    this.isOwnGeneration = isOwnGeneration;
     this.table = table;
     this.moves = new PartitionMoves(env, log, rpc, layout, table, maps);
     int partitions = table.holdings().map().owners().size();
@@ -233,12 +234,12 @@ final class DirectoryLeader {
     }
   }
 
-  void learn(Address from, Roster roster) {
+  void learn(Roster roster) {
     if (roster.version() <= proposedRosterVersion) {
       return;
     }
     boolean known = proposedRosterVersion > 0 && generationOf(roster).equals(generation);
-    if (!known && ownLeases != null && !from.equals(ownLeases)) {
+    if (!known && !isOwnGeneration.test(generationOf(roster).number())) {
       rosterIsComing = true;
     } else {
       rosterIsComing = false;

@@ -1,4 +1,6 @@
 package dev.leasehold.server.coordinator;
+import java.util.function.IntSupplier;
+import java.util.function.IntPredicate;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -43,7 +45,7 @@ public final class DirectoryRole implements Role<Runnable> {
   private final DirectoryMemory memory;
   private MapMemory maps = MapMemory.NONE;
   private AddressBook book;
-  private @Nullable Address ownLeases;
+  private IntPredicate isOwnGeneration = generation -> true;
   private DirectoryTable table;
   private @Nullable DirectoryLeader leader;
   private long nextSweepNanos;
@@ -86,12 +88,12 @@ public final class DirectoryRole implements Role<Runnable> {
   }
 
   /**
-   * Has the partition take a new generation only from its own server's replica of the lease group.
-   * Another address of its cluster file may be a later coordinator's by now, whose epochs it would
+   * Has the partition take only rosters of the generation that its own server's replica of the lease
+   * group has. Another address of its cluster file may be another coordinator's by now, whose epochs it would
    * then issue a second time.
    */
-  public DirectoryRole beside(Address leaseReplica) {
-    ownLeases = leaseReplica;
+  public DirectoryRole ofGeneration(IntSupplier own) {
+    isOwnGeneration = generation -> generation == own.getAsInt();
     return this;
   }
 
@@ -117,7 +119,7 @@ public final class DirectoryRole implements Role<Runnable> {
     } else if (message instanceof ServersAre news) {
       book.take(news);
     } else if (message instanceof Roster roster && leader != null) {
-      leader.learn(from, roster);
+      leader.learn(roster);
     } else if (message instanceof MapIs heard && leader != null) {
       leader.moves.handovers.heard(from, heard);
     } else if (leader != null) {
@@ -171,7 +173,7 @@ public final class DirectoryRole implements Role<Runnable> {
             log,
             Rpc.leading(env, book, id, log::replicas),
             layout,
-            ownLeases,
+            isOwnGeneration,
             table,
             memory,
             maps);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each kind of group its role. */
@@ -43,6 +44,9 @@ final class Roles {
 
   /** The lease group's servers, as its replica here last had them. */
   private volatile List<Address> coordinators = List.of();
+
+  /** The generation that the lease group's replica here has, or 0. */
+  private volatile IntSupplier generation = () -> 0;
 
   private volatile boolean leasesCaughtUp;
 
@@ -88,7 +92,7 @@ final class Roles {
                     settings(new Group(Group.Kind.DIRECTORY, partition, peers), server, data),
                     (env, log) ->
                         new DirectoryRole(env, log, layout, partition, audit, memory)
-                            .beside(server)
+                            .ofGeneration(() -> generation.getAsInt())
                             .remembering(() -> partitionMap)
                             .using(book)),
             replicas,
@@ -98,7 +102,7 @@ final class Roles {
         startInCoordinator(
             settings(first, server, data),
             (env, log) ->
-                new LeaseRole(
+                showingGeneration(new LeaseRole(
                         env,
                         log,
                         layout,
@@ -116,7 +120,7 @@ final class Roles {
                     .with(context -> new Registrar(context, this.memory))
                     .expectingGateways(!cluster.gateways().isEmpty())
                     .whenSuperseded(reason -> onFailure.accept(new IOException(reason)))
-                    .using(book));
+                    .using(book)));
     replicas.add(0, leases);
     var unused =
         leases
@@ -129,6 +133,11 @@ final class Roles {
     // A server that starts empty learns from the lease group which partitions were added.
     return CompletableFuture.allOf(
         hosted.start(), leases.ready().thenCompose(caughtUp -> hosted.followed()));
+  }
+
+  private LeaseRole showingGeneration(LeaseRole role) {
+    generation = role::generation;
+    return role;
   }
 
   /**

@@ -48,7 +48,7 @@ class DirectoryRoleTest {
   @Test
   void aRetiredPartitionDoesNotGoOverToARebuiltLeaseGroup() {
     Script retired =
-        new Script(s -> new DirectoryRole(s, s, Script.LAYOUT, Audit.NONE).beside(s.self()));
+        new Script(s -> new DirectoryRole(s, s, Script.LAYOUT, Audit.NONE).ofGeneration(() -> 1));
     retired.role.receive(retired.self(), rosterOf(A));
     Member later = new Member(new Generation(2).firstMember(), B.address());
     retired.role.receive(new Address("rebuilt", 1), rosterOf(later));

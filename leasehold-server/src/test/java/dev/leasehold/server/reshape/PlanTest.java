@@ -32,6 +32,15 @@ class PlanTest {
   }
 
   @Test
+  void aRemovalIsDroppedIfANewerMapShowsThatNoOtherGroupIsLeft() {
+    Plan old = founding(2);
+    Plan removing = old.with(old.changesFor(1, PlanTest::replicas));
+    RangeMap newer = new RangeMap(5, old.map().groups(), List.of(new RangeMap.Range(0, 1)));
+
+    assertThat(removing.at(newer).next(group -> false).staying()).containsExactly(1);
+  }
+
+  @Test
   void anySeriesOfChangesEndsEvenAndMovesNoMoreThanItMust() {
     SplittableRandom random = new SplittableRandom(1);
     Plan plan = founding(3);

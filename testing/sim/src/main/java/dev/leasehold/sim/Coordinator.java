@@ -1,4 +1,7 @@
 package dev.leasehold.sim;
+import java.util.HashMap;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.server.coordinator.LeaseRole;
 
 import dev.leasehold.sim.log.Group;
 import java.util.ArrayList;
@@ -15,6 +18,7 @@ final class Coordinator {
   final Map<Integer, Group<?>> partitions = new TreeMap<>();
   @Nullable Group<?> leases;
   long hostedVersion = -1;
+  private final Map<String, LeaseRole> leaseRoles = new HashMap<>();
   private boolean superseded;
 
   Coordinator(int listedGeneration) {
@@ -30,8 +34,21 @@ final class Coordinator {
     return all;
   }
 
+  LeaseRole started(Env replica, LeaseRole role) {
+    leaseRoles.put(replica.self().machine(), role);
+    return role;
+  }
+
+  /** Returns the generation of the lease group's replica beside a partition's. */
+  int generationAt(Env partition) {
+    LeaseRole role = leaseRoles.get(partition.self().machine());
+    return role == null ? 0 : role.generation();
+  }
+
+  /** Has its servers exit. */
   void supersede() {
     superseded = true;
+    groups().forEach(group -> group.mount(false));
   }
 
   boolean isSuperseded() {

@@ -146,7 +146,7 @@ final class Servers implements AutoCloseable {
             coordinatorMachines,
             layout.coordinators(),
             (env, log, first) ->
-                new LeaseRole(
+own.started(env, new LeaseRole(
                         env,
                         log,
                         coordinatorsFile(),
@@ -156,7 +156,7 @@ final class Servers implements AutoCloseable {
                             world.after(
                                 world.between(World.MILLISECOND, 100 * World.MILLISECOND),
                                 () -> host(own, changed)))
-                    .whenSuperseded(reason -> own.supersede()));
+                    .whenSuperseded(reason -> world.after(1, own::supersede))));
     host(own, layout.partitionMap());
   }
 
@@ -213,7 +213,7 @@ final class Servers implements AutoCloseable {
                         layout,
                         partition,
                         coordinatorAudit(own, first),
-                        new DirectoryMemory(1 << 30, null))));
+                        new DirectoryMemory(1 << 30, null)).ofGeneration(() -> own.generationAt(env))));
       }
     }
   }

@@ -1,4 +1,5 @@
 package dev.leasehold.sim.recovery;
+import java.util.function.IntSupplier;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
@@ -36,6 +37,7 @@ final class Host {
   private final Site site;
   private final List<Node> nodes = new ArrayList<>();
   private final List<SimulatedReplica<?>> replicas = new ArrayList<>();
+  private IntSupplier granted = () -> 0;
 
   Host(Site site, Address address, ClusterFile file) {
     this.site = site;
@@ -85,15 +87,16 @@ final class Host {
     Layout layout = file.layout();
     Replica.RoleFactory<Runnable> leases =
         (env, log) ->
-            new LeaseRole(env, log, layout, file.generation(), Audit.NONE)
+{ LeaseRole role = new LeaseRole(env, log, layout, file.generation(), Audit.NONE)
                 .with(context -> new Registrar(context, memory))
                 .whenSuperseded(reason -> failed(new IOException(reason)))
                 .using(memory.book);
+ granted = role::generation; return role; };
     Replica.RoleFactory<Runnable> partition =
         (env, log) ->
             new DirectoryRole(
                     env, log, layout, group.index(), Audit.NONE, new DirectoryMemory(1 << 30, null))
-                .beside(address)
+                .ofGeneration(() -> granted.getAsInt())
                 .using(memory.book);
     Replica.RoleFactory<ShardRole.Batch> shard =
         (env, log) ->
