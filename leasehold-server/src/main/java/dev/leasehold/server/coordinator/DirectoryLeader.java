@@ -1,8 +1,6 @@
 package dev.leasehold.server.coordinator;
-import java.util.function.IntPredicate;
 
 import dev.leasehold.internal.actor.Actor;
-import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.DirectoryMessages.Acquire;
@@ -33,6 +31,7 @@ import dev.leasehold.server.reshape.MapMemory;
 import dev.leasehold.server.reshape.Reshaping;
 import dev.leasehold.store.Key;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

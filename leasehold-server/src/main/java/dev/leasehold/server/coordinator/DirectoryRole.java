@@ -1,6 +1,4 @@
 package dev.leasehold.server.coordinator;
-import java.util.function.IntSupplier;
-import java.util.function.IntPredicate;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
@@ -27,6 +25,8 @@ import dev.leasehold.server.reshape.MapMemory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
@@ -88,9 +88,9 @@ public final class DirectoryRole implements Role<Runnable> {
   }
 
   /**
-   * Has the partition take only rosters of the generation that its own server's replica of the lease
-   * group has. Another address of its cluster file may be another coordinator's by now, whose epochs it would
-   * then issue a second time.
+   * Has the partition take only rosters of the generation that its own server's replica of the
+   * lease group has. Another address of its cluster file may be another coordinator's by now, whose
+   * epochs it would then issue a second time.
    */
   public DirectoryRole ofGeneration(IntSupplier own) {
     isOwnGeneration = generation -> generation == own.getAsInt();

@@ -11,7 +11,6 @@ import dev.leasehold.internal.lease.LeaseMessages.Leave;
 import dev.leasehold.internal.lease.LeaseMessages.Renew;
 import dev.leasehold.internal.lease.LeaseMessages.TimeIs;
 import dev.leasehold.internal.lease.MarkMessages.SwapMark;
-import dev.leasehold.internal.member.Tuning;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Tier;
@@ -46,7 +45,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +76,6 @@ public final class LeaseRole implements Role<Runnable> {
   private final GatewayList gateways = new GatewayList();
   private final List<LeasePart> parts = new ArrayList<>();
   private AddressBook book = new AddressBook();
-  private BooleanSupplier vouchedFor = () -> true;
   private Consumer<List<Address>> onReplicas = changed -> {};
   private List<Address> toldReplicas = List.of();
   private LeaseTable table = new LeaseTable();
@@ -87,7 +84,6 @@ public final class LeaseRole implements Role<Runnable> {
   private @Nullable ServerNews serverNews;
   private final MarkRelay relay;
   private long pushedRosterVersion;
-  private long explainNanos = Long.MIN_VALUE;
   private long renewals;
   private volatile int generation;
 
@@ -154,26 +150,8 @@ public final class LeaseRole implements Role<Runnable> {
     return this;
   }
 
-  /** Has a group that never had a member keep to itself until it is known to be the only one. */
-  public LeaseRole vouchedForBy(BooleanSupplier condition) {
-    vouchedFor = condition;
-    return this;
-  }
-
-  private boolean mayBeRival() {
-    return table.isNew() && !vouchedFor.getAsBoolean();
-  }
-
   private boolean mustWait(Join join) {
-    boolean waits = mayBeRival();
-    long now = env.clock().nanos();
-    if (waits && now >= explainNanos) {
-      explainNanos = now + Tuning.LOG_GAP_NANOS;
-      LOG.info(
-          "The member at {} is not admitted until a shard's server has answered, and has named no other coordinators",
-          join.address());
-    }
-    return waits || !parts.stream().allMatch(part -> part.admits(join.address()));
+    return !parts.stream().allMatch(part -> part.admits(join.address()));
   }
 
   /** Has the replica tell who the group's are, whenever that changes. */
@@ -310,7 +288,7 @@ public final class LeaseRole implements Role<Runnable> {
       layout().directories().forEach(group -> group.forEach(replica -> env.send(replica, roster)));
     }
     nextNanos = Math.min(nextNanos, Math.min(leader.endTurn(), shapeLeader.endTurn()));
-    return Math.min(nextNanos, Math.min(serverNews.endTurn(!mayBeRival()), relay.endTurn()));
+    return Math.min(nextNanos, Math.min(serverNews.endTurn(), relay.endTurn()));
   }
 
   @Override

@@ -65,7 +65,7 @@ final class ServerNews {
    * replaced has nobody to ask. The followers are told all, in case they have restarted with an old
    * cluster file. Returns when to call it again.
    */
-  long endTurn(boolean toShards) {
+  long endTurn() {
     long now = env.clock().nanos();
     if (now >= tellNanos || !toldReplicas.equals(log.replicas())) {
       tellNanos = now + TELL_GAP_NANOS;
@@ -73,8 +73,7 @@ final class ServerNews {
       refresh();
       ServersAre own = ServersAre.own(GroupId.LEASES, toldReplicas);
       Layout present = layout.get();
-      Stream.concat(
-              present.directories().stream(), toShards ? present.shards().stream() : Stream.empty())
+      Stream.concat(present.directories().stream(), present.shards().stream())
           .flatMap(List::stream)
           .forEach(server -> env.send(server, own));
       toldReplicas.stream()

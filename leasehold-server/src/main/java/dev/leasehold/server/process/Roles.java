@@ -102,25 +102,26 @@ final class Roles {
         startInCoordinator(
             settings(first, server, data),
             (env, log) ->
-                showingGeneration(new LeaseRole(
-                        env,
-                        log,
-                        layout,
-                        cluster.generation(),
-                        audit,
-                        map -> {
-                          partitionMap = map;
-                          hosted.follow(map);
-                        })
-                    .tellingReplicas(
-                        present -> {
-                          coordinators = present;
-                          hosted.followCoordinators();
-                        })
-                    .with(context -> new Registrar(context, this.memory))
-                    .expectingGateways(!cluster.gateways().isEmpty())
-                    .whenSuperseded(reason -> onFailure.accept(new IOException(reason)))
-                    .using(book)));
+                showingGeneration(
+                    new LeaseRole(
+                            env,
+                            log,
+                            layout,
+                            cluster.generation(),
+                            audit,
+                            map -> {
+                              partitionMap = map;
+                              hosted.follow(map);
+                            })
+                        .tellingReplicas(
+                            present -> {
+                              coordinators = present;
+                              hosted.followCoordinators();
+                            })
+                        .with(context -> new Registrar(context, this.memory))
+                        .expectingGateways(!cluster.gateways().isEmpty())
+                        .whenSuperseded(reason -> onFailure.accept(new IOException(reason)))
+                        .using(book)));
     replicas.add(0, leases);
     var unused =
         leases

@@ -1,10 +1,10 @@
 package dev.leasehold.sim;
-import java.util.HashMap;
+
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.server.coordinator.LeaseRole;
-
 import dev.leasehold.sim.log.Group;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

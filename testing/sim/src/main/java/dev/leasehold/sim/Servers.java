@@ -146,17 +146,19 @@ final class Servers implements AutoCloseable {
             coordinatorMachines,
             layout.coordinators(),
             (env, log, first) ->
-own.started(env, new LeaseRole(
-                        env,
-                        log,
-                        coordinatorsFile(),
-                        own.listedGeneration,
-                        coordinatorAudit(own, first),
-                        changed ->
-                            world.after(
-                                world.between(World.MILLISECOND, 100 * World.MILLISECOND),
-                                () -> host(own, changed)))
-                    .whenSuperseded(reason -> world.after(1, own::supersede))));
+                own.started(
+                    env,
+                    new LeaseRole(
+                            env,
+                            log,
+                            coordinatorsFile(),
+                            own.listedGeneration,
+                            coordinatorAudit(own, first),
+                            changed ->
+                                world.after(
+                                    world.between(World.MILLISECOND, 100 * World.MILLISECOND),
+                                    () -> host(own, changed)))
+                        .whenSuperseded(reason -> world.after(1, own::supersede))));
     host(own, layout.partitionMap());
   }
 
@@ -208,12 +210,13 @@ own.started(env, new LeaseRole(
                 map.replicas(partition),
                 (env, log, first) ->
                     new DirectoryRole(
-                        env,
-                        log,
-                        layout,
-                        partition,
-                        coordinatorAudit(own, first),
-                        new DirectoryMemory(1 << 30, null)).ofGeneration(() -> own.generationAt(env))));
+                            env,
+                            log,
+                            layout,
+                            partition,
+                            coordinatorAudit(own, first),
+                            new DirectoryMemory(1 << 30, null))
+                        .ofGeneration(() -> own.generationAt(env))));
       }
     }
   }

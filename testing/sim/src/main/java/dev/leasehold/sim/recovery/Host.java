@@ -1,5 +1,4 @@
 package dev.leasehold.sim.recovery;
-import java.util.function.IntSupplier;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Layout;
@@ -25,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** A machine with one server, which is started on whichever folder and cluster file it has. */
 final class Host {
@@ -86,12 +86,15 @@ final class Host {
   private Replica.RoleFactory<?> roleOf(Group group, ServerMemory memory) {
     Layout layout = file.layout();
     Replica.RoleFactory<Runnable> leases =
-        (env, log) ->
-{ LeaseRole role = new LeaseRole(env, log, layout, file.generation(), Audit.NONE)
-                .with(context -> new Registrar(context, memory))
-                .whenSuperseded(reason -> failed(new IOException(reason)))
-                .using(memory.book);
- granted = role::generation; return role; };
+        (env, log) -> {
+          LeaseRole role =
+              new LeaseRole(env, log, layout, file.generation(), Audit.NONE)
+                  .with(context -> new Registrar(context, memory))
+                  .whenSuperseded(reason -> failed(new IOException(reason)))
+                  .using(memory.book);
+          granted = role::generation;
+          return role;
+        };
     Replica.RoleFactory<Runnable> partition =
         (env, log) ->
             new DirectoryRole(
