@@ -5,6 +5,7 @@ import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +26,8 @@ final class DoubtfulFields {
 
   /** Tries those that a value has, and notes the classes that cannot be written. */
   void tryIn(JsonCodec<?> codec, byte[] bytes, Object value) {
-    for (Map.Entry<Field, String> each : untried.entrySet()) {
+    for (Iterator<Map.Entry<Field, String>> all = untried.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<Field, String> each = all.next();
       Field field = each.getKey();
       Predicate<Object> holds = field.getDeclaringClass()::isInstance;
       Object holder = Contents.find(value, codec.keptFields, holds);
@@ -33,7 +35,7 @@ final class DoubtfulFields {
         if (isFilledAnew(codec, bytes, field, holds)) {
           codec.binding.unwritable.put(holder.getClass(), each.getValue());
         } else {
-          untried.remove(field);
+          all.remove();
         }
       }
     }
