@@ -23,10 +23,11 @@ second for 108 s, and three replicas, a coordinator and the member on the same f
 
 | Build | First write after the restart | Writes' p50 | p99 | p99.9 |
 |---|---|---|---|---|
-| Before | 15.6 s | 1.8 ms | 15.6 ms | 31 ms |
-| Early snapshots | 9.1 s | 2.3 ms | 18.1 ms | 40 ms |
+| Before, two runs | 15.6, 12.1 s | 1.8, 1.6 ms | 15.6, 6.5 ms | 31, 32 ms |
+| Early snapshots, after each of those | 9.1, 8.6 s | 2.3, 2.0 ms | 18.1, 10.4 ms | 40, 25 ms |
 
-The goal of 10 s is met with little to spare, and slower hosts will miss it. **That the p99 does not rise is not shown.**
+The goal of 10 s is met with little to spare, and slower hosts will miss it. **The p50 and the p99 were higher in both pairs**, so the goal of an unchanged p99 is not met.
+The extra flushes share the four cores with everything else here, which may be the cause. Replicas on cores of their own were not timed.
 
 Three alternating pairs on another machine were meant to settle that, and were wasted: the commit that was timed lacked the line that turns early snapshots on for shards.
 Two runs timed out. The other four, all without early snapshots, show only the noise there: a p99 of 4.2 to 9.2 ms, and 6.5 to 11.9 s to restart after 43 s of writes.
