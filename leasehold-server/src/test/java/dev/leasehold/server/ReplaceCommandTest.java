@@ -74,6 +74,16 @@ class ReplaceCommandTest {
   }
 
   @Test
+  void aShardThatRestartsWithAnOldFileLearnsWhereTheCoordinatorsAre() throws Exception {
+    ClusterFile retired = replaceEveryCoordinator();
+    servers.remove(shard).abort();
+
+    servers.put(shard, Server.start(retired, shard, root.resolve("data-" + shard.port())));
+
+    assertThat(servers.get(shard).ready()).succeedsWithin(PATIENCE);
+  }
+
+  @Test
   void retiredCoordinatorsThatStartWhileNoShardAnswersAdmitNobody() throws Exception {
     ClusterFile retired = replaceEveryCoordinator();
     servers.remove(shard).abort();

@@ -13,8 +13,11 @@ import dev.leasehold.internal.net.Node;
 import dev.leasehold.internal.net.NodeSettings;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.rpc.GroupId;
+import dev.leasehold.internal.rpc.LogMark;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.rpc.ServerMessages.HaveSeen;
+import dev.leasehold.internal.rpc.ServerMessages.Sighting;
 import dev.leasehold.internal.shard.ShardMessages;
 import dev.leasehold.internal.shard.ShardMessages.ReadKey;
 import dev.leasehold.internal.wire.Message;
@@ -234,6 +237,24 @@ class WitnessedLossTest extends ServersOnFolders {
   }
 
   @Test
+  void aCallThatNamesAHistoryIsAnsweredByThatOneAndHaltsAnEarlierOne() throws Exception {
+    startCluster(1, 0);
+    put("value");
+    try (ReplicaClient client = cluster.client();
+        Witness current = new Witness();
+        Witness later = new Witness()) {
+      long term = client.awaitCaughtUp(shard.get(0), PATIENCE).term();
+      current.name(term);
+      current.read().join();
+
+      later.name(client.nextHistory(term, List.of()));
+      CompletableFuture<Message> read = later.read();
+      awaitRefusal("shard-0");
+      assertThat(read).isNotDone();
+    }
+  }
+
+  @Test
   void coordinatorsThatWereRolledBackAreRebuiltAndNeverTrusted() throws Exception {
     startCluster(1, 0);
     snapshot(List.of(coordinator));
@@ -318,6 +339,12 @@ class WitnessedLossTest extends ServersOnFolders {
       CompletableFuture<Message> reply = new CompletableFuture<>();
       node.env().execute(() -> replicas.call(body, reply::complete));
       return reply;
+    }
+
+    /** Takes the registry's word on the shard's history. */
+    void name(long term) {
+      Sighting history = new Sighting(GroupId.shard(0), new LogMark(term, 0, 0));
+      rpc.book().sightings().take(new HaveSeen(false, List.of(history)));
     }
 
     void tellCoordinator() {

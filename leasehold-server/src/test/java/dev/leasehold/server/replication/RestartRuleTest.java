@@ -75,6 +75,19 @@ class RestartRuleTest {
   }
 
   @Test
+  void anEmptyReplicaNeitherStandsNorVotesInAFirstElectionWithoutAnOrder() {
+    startEmpty();
+    empty(B);
+    empty(C);
+    assertThat(rule.mayBeginLog()).isFalse();
+    assertThat(rule.mayVote(LATER, LogPosition.NONE)).isFalse();
+
+    rule.remembered(true, LogPosition.NONE);
+    assertThat(rule.mayBeginLog()).isTrue();
+    assertThat(rule.mayVote(LATER, LogPosition.NONE)).isTrue();
+  }
+
+  @Test
   void oneEmptyReplicaIsRefilledAndCountsAsEmptyUntilItHasCaughtUp() {
     startEmpty();
     restarted(B, 4);
