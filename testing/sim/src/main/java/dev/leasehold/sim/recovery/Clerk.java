@@ -149,7 +149,7 @@ final class Clerk implements Actor, Membership {
       Owned own = owned.remove(key);
       if (own == null) {
         await(key, world.chance(0.3) ? read(key) : acquire(key));
-      } else if (world.chance(0.1)) {
+      } else if (holdsLease() && world.chance(0.1)) {
         directory.release(key, own.epoch);
       } else if (holdsLease() || world.chance(0.01)) {
         await(key, commit(key, own));
