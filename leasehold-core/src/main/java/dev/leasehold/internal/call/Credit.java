@@ -9,8 +9,9 @@ import dev.leasehold.internal.member.Tuning;
  * far fewer calls than {@link Admission}'s least window, and together they are too many.
  *
  * <p>It begins when the engine is late and a call has outlasted a round that had few quick answers.
- * It ends with the first round in which it holds no call. Each answer lets two more calls start, so
- * it holds none for long once the cause is gone.
+ * It lasts for as long as it holds calls, since an engine that has little to do is on time even on
+ * a full machine. Each answer lets two more calls start, so it holds none for long once the cause
+ * is gone.
  */
 final class Credit {
   static final int UNLIMITED = Integer.MAX_VALUE;
@@ -18,15 +19,25 @@ final class Credit {
   /** A call that waits costs no CPU, while a caller that is refused at once may retry at once. */
   static final int LONGEST_LINE = 512;
 
-  private static final int LEAST = 4;
+  private static final int LEAST = 2;
+
+  /** A line that has stood for so long has calls that would start only to time out. */
+  private static final int STALE_ROUNDS = 4;
 
   /** A shorter shortage is waited out. Rounds with no answer are an outage, and do not count. */
   private static final int SHEDDING_ROUNDS = 6;
 
   private final Lag lag;
   private boolean inForce;
+
+  /** For how many rounds running it has held calls, and how many of those had answers. */
   private int heldRounds;
+
+  private int answeredHeldRounds;
   private int lastAnswers;
+
+  /** The calls that need no answer to show for them. A store that is only slow needs many. */
+  private int advance = LEAST;
 
   /** The calls that take credit. None does that began before {@link #countsFromNanos}. */
   private int underWay;
@@ -46,7 +57,7 @@ final class Credit {
 
   /** Returns how many more calls may start, or {@link #UNLIMITED}. */
   int left() {
-    return inForce ? LEAST + Math.max(answers, lastAnswers) - underWay : UNLIMITED;
+    return inForce ? advance + Math.max(answers, lastAnswers) - underWay : UNLIMITED;
   }
 
   /** Returns whether another call may start, and notes it if not. */
@@ -58,12 +69,12 @@ final class Credit {
 
   /** Whether it has held calls for so long that their line must be kept short. */
   boolean sheds() {
-    return heldRounds >= SHEDDING_ROUNDS;
+    return answeredHeldRounds >= SHEDDING_ROUNDS;
   }
 
   /** Whether a call in line should give way to newer ones, which have more time left. */
   boolean hasWaitedTooLong(PendingCall call, long nowNanos) {
-    return sheds() && nowNanos - call.startNanos > (call.deadlineNanos - call.startNanos) / 3;
+    return heldRounds >= STALE_ROUNDS && nowNanos - call.startNanos > (call.deadlineNanos - call.startNanos) / 3;
   }
 
   void take(PendingCall call) {
@@ -92,8 +103,14 @@ final class Credit {
       underWay = young;
       countsFromNanos = roundNanos;
     }
-    inForce = lag.isStarved() && (held || underWay > young);
-    heldRounds = inForce && held ? heldRounds + Math.min(1, answers) : 0;
+    inForce = held || (lag.isStarved() && underWay > young);
+    if (!inForce || lag.isStarved()) {
+      advance = Math.max(LEAST, advance / 2);
+    } else if (answers > 0) {
+      advance += 1 + advance / 8;
+    }
+    heldRounds = held ? heldRounds + 1 : 0;
+    answeredHeldRounds = held ? answeredHeldRounds + Math.min(1, answers) : 0;
     lastAnswers = nowNanos - roundNanos < 2 * Tuning.ADMISSION_ROUND_NANOS ? answers : 0;
     roundNanos = nowNanos;
     young = 0;

@@ -159,7 +159,8 @@ public final class Router {
   /** Sends a call to the key's likely owner. With none, or with an entry, that is this member. */
   void route(PendingCall call, @Nullable Entry entry, @Nullable Member owner, boolean confirmed) {
     if (!context.joined()) {
-      pause(call, 2 * Tuning.FIRST_PAUSE_NANOS);
+      call.pauseUntil(TimerWheel.looselyAfter(context.now()));
+      setTimer(call);
       return;
     }
     Member self = context.self();

@@ -81,7 +81,7 @@ public final class ColdKeys {
 
   private void takeWanted() {
     if (!context.hearsCoordinator(context.now())) {
-      rounds.joinNext();
+      rounds.joinAfter(Tuning.SLOW_SERVER_NANOS);
       return;
     }
     for (Key key : wanted) {

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.placement;
 
+import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
 import dev.leasehold.internal.protocol.Timing;
@@ -17,6 +18,11 @@ final class Rounds {
     this.context = context;
     this.millis = millis;
     timer = Timer.of(unused -> action.run());
+  }
+
+  /** Leaves out the rounds of a time in which nothing can be done. */
+  void joinAfter(long nanos) {
+    context.timers.set(timer, TimerWheel.looselyAfter(context.now() + nanos));
   }
 
   void joinNext() {

@@ -315,6 +315,49 @@ class AdmissionTest {
     assertThat(refused).isZero();
   }
 
+  /** Its engine is on time only because it starts so little. The servers are still starved. */
+  @Test
+  void itDoesNotStartItsWholeLineOnceItsOwnEngineIsOnTime() {
+    runOnAFullMachine(10);
+    catchUp();
+
+    for (int i = 0; i < 100; i++) {
+      run(1, 1, 0, 0);
+      run(9, 0, 0, 0);
+    }
+
+    assertThat(server).hasSizeLessThan(20);
+  }
+
+  @Test
+  void itStartsNoCallThatHasLittleTimeLeftThoughNoneIsAnswered() {
+    starve();
+    for (int i = 0; i < 1000; i++) {
+      run(1, 0, 1, 0);
+      assertThat(longestWaitNanos).isLessThanOrEqualTo(TIMEOUT / 3);
+      run(9, 0, 0, 0);
+      assertThat(longestWaitNanos).isLessThanOrEqualTo(TIMEOUT / 3);
+    }
+  }
+
+  @Test
+  void itCarriesTheWholeRateOfASlowStoreOnceItsEngineIsOnTime() {
+    runOnAFullMachine(10);
+    catchUp();
+    delayNanos = 600 * MILLISECOND;
+
+    run(30_000, 1, 0, 100);
+
+    assertThat(run(5_000, 1, 0, 100)).isEqualTo(1);
+    assertThat(longestWaitNanos).isZero();
+  }
+
+  private void catchUp() {
+    while (context.lag.isStarved()) {
+      context.lag.ranLate(0);
+    }
+  }
+
   @Test
   void itHoldsNoCallOnceTheMachineHasRoomAgain() {
     runOnAFullMachine(30);

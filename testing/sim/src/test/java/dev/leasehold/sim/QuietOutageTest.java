@@ -100,6 +100,21 @@ class QuietOutageTest {
     assertThat(writes).hasSize(24).allMatch(write -> write.outcome() == Answer.Outcome.APPLIED);
   }
 
+  @Test
+  void aKeyThatCannotBeTakenWithoutTheCoordinatorCostsFewTurns() {
+    cluster.await(caller, cluster.request(Kind.RELEASE, Temper.WILLING, 0), null);
+    cluster.network.separate(cluster.servers.coordinatorMachines, cluster.memberMachines(), 20 * SECOND);
+    world.runFor(5 * SECOND);
+    for (int i = 0; i < 2; i++) {
+      cluster.await(caller, cluster.request(Kind.GET, Temper.WILLING, 0), null);
+    }
+    long turnsBefore = caller.engineTurns();
+
+    world.runFor(5 * SECOND);
+
+    assertThat(caller.engineTurns() - turnsBefore).isLessThan(200);
+  }
+
   private record Cost(long turns, long messages) {}
 
   /** Makes 100 writes a second, on all keys but the first eight. */
