@@ -1,4 +1,4 @@
-# A function that hangs on one key stops one member after another (open)
+# A function that hangs on one key stopped one member after another
 
 A model-run test of the core found it, with `BadCommandStopsFleet`. Three new requests for one key left three members unable to write any key. A later one showed the same of a transfer, with `BadTradeStopsFleet`.
 
@@ -29,3 +29,26 @@ A second try would have to withdraw the warning when the function returns, run a
 | Warn of the procedure, on all keys | One starved member could send the fleet's busiest command through one thread each. Lambdas have no name |
 
 These were weighed and not built.
+
+## The fix: take the turn, and keep the engine
+
+The third row above was wrong to give up. Each of its three objections has a small answer:
+
+| Objection | Answer |
+|---|---|
+| The hung thread holds the lock | `TurnLock` can pass between threads. One compare-and-set decides whether the function returned first or lost the turn |
+| It may be in the middle of a socket's buffer | Functions now run only at the end of a turn. Another member's command is queued on its key first |
+| It may be a caller's thread | Then the engine's own thread only needs the lock back |
+
+The lease keeper looks at each renewal, and takes the turn from a function that has had it for 100 ms. We first meant to throw the engine away then, as after an exception. That costs the lease and every key for each bad request.
+But a function runs at two places only, and at both the engine is in the very state in which it gives a function to the side thread. So the new thread makes the run a side run after the fact.
+If the function returns, its result commits, and its thread unwinds without touching the engine. A wrong alarm therefore costs one new thread, and nobody needs warning.
+
+Threads cannot be ended, so `LeftBehind` bounds them. Two stuck runs of a function bar the calls that have all that the two share, keys and argument. That is what `OneBadWalletBlocksGuild` asked for.
+We weighed running a suspect key's functions aside for good. That brings back `OneStallStarvesUpdates`, to save one more stall of 0.6 s.
+
+**Cost.** A compare-and-set and a few small objects for each run; [busy members' rates](../closed-loop.md#results) did not fall. A function that hangs on eight unrelated keys is refused at that member until it restarts.
+The key on which it runs is held until its call's timeout. A function that spins keeps a core. A caller at another member often hears "unknown", and only that it waited for the owner.
+
+**Tests.** `BadCommandStopsFleet` and `BadTradeStopsFleet` each passed three times and were deleted. `StuckFunctionTest` has real threads, and `SideThreadTest` the bars. The simulation's `HANG_FUNCTION` abandons the real stack:
+400 seeds with 313 long hangs passed. Its checker first rejected "does not return" as a failure with no cause. It now accepts that text, only in a seed where a function has hung.

@@ -9,4 +9,7 @@
 
 The second needs slow transactions. With quick ones the lender reached 20 MiB under a cap of 16.
 
-**Not fixed.** No attempt was made. A hard bound on results was rejected before, since it turns applied writes into unknown ones.
+**Loans are fixed.** `LargeLoans` refuses a further large loan once those that are out fill the cap, except to the borrower of the oldest, which can therefore always finish. `LargeLoansTest` held 18 MiB without it.
+`LentKeysPassTheCap` passed three times and was deleted.
+
+**Results are not.** A hard bound on them was rejected before, since it turns applied writes into unknown ones. A forward would have to say how many bytes its caller has set aside, so that the owner can turn it away before it runs.

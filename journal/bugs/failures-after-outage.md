@@ -36,3 +36,7 @@ The attempt took a cut that was made with no answer as blind. The first round wi
 | Errors in `lab run tidewater --tuned --members 25 --keys 25000 --rate 20000`, on two cores | 0 | 10,086 |
 
 The fleet's runs shared their cores with other work and got unequal shares of them, so they prove no harm. But a collapse also has rounds with no answer, and nothing showed that the attempt is safe there.
+
+## `Ration` is gone
+
+[Credit](../closed-loop.md) replaced it, and opens by one call for each answer. The program passed three times on four cores that it shared with other programs. It was not run beside busy loops, where it had failed, so it stays.

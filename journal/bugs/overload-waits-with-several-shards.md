@@ -1,4 +1,4 @@
-# With several shards, an overload of small writes waits in line (open)
+# With several shards, an overload of small writes waited in line
 
 A model-run comparison of the guides of 0.7.0 and 0.7.1 found it. When memory for small values was short for over a second, 0.7.0 refused new calls at once. With several shards, 0.7.1 kept
 them all in line. In `AdmissionTest`'s model, answered calls then took 2.5 s instead of under 250 ms.
@@ -27,6 +27,9 @@ Both are worse than calls that wait for their timeout.
 
 The same test showed that with one shard such a `getAll` has always given up. `GetAllGivesUpAfterShardPause` shows that.
 
-## Test
+## The second fix
 
-`DeadShardTest.smallWritesThatItsMemoryCannotTakeWaitInLine` expects the bug.
+[Each shard now has its own lines](../closed-loop.md), and the gate asks that of the call's first key. Both regressions have their own cure. The gate does not refuse a `getAll`'s reads for lack of room.
+A transaction waits for any of its shards that is down before it is charged to one.
+
+`DeadShardTest` has the three cases. `GetAllGivesUpAfterShardPause` and `MixedTradesStopHealthyShard` each passed three times and were deleted.

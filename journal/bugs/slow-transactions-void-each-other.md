@@ -21,3 +21,10 @@ Part of the earlier bug is open again: a large transaction that never returns ke
 ## Tests
 
 `SlowCodeTest.twoSlowOnesDoNotVoidEachOther` and `aWriteThatVoidsOneSlowRunFailsNoTransaction` failed before. `SideThreadTest.aCopyThatIsNoRetryWaitsForItsSlowRunAndHoldsUpNoOther` has the second rule.
+
+## Closing that part
+
+Nothing tells a hung run from a slow one, so the lender no longer tries. Any waiting write or loan ends a loan whose run has lasted 4 s. The key then gives the next run twice as long against other transactions, so slow ones finish in the end.
+That alone would void the first of two transfers on the same keys for nothing, so a transaction no longer asks for a loan that the run on its own key has.
+
+`HungTransactionBlocksOthers` then had its wallet back after 4.8, 5.0 and 5.0 s, and was deleted. The tests are `SlowCodeTest.norFromAnotherTransaction` and `twoSlowOnesAtTwoMembersBothCommitInTheEnd`.

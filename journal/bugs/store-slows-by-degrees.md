@@ -12,3 +12,5 @@
 **Cause.** A delay that keeps rising is what a growing queue looks like, so the member lets fewer calls start. And until a slow store has answered once, a lender cannot tell it from one that its borrower has lost.
 
 **Not fixed.** No further attempt was made. The first is how a member notices overload.
+
+Since each shard has [its own window](../closed-loop.md), the first case fails no call at 250 a second on two shards. Its cause is unchanged, and it still shows at 500.

@@ -74,7 +74,8 @@ final class Credit {
 
   /** Whether a call in line should give way to newer ones, which have more time left. */
   boolean hasWaitedTooLong(PendingCall call, long nowNanos) {
-    return heldRounds >= STALE_ROUNDS && nowNanos - call.startNanos > (call.deadlineNanos - call.startNanos) / 3;
+    return heldRounds >= STALE_ROUNDS
+        && nowNanos - call.startNanos > (call.deadlineNanos - call.startNanos) / 3;
   }
 
   void take(PendingCall call) {

@@ -1,8 +1,8 @@
 package dev.leasehold.internal.placement;
 
-import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Timer;
+import dev.leasehold.internal.member.TimerWheel;
 import dev.leasehold.internal.protocol.Timing;
 
 /**

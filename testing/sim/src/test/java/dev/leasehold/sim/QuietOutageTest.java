@@ -103,7 +103,8 @@ class QuietOutageTest {
   @Test
   void aKeyThatCannotBeTakenWithoutTheCoordinatorCostsFewTurns() {
     cluster.await(caller, cluster.request(Kind.RELEASE, Temper.WILLING, 0), null);
-    cluster.network.separate(cluster.servers.coordinatorMachines, cluster.memberMachines(), 20 * SECOND);
+    cluster.network.separate(
+        cluster.servers.coordinatorMachines, cluster.memberMachines(), 20 * SECOND);
     world.runFor(5 * SECOND);
     for (int i = 0; i < 2; i++) {
       cluster.await(caller, cluster.request(Kind.GET, Temper.WILLING, 0), null);
