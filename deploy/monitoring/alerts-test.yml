@@ -41,6 +41,14 @@ tests:
         exp_samples: [{labels: '{alertname="LeaseholdValueUndecodable"}', value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'leasehold_unwritable_total', values: 4x30 5x29}
+    promql_expr_test:
+      - {eval_time: 30m, expr: 'ALERTS{alertstate="firing"}'}
+      - eval_time: 32m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="LeaseholdValueUnwritable"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'leasehold_store_stall_millis', values: 2000x30 15000x29}
     promql_expr_test:
       - {eval_time: 30m, expr: 'ALERTS{alertstate="firing"}'}

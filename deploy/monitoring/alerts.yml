@@ -33,6 +33,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} read a value that it cannot decode."
           description: The exception names the key. Roll the build back, or mend the value with `leasehold put`.
+      - alert: LeaseholdValueUnwritable
+        expr: increase(leasehold_unwritable_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused to write a value."
+          description: Its log names the key. For a field that its build lacks, bring the newer build back, or run `leasehold schema --retire`.
       - alert: LeaseholdStoreStalled
         expr: max by (namespace) (leasehold_store_stall_millis) > 10000
         labels: {severity: critical}

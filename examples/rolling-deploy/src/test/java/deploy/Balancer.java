@@ -63,6 +63,9 @@ final class Balancer {
       List<Instance> choice = List.copyOf(instances);
       Answer answer = send(choice.get(ThreadLocalRandom.current().nextInt(choice.size())), request);
       statuses.merge(answer.status(), 1, Integer::sum);
+      if (answer.body().contains("which this build does not know")) {
+        throw new AssertionError("An old instance refused " + request + ": " + answer.body());
+      }
       // An old build lacks the new build's route.
       if (!List.of(NO_CONNECTION, NO_SUCH_ROUTE, 503, 504).contains(answer.status())) {
         slowestNanos.accumulate(System.nanoTime() - startNanos);

@@ -27,6 +27,11 @@ public interface Leasehold extends AutoCloseable {
   /**
    * Opens a table. Tables need no creating.
    *
+   * <p>The first time that a member opens one with a JSON codec, it checks that codec's fields
+   * against those of the table's other builds. If the cluster does not answer within the timeout,
+   * this returns, and the table's calls wait for the check.
+   *
+   * @throws CodecException if this build and another would take the same JSON in different senses
    * @throws IllegalArgumentException if this process has opened the table with another codec
    */
   <V> Table<V> table(String name, Codec<V> codec);
@@ -143,6 +148,9 @@ public interface Leasehold extends AutoCloseable {
 
   /** Returns this process's counters. */
   Stats stats();
+
+  /** Returns how many of this member's writes a codec has refused, and why the last one was. */
+  UnwritableValues unwritable();
 
   /** Adds a listener to every later call of this member and its views, unless it has an equal. */
   void onCall(CallListener listener);

@@ -188,7 +188,7 @@ class ProtobufCodecTest {
   }
 
   @Test
-  void norDoesItWriteAMessageOfATypeThatItHasReadInPart() {
+  void norDoesItWriteAMessageThatItHasReadInPart() {
     Build old = Build.of("", GOLD);
     Table<DynamicMessage> older = players(old);
     Table<DynamicMessage> mail = cluster.member().table("mail", old.codec("Item"));
@@ -197,10 +197,13 @@ class ProtobufCodecTest {
     older.update("ada", player -> player);
 
     players(NEW).put("ada", NEW.player("bag { name: 'sword' enchant: 9 }"));
-    assertThat(older.get("ada").toString()).contains("sword");
-    assertThatThrownBy(() -> mail.put("bob", old.make("Item", "name: 'sword'")))
+    DynamicMessage ada = older.get("ada");
+    DynamicMessage sword =
+        (DynamicMessage) ada.getRepeatedField(ada.getDescriptorForType().findFieldByName("bag"), 0);
+    assertThatThrownBy(() -> mail.put("bob", sword.toBuilder().build()))
         .isInstanceOf(CodecException.class);
-    assertThatThrownBy(() -> older.delete("ada")).isInstanceOf(CodecException.class);
+    mail.put("bob", old.make("Item", "name: 'sword'"));
+    assertThatThrownBy(() -> older.delete("ada")).hasCauseInstanceOf(CodecException.class);
   }
 
   @Test
@@ -393,8 +396,8 @@ class ProtobufCodecTest {
       assertThatThrownBy(() -> older.update("ada", player -> old.player("")))
           .hasCauseInstanceOf(CodecException.class)
           .hasMessageContaining("a constant in");
-      assertThat(older.get("ada")).isNotNull();
-      assertThatThrownBy(() -> older.put("bo", old.player(text.replace("AXE", "SWORD"))))
+      DynamicMessage read = older.get("ada");
+      assertThatThrownBy(() -> older.put("bo", read.toBuilder().build()))
           .isInstanceOf(CodecException.class);
     }
     assertThat(newer.get("ada")).isEqualTo(next.player(text));
@@ -432,8 +435,9 @@ class ProtobufCodecTest {
       assertThat(raw.get("ada")).isEqualTo(stored.toByteArray());
     }
     mail(NEW.player("")).update("ada", any -> any);
-    assertThat(older.get("ada")).isNotNull();
-    assertThatThrownBy(() -> older.put("bob", plain)).isInstanceOf(CodecException.class);
+    DynamicMessage read = older.get("ada");
+    assertThatThrownBy(() -> older.put("bob", read.toBuilder().build()))
+        .isInstanceOf(CodecException.class);
   }
 
   @Test

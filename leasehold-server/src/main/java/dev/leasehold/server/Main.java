@@ -12,6 +12,7 @@ import dev.leasehold.server.inspect.KeysCommand;
 import dev.leasehold.server.inspect.MembersCommand;
 import dev.leasehold.server.inspect.RepairCommand;
 import dev.leasehold.server.inspect.RequestCommand;
+import dev.leasehold.server.inspect.SchemaCommand;
 import dev.leasehold.server.inspect.StatusCommand;
 import dev.leasehold.server.inspect.TablesCommand;
 import dev.leasehold.server.inspect.Terminal;
@@ -42,6 +43,7 @@ import picocli.CommandLine;
       HotKeysCommand.class,
       EvictCommand.class,
       TablesCommand.class,
+      SchemaCommand.class,
       KeysCommand.class,
       RepairCommand.Put.class,
       RepairCommand.Delete.class,

@@ -78,6 +78,9 @@ public final class LeaseholdMetrics implements MeterBinder {
           .description("Time until this member's TLS certificate expires")
           .register(registry);
     }
+    FunctionCounter.builder(PREFIX + "unwritable", member, m -> (double) m.unwritable().writes())
+        .description("Writes that a codec refused, as for a field that this build does not know")
+        .register(registry);
     for (Figure gauge : GAUGES) {
       Gauge.builder(
               PREFIX + gauge.name(), member, m -> (double) gauge.value().applyAsLong(m.stats()))

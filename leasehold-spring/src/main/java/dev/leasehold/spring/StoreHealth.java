@@ -1,7 +1,9 @@
 package dev.leasehold.spring;
 
 import dev.leasehold.Leasehold;
+import dev.leasehold.UnwritableValues;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import org.springframework.beans.factory.FactoryBean;
 import org.springframework.beans.factory.ObjectProvider;
@@ -47,10 +49,16 @@ final class StoreHealth implements FactoryBean<Object> {
     long stallMillis =
         members.stream().mapToLong(member -> member.stats().storeStallMillis()).max().orElse(0);
     Object builder = type.getMethod(stallMillis == 0 ? "up" : "down").invoke(null);
-    builder
-        .getClass()
-        .getMethod("withDetail", String.class, Object.class)
-        .invoke(builder, "storeStallMillis", stallMillis);
+    Method withDetail = builder.getClass().getMethod("withDetail", String.class, Object.class);
+    withDetail.invoke(builder, "storeStallMillis", stallMillis);
+    // Every instance may refuse the same key, so that must not take them out of service.
+    for (UnwritableValues unwritable : members.stream().map(Leasehold::unwritable).toList()) {
+      if (unwritable.writes() > 0) {
+        withDetail.invoke(builder, "unwritable", unwritable.writes());
+        withDetail.invoke(
+            builder, "lastUnwritable", unwritable.lastAt() + " " + unwritable.lastReason());
+      }
+    }
     return builder.getClass().getMethod("build").invoke(builder);
   }
 }

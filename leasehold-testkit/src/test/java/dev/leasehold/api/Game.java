@@ -13,8 +13,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** One member of a small game, for the tests of the public API. */
-record Game(
-    Leasehold leasehold, Table<Inventory> inventories, Table<Long> banks, Table<byte[]> blobs) {
+record Game(Leasehold leasehold, Table<Long> banks, Table<byte[]> blobs) {
   record Inventory(long gold, List<String> items) {
     Inventory plus(long amount) {
       if (gold + amount < 0) {
@@ -72,9 +71,13 @@ record Game(
   static Game of(Leasehold leasehold) {
     return new Game(
         leasehold,
-        leasehold.table("inventory", Codecs.json(Inventory.class)),
         leasehold.table("bank", Codecs.int64()),
         leasehold.table("blob", Codecs.bytes()));
+  }
+
+  /** It opens on first use, since its entry is a key that shows in the member's counters. */
+  Table<Inventory> inventories() {
+    return leasehold.table("inventory", Codecs.json(Inventory.class));
   }
 
   private static long add(Cell<Long> bank, long amount) {

@@ -113,12 +113,12 @@ class TwoBuildsTest {
   }
 
   @Test
-  void anOldBuildsWriteIsRefusedAndLeavesItsIdToANewOne() {
+  void anOldBuildsLambdaIsRefusedAndLeavesItsIdToANewOne() {
     RequestId strike = RequestId.of("strike", Instant.now());
     RequestId update = RequestId.of("update", Instant.now());
-    assertRefused(() -> older.apply("ada", OLD_STRIKE, null, strike));
     assertRefused(() -> older.update("ada", player -> player, update));
     assertThat(newer.get("ada")).isEqualTo(ADA);
+    older.apply("ada", OLD_STRIKE, null, strike);
     newer.apply("ada", NEW_STRIKE, null, strike);
     assertThat(newer.update("ada", player -> new NewPlayer(2, player.hand()), update))
         .isEqualTo(new NewPlayer(2, new NewItem(7, 1, 9)));
@@ -147,7 +147,6 @@ class TwoBuildsTest {
     assertThat(newer.apply("ada", NEW_TAKE, null, id)).isEqualTo(ADA.hand());
   }
 
-  /** Reading outdates a class in the whole JVM, so no other test uses this one. */
   record Reader(long gold) {}
 
   @Test
@@ -156,9 +155,8 @@ class TwoBuildsTest {
     reader.prefer("ada");
     Reader read = reader.get("ada");
     assertThat(read).isEqualTo(new Reader(1));
-    assertThatThrownBy(() -> reader.put("bo", new Reader(read.gold())))
-        .isInstanceOf(CodecException.class);
-    assertThatThrownBy(() -> reader.delete("ada")).isInstanceOf(CodecException.class);
+    assertThatThrownBy(() -> reader.put("bo", read)).isInstanceOf(CodecException.class);
+    assertThatThrownBy(() -> reader.delete("ada")).hasCauseInstanceOf(CodecException.class);
     newer.apply("ada", NEW_STRIKE, null);
     assertThat(newer.getAll(List.of("ada", "bo")))
         .isEqualTo(Map.of("ada", new NewPlayer(1, new NewItem(7, 1, 9))));

@@ -82,7 +82,7 @@ final class BulkPut {
     values.forEach(
         (key, value) -> {
           Objects.requireNonNull(value, () -> "The value of '" + key + "' is null");
-          fresh.add(new Put(calls.key(key).name(), () -> Value.encode(calls.codec, value)));
+          fresh.add(new Put(calls.key(key).name(), () -> calls.encode(calls.codec, value)));
         });
     keys = fresh.size();
     this.gate = gate.beginBulk();

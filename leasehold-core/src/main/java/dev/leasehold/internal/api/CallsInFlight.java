@@ -7,6 +7,7 @@ import dev.leasehold.NotAppliedException;
 import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.call.Callers;
+import dev.leasehold.internal.codec.PartialReads;
 import dev.leasehold.internal.log.Logs;
 import dev.leasehold.internal.member.MemberSettings;
 import dev.leasehold.internal.value.Value;
@@ -51,6 +52,7 @@ public final class CallsInFlight implements Callers {
   final LongAdder unknown = new LongAdder();
   final LongAdder updatesFailed = new LongAdder();
   final LongAdder undecodable = new LongAdder();
+  final UnwritableLog unwritable = new UnwritableLog();
   final LongAdder copyReads = new LongAdder();
 
   public CallsInFlight(MemberSettings settings) {
@@ -90,7 +92,9 @@ public final class CallsInFlight implements Callers {
   /** Decodes a value that a caller has read. */
   <V> @Nullable V decode(Key key, Value value, Codec<V> codec) {
     try {
-      return value.decode(codec);
+      V decoded = value.decode(codec);
+      PartialReads.name(decoded, key.table(), key.name());
+      return decoded;
     } catch (CodecException e) {
       throw undecodable(key, e);
     }
@@ -110,6 +114,9 @@ public final class CallsInFlight implements Callers {
       unknown.increment();
     } else if (failure instanceof UpdateFailedException) {
       updatesFailed.increment();
+      if (failure.getCause() instanceof CodecException) {
+        unwritable.add(failure);
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import dev.leasehold.Table;
 import dev.leasehold.TableKey;
 import dev.leasehold.Transaction;
 import dev.leasehold.Transfer;
+import dev.leasehold.UnwritableValues;
 import dev.leasehold.internal.call.OutcomeCall;
 import dev.leasehold.internal.key.OwnedKeys;
 import dev.leasehold.internal.key.OwnedTable;
@@ -44,32 +45,38 @@ public final class Client implements Leasehold {
   }
 
   private final Gate gate;
-  private final OwnedKeys owned;
+  private final OpenTables tables;
   private final Counters counters;
   private final Lifecycle lifecycle;
 
   public Client(Gate gate, OwnedKeys owned, Counters counters, Lifecycle lifecycle) {
+    this(gate, new OpenTables(owned), counters, lifecycle);
+  }
+
+  private Client(Gate gate, OpenTables tables, Counters counters, Lifecycle lifecycle) {
     this.gate = gate;
-    this.owned = owned;
+    this.tables = tables;
     this.counters = counters;
     this.lifecycle = lifecycle;
   }
 
   @Override
   public Leasehold withTimeout(Duration timeout) {
-    return new Client(gate.withTimeout(timeout), owned, counters, lifecycle);
+    return new Client(gate.withTimeout(timeout), tables, counters, lifecycle);
   }
 
   @Override
   public Leasehold failFast() {
-    return new Client(gate.failFast(), owned, counters, lifecycle);
+    return new Client(gate.failFast(), tables, counters, lifecycle);
   }
 
   @Override
+  @SuppressWarnings("unchecked") // The table's codec equals the one that was given.
   public <V> Table<V> table(String name, Codec<V> codec) {
     Text.check("A table's name", name, Limits.MAX_NAME_BYTES);
-    OwnedTable table = owned.open(name, Objects.requireNonNull(codec, "codec"));
-    return new BlockingTable<>(gate, new TableCalls<>(gate, table, codec, 0));
+    OwnedTable table = tables.open(gate, name, Objects.requireNonNull(codec, "codec"));
+    Codec<V> opened = (Codec<V>) Objects.requireNonNull(table.codec());
+    return new BlockingTable<>(gate, new TableCalls<>(gate, table, opened, 0));
   }
 
   @Override
@@ -220,6 +227,11 @@ public final class Client implements Leasehold {
         gate.calls.undecodable.sum(),
         copyReads,
         counters.get(Counter.STORE_STALL_MILLIS));
+  }
+
+  @Override
+  public UnwritableValues unwritable() {
+    return gate.calls.unwritable.summary();
   }
 
   @Override

@@ -6,9 +6,14 @@ import dev.leasehold.internal.watch.Watcher;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** A member's watches. They outlive an engine that fails, and end with the member. */
 public final class OpenWatches {
+  /** The library's own, one for each JSON table. */
+  final List<EntryWatch> entries = new CopyOnWriteArrayList<>();
+
   private final Set<KeyWatch<?>> open = new LinkedHashSet<>();
   private boolean closed;
 
@@ -26,7 +31,7 @@ public final class OpenWatches {
   }
 
   public synchronized List<Watcher> all() {
-    return List.copyOf(open);
+    return Stream.<Watcher>concat(entries.stream(), open.stream()).toList();
   }
 
   public void close() {

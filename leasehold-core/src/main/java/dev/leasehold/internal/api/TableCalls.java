@@ -2,6 +2,7 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.Cell;
 import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
 import dev.leasehold.Limits;
 import dev.leasehold.Owner;
 import dev.leasehold.Page;
@@ -15,6 +16,7 @@ import dev.leasehold.internal.call.ReadCall;
 import dev.leasehold.internal.call.ScanCall;
 import dev.leasehold.internal.call.WriteCall;
 import dev.leasehold.internal.codec.OutdatedTypes;
+import dev.leasehold.internal.codec.PartialReads;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
@@ -76,6 +78,16 @@ final class TableCalls<V> {
     return gate.calls.decode(new Key(table.name, name), value, codec);
   }
 
+  /** Encodes what a caller has given to a write. */
+  <T> Value encode(Codec<T> with, @Nullable T value) {
+    try {
+      return Value.encode(with, value);
+    } catch (CodecException e) {
+      gate.calls.unwritable.add(e);
+      throw e;
+    }
+  }
+
   Key key(String name) {
     return new Key(table.name, Text.check("A key", name, Limits.MAX_KEY_BYTES));
   }
@@ -105,14 +117,21 @@ final class TableCalls<V> {
   PreparedCall<Value, Void> put(String name, V value, @Nullable RequestId id) {
     return set(
         key(name),
-        Value.encode(
+        encode(
             codec, Objects.requireNonNull(value, "A value must not be null; delete removes a key")),
         id);
   }
 
   PreparedCall<Value, Void> delete(String name, @Nullable RequestId id) {
     OutdatedTypes.requireNoneIn(codec);
-    return set(key(name), Value.ABSENT, id);
+    Key key = key(name);
+    if (!PartialReads.anyIn(table.name)) {
+      return set(key, Value.ABSENT, id);
+    }
+    // The program may have decided on this from the part of the value that it was shown.
+    Stamp stamp = gate.stamp(id, "=set", List.of(key), codec, Value.ABSENT);
+    Change change = Change.running(List.of(key), codec, stamp, null, Value.ABSENT, Puts.DELETING);
+    return write("delete", "", change.resulting(Value.ABSENT, null), unused -> null);
   }
 
   PreparedCall<Value, Void> erase(String name, @Nullable RequestId id) {
@@ -153,8 +172,8 @@ final class TableCalls<V> {
   private PreparedCall<Value, Boolean> swap(
       String call, String name, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
     Key key = key(name);
-    Value before = Value.encode(codec, expected);
-    Value after = Value.encode(codec, value);
+    Value before = encode(codec, expected);
+    Value after = encode(codec, value);
     requireRoomForExpiry(after);
     Stamp stamp = gate.stamp(id, "=compareAndSet", List.of(key), codec, before, after);
     Value pair = Puts.pair(before, Sameness.hasOrder(codec, expected), after);
@@ -194,7 +213,7 @@ final class TableCalls<V> {
       A argument,
       @Nullable RequestId id) {
     Text.check("A procedure's name", procedure.name(), Limits.MAX_NAME_BYTES);
-    Value encoded = Value.encode(procedure.argument(), argument);
+    Value encoded = encode(procedure.argument(), argument);
     Stamp stamp = gate.stamp(id, procedure.name(), keys, procedure.argument(), encoded);
     Signature signature = gate.hasNamesakeOf(procedure) ? null : Signature.of(procedure);
     Change change =
@@ -203,7 +222,7 @@ final class TableCalls<V> {
         call,
         procedure.name(),
         lives.isEmpty() ? change : change.living(lives),
-        result -> result.decodeWhole(procedure.result()));
+        result -> Results.decode(gate, keys.get(0), result, procedure.result()));
   }
 
   PreparedCall<Scan.Page, Page<Page.Item<V>>> scan(

@@ -9,6 +9,7 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Receipt;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,18 @@ public record Change(
   public Change resulting(Value applied, @Nullable Value refused) {
     return new Change(
         keys, codec, stamp, plain, procedure, argument, logic, applied, refused, livesMillis);
+  }
+
+  /** Returns this change, as one whose failure for an unknown field is its outcome. */
+  Change conclusive() {
+    Logic tentative = Objects.requireNonNull(logic);
+    Logic last =
+        cells -> {
+          cells.markLastTry();
+          return tentative.run(cells);
+        };
+    return new Change(
+        keys, codec, stamp, plain, procedure, argument, last, ifApplied, ifRefused, livesMillis);
   }
 
   /** Returns this change with times to live. */

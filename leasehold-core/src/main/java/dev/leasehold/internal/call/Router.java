@@ -52,12 +52,14 @@ public final class Router {
   public final SideThread sideThread;
   public final TurnGuard turnGuard;
   public final Expiry expiry;
+  public final HandOver handOver;
   final Context context;
   final Hints hints;
   final Map<Key, ReserveCall> reserving = new HashMap<>();
   final DirectReads directReads;
   final RunnerChoice runnerChoice;
   final WriteOrder order;
+  private final SchemaChecks schemaChecks;
 
   final FlowControl flow;
 
@@ -74,6 +76,8 @@ public final class Router {
     flow = new FlowControl(this, callers);
     directReads = new DirectReads(context, flow);
     expiry = new Expiry(this);
+    handOver = new HandOver(this);
+    schemaChecks = new SchemaChecks(this);
     host = new Host(context, keys, peers, hints, sideThread, turnGuard, this::borrow);
     runnerChoice = new RunnerChoice(context, keys, hints, key -> host.take(key, null));
   }
@@ -129,7 +133,7 @@ public final class Router {
 
   void start(PendingCall call) {
     call.goOnFrom(Step.HELD);
-    call.attempt();
+    schemaChecks.attempt(call);
     if (!call.isSet()) {
       setTimer(call);
     }
@@ -233,7 +237,9 @@ public final class Router {
             to.id(),
             call.key,
             confirmed,
-            peer != null && host.wantsKey(ask, call.slowNumber != 0, nowNanos),
+            peer != null
+                && !handOver.isAway(call.key)
+                && host.wantsKey(ask, call.slowNumber != 0, nowNanos),
             host.mover.reportedLoad(nowNanos),
             budgetMillis,
             ask,

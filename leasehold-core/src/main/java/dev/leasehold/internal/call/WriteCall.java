@@ -5,6 +5,7 @@ import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.UpdateFailedException;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.member.Counters;
 import dev.leasehold.internal.member.Invocation;
 import dev.leasehold.internal.member.SideThread;
@@ -52,7 +53,7 @@ public final class WriteCall extends PendingCall {
   /** Whether it may end {@linkplain FailFast long before its deadline} with a copy unanswered. */
   boolean failsFast;
 
-  private final Change change;
+  private Change change;
   private final Completion<Value> completion;
 
   /** Null unless it calls a procedure, whose result may be of any size. */
@@ -74,6 +75,9 @@ public final class WriteCall extends PendingCall {
 
   private @Nullable Throwable cause;
   private @Nullable Runnable afterAttempt;
+
+  /** Null until it has met a field that this build does not know. */
+  private @Nullable SecondChance secondChance;
 
   /** How long its code took when it last ran here. */
   private long ranNanos;
@@ -170,7 +174,7 @@ public final class WriteCall extends PendingCall {
     } else {
       // A copy at another key would borrow this one, and need a commit after the slow copy's.
       if (keys.size() > 1 && slowNumber == 0) {
-        key = router.runnerChoice.choose(keys);
+        key = router.handOver.leadOf(keys);
       }
       router.route(this);
     }
@@ -389,6 +393,9 @@ public final class WriteCall extends PendingCall {
       missedNumber = afterNumber;
       tryAgainInOrder();
     } else if (result == Result.Plain.NO_PROCEDURE && change.logic() != null) {
+      if (secondChance != null) {
+        secondChance.sentBackBy(callee());
+      }
       runsHere = true;
       sentBackNanos = router.context.now();
       attempt();
@@ -424,6 +431,34 @@ public final class WriteCall extends PendingCall {
   }
 
   private void finish(Receipt.Outcome outcome, Value result, @Nullable Throwable thrown) {
+    FieldRefusal refusal = FieldRefusal.in(thrown);
+    if (refusal == null || !refusal.tentative) {
+      conclude(outcome, result, thrown);
+      return;
+    }
+    endAttempt();
+    secondChance = secondChance != null ? secondChance : new SecondChance(this);
+    secondChance.seek(
+        refusal,
+        change.procedure(),
+        worthAnotherTry -> {
+          if (hasEnded()) {
+            return;
+          } else if (worthAnotherTry) {
+            runsHere = change.procedure() == null;
+          } else if (inDoubt && change.stamp().id().generated()) {
+            // Only a receipt can settle what became of the copy that got no answer.
+            change = change.conclusive();
+            runsHere = true;
+          } else {
+            conclude(outcome, result, thrown);
+            return;
+          }
+          attempt();
+        });
+  }
+
+  private void conclude(Receipt.Outcome outcome, Value result, @Nullable Throwable thrown) {
     if (inDoubt && change.stamp().outlives(thrown)) {
       // No receipt stops an earlier copy, which may yet reach a build that can run it.
       router.giveUp(
@@ -457,8 +492,12 @@ public final class WriteCall extends PendingCall {
   }
 
   private UpdateFailedException failure(String text, @Nullable Throwable thrown) {
+    FieldRefusal refusal = FieldRefusal.in(thrown);
     return new UpdateFailedException(
-        "The write to " + key + " failed: " + FailureText.headline(text),
+        "The write to "
+            + (refusal == null ? key : keys.get(refusal.cell))
+            + " failed: "
+            + FailureText.headline(text),
         thrown != null ? thrown : FailureText.asCause(text));
   }
 

@@ -3,7 +3,6 @@ package dev.leasehold.internal.codec;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import java.lang.reflect.Field;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
@@ -11,29 +10,22 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The types of which this process has shown its program an object without all of its fields.
- *
- * <p>The program may keep that object, or the numbers in it, for any time. Nothing tells a later
- * copy from a new object, and a copy would lack the fields. So the process writes no such type
- * again, through any of its members and to any table.
+ * The types of which the program has itself decoded an object without all of its fields, by calling
+ * a codec. The library cannot know where those bytes are stored, and so cannot keep a write from
+ * replacing them. So the process writes no such type again. What it reads through a table is a
+ * matter for {@link PartialReads}.
  */
 public final class OutdatedTypes {
   /** The reason for each type of a {@link Schema}. It keeps no class loader alive. */
   private static final Map<Object, String> BY_TYPE = new WeakHashMap<>();
-
-  /** An application's codec does not name its types, and so stands for them. */
-  private static final Map<Codec<?>, String> BY_CODEC = new HashMap<>();
 
   private static volatile boolean any;
 
   private OutdatedTypes() {}
 
   /** Notes that the program is about to be shown a value without these fields. */
-  public static synchronized void add(Codec<?> codec, UnknownFields unknown) {
+  static synchronized void add(UnknownFields unknown) {
     unknown.types().forEach(type -> BY_TYPE.computeIfAbsent(type, t -> unknown.consequence()));
-    if (!(codec instanceof Schema)) {
-      BY_CODEC.computeIfAbsent(codec, unused -> unknown.consequence());
-    }
     any = true;
   }
 
@@ -75,6 +67,6 @@ public final class OutdatedTypes {
           .findAny()
           .orElse(null);
     }
-    return BY_CODEC.get(codec);
+    return null;
   }
 }

@@ -33,7 +33,7 @@ public final class OwnCodecs {
     }
     UnknownFields first = found.get(0);
     List<?> types = found.stream().flatMap(each -> each.types().stream()).toList();
-    return new Schema.Reading<>(value, new UnknownFields(types, first.example(), first.removal()));
+    return new Schema.Reading<>(value, first.withTypes(types));
   }
 
   private static <V> Schema.Reading<V> asked(Codec<V> codec, V value) {

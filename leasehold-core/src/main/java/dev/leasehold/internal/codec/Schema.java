@@ -29,6 +29,7 @@ public interface Schema<V> extends Codec<V> {
   @Override
   default byte[] encode(V value) {
     OutdatedTypes.requireNoneIn(this);
+    var unused = PartialReads.check(value, Comparison.ALL_FIELDS);
     return write(value);
   }
 
@@ -37,7 +38,7 @@ public interface Schema<V> extends Codec<V> {
     Reading<V> reading = read(bytes, false);
     UnknownFields unknown = reading.unknown();
     if (unknown != null && !OwnCodecs.take(unknown)) {
-      OutdatedTypes.add(this, unknown);
+      OutdatedTypes.add(unknown);
     }
     return reading.value();
   }

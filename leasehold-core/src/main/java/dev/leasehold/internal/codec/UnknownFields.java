@@ -9,9 +9,15 @@ import java.util.List;
  *
  * @param types those of {@link Schema#types} that may have such a field
  * @param example names one object's type and fields, as in "a game.Item with the fields [rune]"
- * @param removal says how a build declares that fields are no longer used
+ * @param removal says how to declare that it is no longer wanted
+ * @param ofAnotherBuild false if this build has the field, but its own decoding changes it
  */
-public record UnknownFields(Collection<?> types, String example, String removal) {
+public record UnknownFields(
+    Collection<?> types, String example, String removal, boolean ofAnotherBuild) {
+  public UnknownFields(Collection<?> types, String example, String removal) {
+    this(types, example, removal, true);
+  }
+
   /** Describes a value of which an application's codec says only that it has some. */
   public static UnknownFields in(Object value) {
     return new UnknownFields(
@@ -20,23 +26,38 @@ public record UnknownFields(Collection<?> types, String example, String removal)
         "have the codec's hasUnknownFields pass over them");
   }
 
+  public UnknownFields withTypes(Collection<?> all) {
+    return new UnknownFields(all, example, removal, ofAnotherBuild);
+  }
+
   /** Returns the failure of a write that would use, replace or store that value. */
   public CodecException refusal() {
+    return new CodecException("The value holds " + explanation(), null);
+  }
+
+  /** Returns the failure of a write that would store what was read of that value. */
+  CodecException refusalOfCopy(String key) {
     return new CodecException(
-        "The value holds " + example + ", which this build does not know. " + advice(), null);
+        "The value has an object that was read from "
+            + key
+            + ", or a copy of one. That holds "
+            + explanation(),
+        null);
   }
 
-  /** Returns why a process that has shown that value to its program writes none like it. */
-  public String consequence() {
-    return "This process has read "
-        + example
-        + ", which this build does not know. A copy would lack them, so until it restarts it"
-        + " writes and deletes nothing that can hold that type. "
-        + advice();
+  /** Returns why a process whose program has decoded that value itself writes none like it. */
+  String consequence() {
+    return "Until it restarts, this process writes and deletes nothing that can hold a type which its"
+        + " program has passed to a codec's decode: "
+        + explanation();
   }
 
-  private String advice() {
-    return "Repeat the call through a newer build. If no build uses the fields any more, "
+  private String explanation() {
+    return example
+        + (ofAnotherBuild
+            ? ", which this build does not know. Repeat the call through a newer build. If no build"
+                + " uses the fields any more, "
+            : ", which a write would not keep. Mend the class, ")
         + removal;
   }
 }

@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.internal.member.Budgets;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
+import dev.leasehold.internal.schema.TableSchema;
 import dev.leasehold.internal.value.HeapGauge;
 import dev.leasehold.internal.value.LikelySize;
 import dev.leasehold.internal.value.Value;
@@ -35,6 +36,9 @@ public final class OwnedTable {
   /** Whether this process has made a view that gives keys a time to live. Any thread may set it. */
   public volatile boolean expires;
 
+  /** Null unless this process has opened the table with a JSON codec. */
+  public volatile @Nullable TableSchema schema;
+
   private final LikelySize size = new LikelySize();
   private final Map<String, LikelySize> resultSizes = new HashMap<>();
   private volatile @Nullable Codec<?> codec;
@@ -55,6 +59,23 @@ public final class OwnedTable {
     } else if (!earlier.equals(opened)) {
       throw new IllegalArgumentException("Table '" + name + "' is already open with another codec");
     }
+  }
+
+  /** Opens a JSON table, whose entry may not have admitted this build yet. */
+  public synchronized void open(TableSchema opened) {
+    if (codec == null) {
+      schema = opened;
+    }
+    open(opened.codec);
+  }
+
+  /** Whether this process has opened the table, and may run code on its values. */
+  public boolean isUsable() {
+    if (codec == null) {
+      return false;
+    }
+    TableSchema known = schema;
+    return known == null || known.isAdmitted();
   }
 
   /** Returns null if this process has not opened the table. */

@@ -9,6 +9,7 @@ public final class CoordinatorMessages {
           .or(LeaseMessages::read)
           .or(MarkMessages.READER)
           .or(ExpiryMessages.READER)
+          .or(FleetMessages.READER)
           .or(GatewayMessages.READER);
 
   private CoordinatorMessages() {}

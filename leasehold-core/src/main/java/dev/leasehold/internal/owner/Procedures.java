@@ -40,7 +40,7 @@ final class Procedures {
   /** Whether this process has a call's code, and has opened all of its tables. */
   boolean canRun(Ask.Run run) {
     for (int i = 0; i < run.keys().size(); i++) {
-      if (owned.table(run.keys().get(i).table()).codec() == null) {
+      if (!owned.table(run.keys().get(i).table()).isUsable()) {
         return false;
       }
     }

@@ -4,6 +4,7 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Borrowed;
 import dev.leasehold.internal.key.Committer;
@@ -193,7 +194,7 @@ final class Writer {
     } else if (bytesOf(effect.values()) + resultBytes(effect) > Limits.MAX_TRANSACTION_BYTES) {
       failAsTooLarge(job, drafts, state);
     } else {
-      if (effect.cause() != null) {
+      if (effect.cause() != null && !FieldRefusal.isTentative(effect.cause())) {
         context.troubles.threw(run.procedure().name(), job.key(), Effect.reason(effect.result()));
       }
       Result done = new Result.Done(effect.outcome(), effect.result(), effect.cause());

@@ -22,6 +22,13 @@ public final class Puts {
 
   public static final Value NO = Value.of(Receipt.mismatch());
 
+  /** A delete that is refused if the value has fields that this build does not know. */
+  public static final Logic DELETING =
+      cells -> {
+        cells.at(0).set(null);
+        return Value.ABSENT;
+      };
+
   /** Null if the codec's model matters, and cannot be told. */
   public final @Nullable Signature put;
 
@@ -81,7 +88,12 @@ public final class Puts {
   public Logic comparing(Value pair) {
     return cells -> {
       Buffer in = new Buffer(Objects.requireNonNull(pair.bytes()));
-      if (!Sameness.matches(codec, cells.value(0).bare(), Value.get(in), in.readBoolean())) {
+      Value stored = cells.value(0).bare();
+      Value expected = Value.get(in);
+      if (expected.bytes() != null && !Arrays.equals(stored.bytes(), expected.bytes())) {
+        cells.requireWhole(0);
+      }
+      if (!Sameness.matches(codec, stored, expected, in.readBoolean())) {
         return NO;
       }
       cells.put(0, Value.get(in));

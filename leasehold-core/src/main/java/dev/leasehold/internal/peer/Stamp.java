@@ -2,6 +2,7 @@ package dev.leasehold.internal.peer;
 
 import dev.leasehold.CodecException;
 import dev.leasehold.RequestId;
+import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.protocol.Fingerprints;
 import dev.leasehold.internal.wire.Buffer;
@@ -26,10 +27,11 @@ public record Stamp(RequestId id, boolean supplied, long fingerprint) {
   /**
    * Whether a write that threw this leaves no receipt. A value that one build cannot read or keep
    * may be fine for the next, or be repaired, and a caller's own id must still be good for the
-   * order then.
+   * order then. So must the library's, while the call may yet go to such a build.
    */
   public boolean outlives(@Nullable Throwable thrown) {
-    return thrown instanceof CodecException && !id.generated();
+    return thrown instanceof CodecException
+        && (!id.generated() || FieldRefusal.isTentative(thrown));
   }
 
   static void put(Buffer out, Stamp stamp) {

@@ -17,6 +17,7 @@ import dev.leasehold.internal.lease.Locator;
 import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.owner.Host;
 import dev.leasehold.internal.peer.AlarmMessages;
+import dev.leasehold.internal.peer.HandOverMessages;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.protocol.Layout;
@@ -50,6 +51,7 @@ public final class Engine implements Actor {
       PeerMessage.READER
           .or(CopyMessage.READER)
           .or(AlarmMessages.READER)
+          .or(HandOverMessages.READER)
           .or(
               Envelopes.reader(
                   ShardMessages.READER.or(CoordinatorMessages.READER).or(InspectMessages.READER)));
@@ -112,6 +114,10 @@ public final class Engine implements Actor {
       watches.rang(from, ring);
     } else if (message instanceof AlarmMessages.Check check) {
       host.alarms.check(from, check);
+    } else if (message instanceof HandOverMessages.CanYouRun question) {
+      router.handOver.receive(from, question);
+    } else if (message instanceof HandOverMessages.AbilityIs answer) {
+      router.handOver.receive(from, answer);
     } else if (message instanceof Request request) {
       host.inspector.receive(from, request);
     } else if (message instanceof HaveSeen seen) {
@@ -235,6 +241,7 @@ public final class Engine implements Actor {
     rpc.findLeaders();
     context.become(new Context.Incarnation(lease, directory.client));
     router.expiry.joined(lastingRpc, layout);
+    router.handOver.joined(lastingRpc, layout);
   }
 
   /** Drops everything that was held under the last lease. */

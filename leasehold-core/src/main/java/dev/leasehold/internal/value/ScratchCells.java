@@ -6,11 +6,17 @@ import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Procedure;
 import dev.leasehold.internal.actor.Clock;
+import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.schema.OlderArgument;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +24,13 @@ import org.jspecify.annotations.Nullable;
 public final class ScratchCells implements Cells {
   private final Scratch<?>[] cells;
   private final Clock clock;
+  private boolean isLastTry;
 
   ScratchCells(List<? extends Codec<?>> codecs, List<Value> values, Clock clock) {
     this.clock = clock;
     cells = new Scratch<?>[values.size()];
     for (int i = 0; i < cells.length; i++) {
-      cells[i] = new Scratch<>(codecs.get(i), values.get(i));
+      cells[i] = new Scratch<>(i, codecs.get(i), values.get(i));
     }
   }
 
@@ -54,6 +61,11 @@ public final class ScratchCells implements Cells {
     }
   }
 
+  /** Makes a failure for an unknown field this write's outcome. */
+  public void markLastTry() {
+    isLastTry = true;
+  }
+
   /** Forgets when a key was to expire, as a put does. */
   public void dropExpiry(int index) {
     cells[index].expiresMillis = ExpiryHeader.NEVER;
@@ -68,6 +80,11 @@ public final class ScratchCells implements Cells {
   /** Replaces a key's value with one that a build with the same model has encoded. */
   public void put(int index, Value value) {
     cells[index].put(value);
+  }
+
+  /** Throws unless this build knows all of a key's value. */
+  public void requireWhole(int index) {
+    cells[index].requireWhole();
   }
 
   /** Runs a procedure on these keys, and returns its encoded result. */
@@ -86,10 +103,51 @@ public final class ScratchCells implements Cells {
       throw thrown;
     }
     repeatRefusal();
-    for (int i = 0; i < cells.length; i++) {
-      cells[i].requireSetIfChanged(i);
+    boolean isKept = false;
+    for (Scratch<?> cell : cells) {
+      cell.requireSetIfChanged();
+      isKept |= cell.holds(result);
     }
-    return Value.encode(procedure.result(), result);
+    if (decoded != null
+        && procedure.argument() instanceof JsonCodec<A> json
+        && mayLackStoredFields(json, argument, decoded)) {
+      requireNothingLost(new OlderArgument(json, argument.bytes()));
+    }
+    Value encoded = Value.encode(procedure.result(), result);
+    return isKept && procedure.result() instanceof JsonCodec
+        ? KeptResults.marked(encoded)
+        : encoded;
+  }
+
+  /**
+   * Whether an argument shares a class with a key, and this build would have written it otherwise.
+   */
+  private <A> boolean mayLackStoredFields(JsonCodec<A> codec, Value argument, A decoded) {
+    for (int i = 0; i < cells.length && !argument.encodedHere; i++) {
+      if (cells[i].codec instanceof JsonCodec<?> json
+          && !Collections.disjoint(json.types(), codec.types())) {
+        return !Arrays.equals(codec.write(decoded), argument.bytes());
+      }
+    }
+    return false;
+  }
+
+  private void requireNothingLost(OlderArgument argument) {
+    Map<OlderArgument.Setting, Integer> left = new HashMap<>();
+    for (Scratch<?> cell : cells) {
+      argument
+          .setIn(cell.codec, value(cell.index).bare().bytes())
+          .forEach(set -> left.merge(set, 1, Integer::sum));
+    }
+    for (Scratch<?> cell : cells) {
+      for (OlderArgument.Setting set : argument.setIn(cell.codec, cell.original.bytes())) {
+        if (left.merge(set, -1, Integer::sum) < 0) {
+          throw new CodecException(
+              "The procedure would drop the field '" + set.name() + "', which its argument lacks",
+              null);
+        }
+      }
+    }
   }
 
   /** Code that catches a cell's refusal must not go on to an outcome, which would be final. */
@@ -101,7 +159,8 @@ public final class ScratchCells implements Cells {
     }
   }
 
-  private static final class Scratch<V> implements Cell<V> {
+  private final class Scratch<V> implements Cell<V> {
+    private final int index;
     private final Codec<V> codec;
 
     /** What the key held before this write, without its expiry time. */
@@ -136,7 +195,8 @@ public final class ScratchCells implements Cells {
     private @Nullable V replacement;
     private boolean replaced;
 
-    Scratch(Codec<V> codec, Value stored) {
+    Scratch(int index, Codec<V> codec, Value stored) {
+      this.index = index;
       this.codec = codec;
       original = stored.bare();
       this.stored = original;
@@ -173,7 +233,7 @@ public final class ScratchCells implements Cells {
       }
       if (read == null) {
         try {
-          read = stored.decode(codec, this::refuse);
+          read = stored.decode(codec, unknown -> refuse(unknown, true));
         } catch (CodecException e) {
           if (codec.keepsUnknownFields()) {
             refusal = e;
@@ -187,8 +247,16 @@ public final class ScratchCells implements Cells {
       return read;
     }
 
-    private void refuse(UnknownFields unknown) {
+    @SuppressWarnings("ReferenceEquality") // An equal object may differ in what equals leaves out.
+    boolean holds(@Nullable Object value) {
+      return value != null && value == (replaced ? replacement : read);
+    }
+
+    private void refuse(UnknownFields unknown, boolean suitsNewerBuild) {
       refusal = unknown.refusal();
+      // Only a procedure has code in another build.
+      refusal.addSuppressed(
+          new FieldRefusal(unknown.example(), index, suitsNewerBuild && mayStayUnset, !isLastTry));
       throw refusal;
     }
 
@@ -205,7 +273,7 @@ public final class ScratchCells implements Cells {
     }
 
     /** Storing the change instead would be a guess: the code may have meant to discard it. */
-    void requireSetIfChanged(int index) {
+    void requireSetIfChanged() {
       if (replaced || read == null || stored.isShared()) {
         return;
       }
@@ -243,9 +311,7 @@ public final class ScratchCells implements Cells {
       if (read == null && replacement == null) {
         // Like a delete, it may follow an earlier read.
         OutdatedTypes.requireNoneIn(codec);
-        if (mayStayUnset) {
-          requireWholeOrUnreadable();
-        }
+        requireWholeOrUnreadable();
       } else if (read == null) {
         requireWhole();
       }
@@ -255,15 +321,18 @@ public final class ScratchCells implements Cells {
     /** Throws unless this build knows all of the value that it is about to replace. */
     private void requireWhole() {
       if (codec.keepsUnknownFields() && !stored.isChecked()) {
-        stored.decodeWhole(codec);
+        stored.decode(codec, unknown -> refuse(unknown, true));
       }
     }
 
-    /** A procedure's caller may have read the value, which this process cannot know. */
+    /**
+     * The caller may have decided on this from a part of the value. A newer build would delete the
+     * rest unseen too.
+     */
     private void requireWholeOrUnreadable() {
       try {
         if (codec.keepsUnknownFields() && !stored.isChecked()) {
-          stored.decode(codec, this::refuse);
+          stored.decode(codec, unknown -> refuse(unknown, false));
         }
       } catch (CodecException e) {
         if (refusal != null) {

@@ -7,6 +7,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.Digest;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.OwnCodecs;
+import dev.leasehold.internal.codec.PartialReads;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.UnknownFields;
 import dev.leasehold.internal.codec.json.JsonCodec;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One state of a key: its bytes, which never change, and their decoding if it can be shared.
  *
  * <p>No write rests on a value that has fields which this build does not know. Such a value leaves
- * this class in one way, {@link #decode}, which notes its types in {@link OutdatedTypes}, and
+ * this class in one way, {@link #decode}, which notes its objects in {@link PartialReads}, and
  * {@link #encode} refuses those. Everything that writes uses {@link #decodeWhole}, which refuses
  * the value.
  */
@@ -72,9 +73,10 @@ public final class Value {
       return ABSENT;
     }
     OutdatedTypes.requireNoneIn(codec, value, Sameness.keptBy(codec));
+    boolean mayShareParts = !PartialReads.check(value, Sameness.keptBy(codec));
     // Readers share the copy, so the bytes are made from it: another thread may be changing the
     // value.
-    V copy = codec instanceof JsonCodec<V> json ? json.readBack(value) : null;
+    V copy = mayShareParts && codec instanceof JsonCodec<V> json ? json.readBack(value) : null;
     Value encoded = sized(codec.encode(copy == null ? value : copy));
     if (copy == null) {
       encoded.requireReadsBack(codec, value);
@@ -192,9 +194,23 @@ public final class Value {
   @SuppressWarnings("unchecked") // A process has one codec for each table.
   public <V> @Nullable V decode(Codec<V> codec) {
     Object shared = decoded;
-    return shared != null
-        ? (V) shared
-        : decodeBytes(codec, unknown -> OutdatedTypes.add(codec, unknown));
+    return shared != null ? (V) shared : decodeForReader(codec);
+  }
+
+  private <V> @Nullable V decodeForReader(Codec<V> codec) {
+    List<UnknownFields> unknown = new ArrayList<>(0);
+    V value = decodeBytes(codec, unknown::add);
+    if (value != null && !unknown.isEmpty()) {
+      V twin = Objects.requireNonNull(of(bytes).decodeBytes(codec, again -> {}));
+      PartialReads.add(value, twin, unknown.get(0), Sameness.keptBy(codec), () -> isWhole(codec));
+    }
+    return value;
+  }
+
+  private boolean isWhole(Codec<?> codec) {
+    List<UnknownFields> unknown = new ArrayList<>(0);
+    decodeBytes(codec, unknown::add);
+    return unknown.isEmpty();
   }
 
   /**

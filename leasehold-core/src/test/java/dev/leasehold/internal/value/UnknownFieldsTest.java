@@ -39,10 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * An old build meets what a newer one stored. Names that start with x are the newer build's. A read
- * of such a field outdates its class in this JVM, so each test that reads one has its own classes.
- */
+/** An old build meets what a newer one stored. Names that start with x are the newer build's. */
 class UnknownFieldsTest {
   @JsonIgnoreProperties(ignoreUnknown = true)
   record Item(String name) {}
@@ -158,7 +155,7 @@ class UnknownFieldsTest {
   record Purse(long gold) {}
 
   @Test
-  void aProcessThatHasReadOneWritesNothingThatCanHoldItsClass() {
+  void anObjectThatWasReadInPartIsStoredNowhereAndNewOnesAre() {
     Codec<Chest> chests = Codecs.json(Chest.class);
     assertThat(Value.encode(chests, new Chest(List.of(new Sword(1)))).size()).isPositive();
     Value stored = json("{'gold':1,'sword':{'wear':5,'x':9}}");
@@ -166,12 +163,39 @@ class UnknownFieldsTest {
     assertThat(read).isEqualTo(new Knight(1, new Sword(5)));
 
     assertRefused(Writes.update(Codecs.json(Knight.class), stored, knight -> knight));
-    Sword copy = new Sword(read.sword().wear() + 1);
+    Sword copy = read.sword();
     assertRefused(Writes.update(chests, Value.ABSENT, none -> new Chest(List.of(copy))));
     assertThatThrownBy(() -> Value.encode(Codecs.json(Sword.class), copy))
         .isInstanceOf(CodecException.class)
         .hasMessageContainingAll("Sword", "[x]", "newer build", "@Retired");
-    assertThat(updated(Purse.class, "{'gold':1}", p -> new Purse(2))).isEqualTo("{'gold':2}");
+    assertThat(updated(Sword.class, "{'wear':1}", s -> new Sword(5))).isEqualTo("{'wear':5}");
+  }
+
+  record Squire(String name, String lord, List<String> deeds) {
+    Squire {
+      lord = lord == null ? "nobody" : lord;
+      deeds = deeds == null ? List.of() : deeds;
+    }
+  }
+
+  @Test
+  void aCopyIsKnownByThePartsThatItSharesAndNotByConstants() {
+    Codec<Squire> codec = Codecs.json(Squire.class);
+    Squire read = json("{'name':'ada','deeds':null,'x':9}").decode(codec);
+    assertRefused(Writes.update(codec, Value.ABSENT, none -> new Squire(read.name(), "bo", null)));
+    assertThat(Value.encode(codec, new Squire("ada", null, null)).size()).isPositive();
+
+    Squire vassal = Value.encode(codec, new Squire("bo", read.name(), null)).decode(codec);
+    assertThat(Value.encode(codec, new Squire(vassal.lord(), null, null)).size()).isPositive();
+  }
+
+  record Scroll(int uses) {}
+
+  @Test
+  void aProgramThatDecodesOneItselfWritesNothingOfItsClass() {
+    Codec<Scroll> codec = Codecs.json(Scroll.class);
+    Scroll read = codec.decode(json("{'uses':1,'x':9}").bytes());
+    assertThatThrownBy(() -> codec.encode(new Scroll(read.uses() + 1))).hasMessageContaining("[x]");
   }
 
   static final class Position {
@@ -252,8 +276,7 @@ class UnknownFieldsTest {
   void aCopyIsFoundWhereItsCodecCannotNameItsType() {
     Gem gem = json("{'carats':1,'x':9}").decode(Codecs.json(Gem.class));
     Parcel parcel = json("12").decode(new ParcelCodec());
-    assertRefused(
-        Writes.update(new ParcelCodec(), Value.ABSENT, none -> new Parcel(!parcel.hasMore())));
+    assertRefused(Writes.update(Codecs.json(Parcel.class), Value.ABSENT, none -> parcel));
     assertRefused(
         Writes.update(
             new Wrapper<>(Codecs.json(Bundle.class), true),
@@ -269,12 +292,13 @@ class UnknownFieldsTest {
   record Rod(int charges) {}
 
   @Test
-  void aWrappedCodecOutdatesItsTypesOnlyOnceTheProgramHasReadOne() {
+  void aWrappedCodecRefusesOnlyWhatWasReadInPart() {
     Codec<Rod> codec = new Wrapper<>(Codecs.json(Rod.class), true);
     assertRefused(Writes.update(codec, json("{'charges':1,'x':9}"), rod -> rod));
     assertThat(stored(Writes.update(codec, json("{'charges':1}"), rod -> rod))).hasSize(1);
-    assertThat(json("{'charges':1,'x':9}").decode(codec)).isEqualTo(new Rod(1));
-    assertRefused(Writes.update(Codecs.json(Rod.class), json("{'charges':1}"), rod -> rod));
+    Rod read = json("{'charges':1,'x':9}").decode(codec);
+    assertRefused(Writes.update(Codecs.json(Rod.class), json("{'charges':1}"), rod -> read));
+    assertThat(stored(Writes.update(codec, json("{'charges':1}"), rod -> rod))).hasSize(1);
   }
 
   record Wand(int charges) {}
@@ -317,8 +341,8 @@ class UnknownFieldsTest {
     assertRefused(Writes.put(new FirstByte(), json("12"), json("3")));
     assertRefused(Writes.update(new FirstByte(), json("12"), value -> value));
     assertThat(stored(Writes.update(new FirstByte(), json("1"), v -> v))).containsExactly("1");
-    assertThat(json("12").decode(new FirstByte())).hasSize(2);
-    assertRefused(Writes.update(new FirstByte(), json("1"), value -> value));
+    byte[] read = json("12").decode(new FirstByte());
+    assertRefused(Writes.update(new FirstByte(), json("1"), value -> read));
   }
 
   static final class Ring {

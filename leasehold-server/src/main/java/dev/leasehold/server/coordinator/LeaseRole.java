@@ -4,6 +4,7 @@ import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.actor.Env;
 import dev.leasehold.internal.lease.CoordinatorMessages;
 import dev.leasehold.internal.lease.ExpiryMessages.UseExpiry;
+import dev.leasehold.internal.lease.FleetMessages.AskFleet;
 import dev.leasehold.internal.lease.GatewayMessages.Announce;
 import dev.leasehold.internal.lease.GatewayMessages.ListGateways;
 import dev.leasehold.internal.lease.LeaseMessages.Join;
@@ -230,6 +231,8 @@ public final class LeaseRole implements Role<Runnable> {
     }
     if (body instanceof ListMembers) {
       caller.reply(env, leader.members(renewals));
+    } else if (body instanceof AskFleet ask) {
+      caller.reply(env, ask.answer(table.holders().stream().map(each -> each.member).toList()));
     } else if (body instanceof ListGateways) {
       caller.reply(
           env, gateways.listFor(caller.address(), table.holders().size(), env.clock().nanos()));

@@ -62,6 +62,8 @@ public final class ImportCommand extends MemberCommand {
               + " lines again.")
   String name = "";
 
+  private FieldCheck fields;
+
   /**
    * What this run and the earlier ones have done together, or would have after a dry run.
    *
@@ -114,7 +116,7 @@ public final class ImportCommand extends MemberCommand {
       }
       if (passedOver > 0) {
         problems.add(
-            "Lines that are not written, and that the release of an earlier run could not read: "
+            "Lines that are not written, and that an earlier run could not read or took for bad: "
                 + passedOver
                 + ". Import the lines that it named in a file of their own. Or give a new --name"
                 + " with --if-absent, which also brings back keys that were deleted since.");
@@ -139,6 +141,7 @@ public final class ImportCommand extends MemberCommand {
       Names.text("--name", name, Limits.MAX_NAME_BYTES);
     }
     requireNoOldProgress();
+    fields = new FieldCheck(inquiry, table);
     // One member's engine is one thread, which would set the pace. A given port has room for one.
     int count =
         listen != null && !listen.strip().endsWith(":0")
@@ -273,6 +276,13 @@ public final class ImportCommand extends MemberCommand {
                   + " is not JSON Lines in UTF-8, of the form that export writes. Nothing was imported",
               e);
         }
+        continue;
+      }
+      try {
+        fields.require(read.value());
+      } catch (IllegalArgumentException e) {
+        say("Line " + lines.number() + " is left out: " + e.getMessage());
+        bad++;
         continue;
       }
       if (good++ == 0) {

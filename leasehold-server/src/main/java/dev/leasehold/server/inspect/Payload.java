@@ -1,5 +1,8 @@
 package dev.leasehold.server.inspect;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.internal.value.ExpiryHeader;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -48,6 +51,28 @@ record Payload(int bytes, @Nullable String text, String base64) {
       whole = Terminal.quote(text);
     }
     return whole.length() <= SHOWN_CHARS ? whole : whole.substring(0, SHOWN_CHARS) + CUT;
+  }
+
+  /** Whether bytes are the JSON of this record, or of the report of {@code get} that holds it. */
+  static boolean isWrapper(byte[] value) {
+    String text = asText(value);
+    if (text == null || !isJson(text)) {
+      return false;
+    }
+    JsonNode json;
+    try {
+      json = new ObjectMapper().readTree(text);
+    } catch (JsonProcessingException deeperThanAnyWrapper) {
+      return false;
+    }
+    boolean report = json.has("key") && json.has("version") && json.has("value");
+    if (report && json.size() == 3 && json.get("version").isNull() && json.get("value").isNull()) {
+      return true;
+    }
+    JsonNode payload = report ? json.get("value") : json;
+    return payload.path("bytes").isInt()
+        && payload.has("text")
+        && payload.path("base64").isTextual();
   }
 
   static boolean isJson(String text) {

@@ -138,6 +138,17 @@ public abstract class RepairCommand extends MemberCommand {
         throw new IllegalArgumentException("Give --if-version or --if-absent, not both");
       }
       byte[] value = value();
+      if (Payload.isWrapper(value)) {
+        throw new IllegalArgumentException(
+            "This is what get --json prints around a value. Put the text of its \"value\".\"text\","
+                + " or give its \"value\".\"base64\" to --base64");
+      }
+      FieldCheck fields = new FieldCheck(inquiry, Names.key(name).table());
+      try {
+        fields.require(value);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("Nothing was changed: " + e.getMessage(), e);
+      }
       return repair(inquiry, (table, key, row) -> put(table, key, row, value));
     }
 

@@ -140,10 +140,11 @@ final class Decoding implements Snapshots.Knowledge {
   /** Notes fields that an object's class does not have. */
   void unknown(Collection<?> types, Class<?> holder, List<Node> fields) {
     List<String> names = fields.stream().map(field -> field.name).toList();
-    unwritable(
-        binding.types().containsAll(types) ? types : binding.types(),
-        "a " + holder.getName() + " with the fields " + names,
-        "list them in the class's @Retired");
+    note(
+        new UnknownFields(
+            binding.types().containsAll(types) ? types : binding.types(),
+            "a " + holder.getName() + " with the fields " + names,
+            "run `leasehold schema TABLE --retire`, or list them in the class's @Retired"));
   }
 
   /** Notes that a field has all that was stored, but also more, or in another order. */
@@ -159,12 +160,16 @@ final class Decoding implements Snapshots.Knowledge {
   }
 
   void unwritable(Collection<?> types, String example, String removal) {
+    note(new UnknownFields(types, example, removal, false));
+  }
+
+  private void note(UnknownFields more) {
     if (unknown == null) {
-      unknown = new UnknownFields(types, example, removal);
-    } else if (!unknown.types().containsAll(types)) {
+      unknown = more;
+    } else if (!unknown.types().containsAll(more.types())) {
       Set<Object> all = new HashSet<>(unknown.types());
-      all.addAll(types);
-      unknown = new UnknownFields(all, unknown.example(), unknown.removal());
+      all.addAll(more.types());
+      unknown = unknown.withTypes(all);
     }
   }
 

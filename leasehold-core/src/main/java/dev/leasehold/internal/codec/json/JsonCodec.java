@@ -1,5 +1,6 @@
 package dev.leasehold.internal.codec.json;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.Version;
 import com.fasterxml.jackson.core.json.PackageVersion;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One type as JSON. */
 public final class JsonCodec<V> implements Schema<V> {
+  /** Parses and writes JSON within the limits of a value. */
+  public static final JsonFactory FACTORY = Node.FACTORY;
+
   private static final PerClass<JsonCodec<?>> BY_CLASS =
       new PerClass<>(type -> new JsonCodec<>(null, type, bind(null, type), null));
 

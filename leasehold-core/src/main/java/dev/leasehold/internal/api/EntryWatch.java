@@ -1,0 +1,107 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.log.Logs;
+import dev.leasehold.internal.peer.Puts;
+import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.schema.TableSchema;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.internal.watch.Watcher;
+import dev.leasehold.store.Key;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * Follows one table's entry, on the engine's thread. It first gets this build's fields into it, and
+ * from then on learns those of later builds.
+ */
+final class EntryWatch implements Watcher {
+  private static final Logger LOG = Logs.of(EntryWatch.class);
+
+  final TableSchema schema;
+
+  /** Until when opening the table waits for the verdict. */
+  final long deadlineNanos;
+
+  private final Gate gate;
+  private final TableCalls<byte[]> entries;
+  private volatile boolean writing;
+  private volatile boolean outdated;
+
+  EntryWatch(Gate gate, TableCalls<byte[]> entries, TableSchema schema) {
+    this.gate = gate;
+    this.entries = entries;
+    this.schema = schema;
+    deadlineNanos = gate.clock.nanos() + gate.timeoutNanos;
+  }
+
+  void tellEngine() {
+    gate.env.execute(() -> gate.entrance.watches().changed(this));
+  }
+
+  @Override
+  public void found(Value value) {
+    outdated = false;
+    try {
+      SchemaEntry entry = SchemaEntry.of(value.bytes());
+      schema.learn(entry);
+      if (!schema.verdict.isDone() && !writing) {
+        join(entry, value.bytes());
+      }
+    } catch (CodecException e) {
+      String table = schema.key.name();
+      String reason = "This build cannot use the table '" + table + "'. " + e.getMessage();
+      if (!schema.verdict.complete(Optional.of(reason))) {
+        LOG.warn("This member cannot learn of new fields in the table '{}'", table, e);
+      }
+    }
+  }
+
+  /** Of many members that start at once, one writes, and the others then find nothing to add. */
+  private void join(SchemaEntry entry, byte @Nullable [] stored) {
+    SchemaEntry grown = schema.addedTo(entry);
+    if (grown.equals(entry)) {
+      schema.verdict.complete(Optional.empty());
+      return;
+    }
+    writing = true;
+    var unused =
+        gate.start(entries.compareAndSet(schema.key.name(), stored, grown.toBytes(), null))
+            .future
+            .whenComplete((result, failure) -> written(failure == null && Puts.wasSet(result)));
+  }
+
+  private void written(boolean applied) {
+    if (applied) {
+      schema.verdict.complete(Optional.empty());
+    } else {
+      writing = false;
+      outdated = true;
+      tellEngine();
+    }
+  }
+
+  @Override
+  public Key key() {
+    return schema.key;
+  }
+
+  @Override
+  public boolean isClosed() {
+    return schema.refusal() != null || !gate.isOpen();
+  }
+
+  @Override
+  public boolean wantsState() {
+    return !isClosed();
+  }
+
+  @Override
+  public boolean wantsReread() {
+    return outdated;
+  }
+
+  @Override
+  public void lostTrack() {}
+}

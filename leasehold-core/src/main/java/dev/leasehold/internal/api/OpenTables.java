@@ -1,0 +1,74 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.key.OwnedKeys;
+import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.schema.TableSchema;
+import dev.leasehold.internal.value.UserCode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Opens a member's tables, and checks each JSON codec against its table's entry first. */
+final class OpenTables {
+  private record Opening(String table, Codec<?> codec) {}
+
+  private final OwnedKeys owned;
+  private final Map<Opening, EntryWatch> checks = new HashMap<>();
+
+  OpenTables(OwnedKeys owned) {
+    this.owned = owned;
+  }
+
+  /**
+   * If the entry cannot be had in time, or this thread must not wait, the table opens all the same.
+   * Its calls then wait for the check.
+   */
+  OwnedTable open(Gate gate, String name, Codec<?> codec) {
+    OwnedTable table = owned.table(name);
+    if (table.codec() != null || !(codec instanceof JsonCodec<?> json)) {
+      return owned.open(name, codec);
+    }
+    Opening opening = new Opening(name, codec);
+    EntryWatch check = check(gate, opening, new TableSchema(name, json));
+    if (gate.isOpen() && !UserCode.isRunning() && !gate.entrance.mustNotBlock()) {
+      long leftNanos = check.deadlineNanos - gate.clock.nanos();
+      check
+          .schema
+          .verdict
+          .copy()
+          .completeOnTimeout(Optional.empty(), leftNanos, TimeUnit.NANOSECONDS)
+          .join();
+    }
+    String refusal = check.schema.refusal();
+    if (refusal != null) {
+      forget(gate, opening, check);
+      throw new CodecException(refusal, null);
+    }
+    table.open(check.schema);
+    return table;
+  }
+
+  private synchronized EntryWatch check(Gate gate, Opening opening, TableSchema schema) {
+    EntryWatch check = checks.get(opening);
+    if (check == null) {
+      OwnedTable entries = owned.open(SchemaEntry.TABLE, Codecs.bytes());
+      check = new EntryWatch(gate, new TableCalls<>(gate, entries, Codecs.bytes(), 0), schema);
+      checks.put(opening, check);
+      gate.watches.entries.add(check);
+      check.tellEngine();
+    }
+    return check;
+  }
+
+  private synchronized void forget(Gate gate, Opening opening, EntryWatch check) {
+    checks.remove(opening, check);
+    gate.watches.entries.remove(check);
+    check.tellEngine();
+  }
+}

@@ -1,0 +1,42 @@
+package dev.leasehold.internal.api;
+
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.json.Guest;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.value.KeptResults;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes a procedure's result, which a newer build may have made. */
+final class Results {
+  private Results() {}
+
+  /**
+   * Throws {@link CodecException} if the result may be the only copy of a field that this build
+   * does not know. One that is unset in any of this member's tables is unset in a result too.
+   */
+  static <R> @Nullable R decode(Gate gate, Key key, Value result, Codec<R> codec) {
+    try {
+      return result.decodeWhole(codec);
+    } catch (CodecException e) {
+      if (!(codec instanceof JsonCodec<R> json)) {
+        throw e;
+      }
+      Codec<R> lenient = json.withGuests(outline -> guests(gate, outline));
+      return KeptResults.isMarked(result)
+          ? gate.calls.decode(key, result, lenient)
+          : result.decodeWhole(lenient);
+    }
+  }
+
+  private static Map<String, Guest> guests(Gate gate, Outline outline) {
+    Map<String, Guest> guests = new HashMap<>();
+    gate.watches.entries.forEach(entry -> guests.putAll(entry.schema.guestsOf(outline.type())));
+    return guests;
+  }
+}

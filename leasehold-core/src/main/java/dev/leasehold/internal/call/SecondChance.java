@@ -1,0 +1,71 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.internal.codec.FieldRefusal;
+import dev.leasehold.internal.member.Tuning;
+import dev.leasehold.internal.peer.Signature;
+import dev.leasehold.internal.protocol.Member;
+import dev.leasehold.internal.schema.TableSchema;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Key;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one write does before it fails for a field that this build does not know. The field may be
+ * unset, and so new that this member has yet to hear of it. Or another member may know it.
+ */
+final class SecondChance {
+  /** The last member that has taken a key for the write. */
+  @Nullable Member taker;
+
+  private final WriteCall write;
+  private final Set<String> tablesRead = new HashSet<>();
+  private boolean refusedByTaker;
+
+  SecondChance(WriteCall write) {
+    this.write = write;
+  }
+
+  /** Hears that an owner could not run the write. */
+  void sentBackBy(@Nullable Member owner) {
+    refusedByTaker |= taker != null && taker.equals(owner);
+  }
+
+  /**
+   * Tells {@code then} whether the write is worth another try.
+   *
+   * @param procedure null unless other members may have the write's code
+   */
+  void seek(FieldRefusal refusal, @Nullable Signature procedure, Consumer<Boolean> then) {
+    Key key = write.keys.get(refusal.cell);
+    TableSchema schema = write.router.host.keys.table(key.table()).schema;
+    if (schema != null
+        && !schema.wasReadFor(refusal.fields(), write.startNanos)
+        && tablesRead.add(key.table())) {
+      readEntry(schema, refusal.fields(), () -> then.accept(true));
+    } else if (procedure != null && refusal.suitsNewerBuild && !refusedByTaker) {
+      new BuildSearch(write, key, new HandOver.Need(procedure, refusal.fields()), this, then)
+          .start();
+    } else {
+      then.accept(false);
+    }
+  }
+
+  /** A build is in the entry before it writes, so this read finds the field if any build has it. */
+  private void readEntry(TableSchema schema, String fields, Runnable then) {
+    Router router = write.router;
+    Completion<Value> learn =
+        Completion.of(
+            entry -> {
+              schema.readFor(fields, entry.bare().bytes(), router.context.now());
+              then.run();
+            },
+            then);
+    ReadCall read =
+        new ReadCall(router, schema.key, router.host.keys.table(schema.key.table()), learn);
+    read.admittedNanos = router.context.now();
+    router.start(read, read.admittedNanos + Tuning.SLOW_SERVER_NANOS);
+  }
+}

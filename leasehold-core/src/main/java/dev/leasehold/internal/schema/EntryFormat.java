@@ -1,0 +1,119 @@
+package dev.leasehold.internal.schema;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.schema.Line.Note;
+import dev.leasehold.internal.schema.Line.Step;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The stored form of a {@link SchemaEntry}. It is JSON, so that every tool can show it. */
+final class EntryFormat {
+  private static final int VERSION = 1;
+
+  private EntryFormat() {}
+
+  static byte[] write(SchemaEntry entry) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JsonGenerator out = JsonCodec.FACTORY.createGenerator(bytes)) {
+      out.writeStartObject();
+      out.writeNumberField("format", VERSION);
+      out.writeArrayFieldStart("places");
+      for (List<Line> place : entry.places()) {
+        out.writeStartArray();
+        for (Line line : place) {
+          write(out, line);
+        }
+        out.writeEndArray();
+      }
+      out.writeEndArray();
+      out.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static void write(JsonGenerator out, Line line) throws IOException {
+    out.writeStartObject();
+    out.writeStringField("step", line.step().name());
+    out.writeStringField("name", line.name());
+    if (line.holds() != SchemaEntry.NOTHING) {
+      out.writeNumberField("holds", line.holds());
+    }
+    write(out, "kinds", line.kinds());
+    write(out, "aliases", line.aliases());
+    if (line.unset() != null) {
+      out.writeStringField("unset", line.unset());
+    }
+    write(out, "notes", line.notes());
+    out.writeEndObject();
+  }
+
+  private static void write(JsonGenerator out, String name, Set<?> words) throws IOException {
+    if (!words.isEmpty()) {
+      out.writeFieldName(name);
+      String[] sorted = words.stream().map(Object::toString).sorted().toArray(String[]::new);
+      out.writeArray(sorted, 0, sorted.length);
+    }
+  }
+
+  static SchemaEntry read(byte[] bytes) {
+    try {
+      Span entry = Span.of(bytes);
+      String format = required(entry, "format").text();
+      require(format.equals(Integer.toString(VERSION)), "its format is " + format);
+      List<Span> places = required(entry, "places").parts();
+      require(!places.isEmpty(), "it has no places");
+      return new SchemaEntry(
+          places.stream()
+              .map(place -> place.parts().stream().map(line -> line(line, places.size())).toList())
+              .toList());
+    } catch (IOException | IllegalArgumentException e) {
+      throw new CodecException(
+          "The table's entry in " + SchemaEntry.TABLE + " cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  private static Line line(Span line, int places) {
+    Span holds = line.get("holds");
+    int place = holds == null ? SchemaEntry.NOTHING : Integer.parseInt(holds.text());
+    require(holds == null || (place > SchemaEntry.TOP && place < places), "it lacks a place");
+    Span unset = line.get("unset");
+    return new Line(
+        Step.valueOf(required(line, "step").text()),
+        required(line, "name").text(),
+        place,
+        words(line, "kinds", Function.identity()),
+        words(line, "aliases", Function.identity()),
+        unset == null ? null : unset.text(),
+        words(line, "notes", Note::valueOf));
+  }
+
+  private static <T> Set<T> words(Span line, String name, Function<String, T> meaning) {
+    Span words = line.get(name);
+    return words == null
+        ? Set.of()
+        : words.parts().stream().map(Span::text).map(meaning).collect(Collectors.toSet());
+  }
+
+  private static Span required(Span object, String name) {
+    Span field = object.get(name);
+    if (field == null) {
+      throw new IllegalArgumentException("it lacks \"" + name + "\"");
+    }
+    return field;
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

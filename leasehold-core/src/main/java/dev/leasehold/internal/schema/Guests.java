@@ -1,0 +1,77 @@
+package dev.leasehold.internal.schema;
+
+import dev.leasehold.internal.codec.json.Guest;
+import dev.leasehold.internal.codec.json.Outline;
+import dev.leasehold.internal.schema.EntryMerge.Pair;
+import dev.leasehold.internal.schema.Line.Note;
+import dev.leasehold.internal.schema.Line.Step;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds a build's guests: the fields of other builds that it can handle for as long as they are
+ * unset. All objects of a class then agree on such a field, so nothing has to follow an object.
+ */
+final class Guests {
+  private final SchemaEntry entry;
+  private final BuildFields build;
+  private final Set<Pair> visited = new HashSet<>();
+  private final IdentityHashMap<Outline, Map<String, Guest>> found = new IdentityHashMap<>();
+
+  private Guests(SchemaEntry entry, BuildFields build) {
+    this.entry = entry;
+    this.build = build;
+  }
+
+  /** Returns the guests of each class, by their names. */
+  static IdentityHashMap<Outline, Map<String, Guest>> of(SchemaEntry entry, BuildFields build) {
+    Guests guests = new Guests(entry, build);
+    guests.visit(new Pair(SchemaEntry.TOP, SchemaEntry.TOP));
+    guests.found.values().removeIf(Map::isEmpty);
+    return guests.found;
+  }
+
+  private void visit(Pair pair) {
+    if (!visited.add(pair)) {
+      return;
+    }
+    Outline outline = build.outline(pair.own());
+    if (outline != null && !outline.open()) {
+      found.merge(outline, guestsAt(pair), Guests::common);
+    }
+    for (Line own : build.entry.at(pair.own())) {
+      Line known = entry.find(pair.known(), own.step(), own.name());
+      visit(new Pair(known == null ? SchemaEntry.NOTHING : known.holds(), own.holds()));
+    }
+  }
+
+  private Map<String, Guest> guestsAt(Pair pair) {
+    Map<String, Guest> guests = new LinkedHashMap<>();
+    for (Line known : entry.at(pair.known())) {
+      if (known.step() == Step.FIELD
+          && known.unset() != null
+          && !build.retired(pair.own()).contains(known.name())
+          && !EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
+        guests.put(known.name(), new Guest(known.unset(), isStoredAlike(pair, known)));
+      }
+    }
+    return guests;
+  }
+
+  /** Whether each build that has a field stores it, under this name and in this form. */
+  private boolean isStoredAlike(Pair pair, Line known) {
+    return known.kinds().size() == 1
+        && !known.notes().contains(Note.LEFT_OUT)
+        && !known.notes().contains(Note.RETIRED)
+        && entry.at(pair.known()).stream().noneMatch(known::isAliasOf);
+  }
+
+  /** Code may move an object between any two places of its class, so all of them must agree. */
+  private static Map<String, Guest> common(Map<String, Guest> some, Map<String, Guest> others) {
+    some.entrySet().retainAll(others.entrySet());
+    return some;
+  }
+}

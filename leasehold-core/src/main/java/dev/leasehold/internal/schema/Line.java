@@ -1,0 +1,89 @@
+package dev.leasehold.internal.schema;
+
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step into a value, such as a field, and what the builds that have it say about it.
+ *
+ * @param name of the field or the subtype, or ""
+ * @param holds the place in its {@link SchemaEntry} to which the step leads
+ * @param kinds what builds store there. It has several only after a change that was meant
+ * @param aliases the other names under which a build reads it
+ * @param unset what a missing field reads as in the first build that had it, as JSON, if that is a
+ *     constant. It never changes, since builds that lack the field store it
+ */
+public record Line(
+    Step step,
+    String name,
+    int holds,
+    Set<String> kinds,
+    Set<String> aliases,
+    @Nullable String unset,
+    Set<Note> notes) {
+
+  /** The sorts of line. Their names are stored. */
+  public enum Step {
+    VALUE,
+    FIELD,
+    /** A field of an object that is stored as an array. Its name is its position. */
+    COLUMN,
+    ELEMENT,
+    MAP_VALUE,
+    SUBTYPE,
+    /** The field that names a subtype. */
+    TYPE_ID,
+    /** A name that a build passes over, although it is no field. */
+    IGNORED,
+    /** Says that a build takes any name here. */
+    ANY
+  }
+
+  /** What is known of a field. Their names are stored. */
+  public enum Note {
+    /** An earlier build had its class without it. */
+    ADDED,
+    /** A build does not store it while it is empty. */
+    LEFT_OUT,
+    /** Builds read a missing one differently. */
+    DEFAULTS_DIFFER,
+    /** A build or an operator has ended it, and no build that has it has started since. */
+    RETIRED
+  }
+
+  boolean is(Step wanted, String wantedName) {
+    return step == wanted && name.equals(wantedName);
+  }
+
+  Line holding(int place) {
+    return new Line(step, name, place, kinds, aliases, unset, notes);
+  }
+
+  Line with(Note note) {
+    Set<Note> more = EnumSet.of(note);
+    more.addAll(notes);
+    return new Line(step, name, holds, kinds, aliases, unset, more);
+  }
+
+  /** Whether one of the two is read under the other's name. */
+  boolean isAliasOf(Line other) {
+    return step == other.step && (aliases.contains(other.name) || other.aliases.contains(name));
+  }
+
+  /** Returns its path, such as {@code $.bag[].wear}, given that of its place. */
+  String pathBelow(String above) {
+    return switch (step) {
+      case VALUE -> "$";
+      case FIELD, TYPE_ID, IGNORED -> above + "." + name;
+      case COLUMN, ELEMENT -> above + "[" + name + "]";
+      case MAP_VALUE -> above + "{}";
+      case SUBTYPE -> above + "<" + name + ">";
+      case ANY -> above + ".*";
+    };
+  }
+
+  static Line bare(Step step, String name) {
+    return new Line(step, name, SchemaEntry.NOTHING, Set.of(), Set.of(), null, Set.of());
+  }
+}

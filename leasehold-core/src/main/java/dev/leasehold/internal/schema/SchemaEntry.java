@@ -1,0 +1,116 @@
+package dev.leasehold.internal.schema;
+
+import dev.leasehold.internal.schema.Line.Note;
+import dev.leasehold.internal.schema.Line.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of all builds that have opened one table. It is a graph, since a class may hold
+ * itself. Each place in a value has its lines, and the first place has the one line that leads to
+ * the whole value.
+ */
+public record SchemaEntry(List<List<Line>> places) {
+  /** The reserved table that holds each entry under its table's name. */
+  public static final String TABLE = "leasehold.schemas";
+
+  /** The entry of a table that no build has opened. */
+  public static final SchemaEntry NONE = new SchemaEntry(List.of(List.of()));
+
+  static final int TOP = 0;
+
+  /** The place below a number, a text or any other leaf. */
+  static final int NOTHING = -1;
+
+  /**
+   * A line, and the first path that leads to it.
+   *
+   * @param like the path under which the place that it leads to has been listed already, or null
+   */
+  public record Listed(String path, Line line, @Nullable String like) {}
+
+  /**
+   * Reads a stored entry, or returns {@link #NONE} for null.
+   *
+   * @throws dev.leasehold.CodecException if the bytes are no entry of a known format
+   */
+  public static SchemaEntry of(byte @Nullable [] bytes) {
+    return bytes == null ? NONE : EntryFormat.read(bytes);
+  }
+
+  public byte[] toBytes() {
+    return EntryFormat.write(this);
+  }
+
+  List<Line> at(int place) {
+    return place == NOTHING ? List.of() : places.get(place);
+  }
+
+  @Nullable Line find(int place, Step step, String name) {
+    for (Line line : at(place)) {
+      if (line.is(step, name)) {
+        return line;
+      }
+    }
+    return null;
+  }
+
+  /** Returns each line once. */
+  public List<Listed> list() {
+    List<Listed> listed = new ArrayList<>();
+    list(TOP, "", new HashMap<>(), listed);
+    return listed;
+  }
+
+  private void list(int place, String above, Map<Integer, String> seen, List<Listed> listed) {
+    for (Line line : at(place)) {
+      String path = line.pathBelow(above);
+      String like = line.holds() == NOTHING ? null : seen.putIfAbsent(line.holds(), path);
+      listed.add(new Listed(path, line, like));
+      if (like == null) {
+        list(line.holds(), path, seen, listed);
+      }
+    }
+  }
+
+  /** Returns the field that a path leads to, or null if no build has one there. */
+  public @Nullable Line field(String path) {
+    return field(TOP, "", path);
+  }
+
+  private @Nullable Line field(int place, String above, String wanted) {
+    for (Line line : at(place)) {
+      String path = line.pathBelow(above);
+      if (path.equals(wanted) && line.step() == Step.FIELD) {
+        return line;
+      }
+      Line below = wanted.startsWith(path) ? field(line.holds(), path, wanted) : null;
+      if (below != null) {
+        return below;
+      }
+    }
+    return null;
+  }
+
+  /** Whether a field is one that a build has done without, under any name. */
+  public static boolean mayRetire(Line line) {
+    return line.notes().contains(Note.ADDED) || line.notes().contains(Note.RETIRED);
+  }
+
+  /** Returns this entry with the field at that path retired, if it has one. */
+  @SuppressWarnings("ReferenceEquality") // Two classes may have equal lines.
+  public SchemaEntry retiring(String path) {
+    Line ended = field(path);
+    return new SchemaEntry(
+        places.stream()
+            .map(
+                lines ->
+                    lines.stream()
+                        .map(each -> each == ended ? each.with(Note.RETIRED) : each)
+                        .toList())
+            .toList());
+  }
+}

@@ -1,0 +1,179 @@
+package dev.leasehold.internal.schema;
+
+import com.fasterxml.jackson.core.JsonToken;
+import dev.leasehold.internal.schema.Line.Note;
+import dev.leasehold.internal.schema.Line.Step;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The fields in one value's JSON, each with its line in an entry. It needs no classes. */
+public final class StoredFields {
+  /**
+   * One field of one object.
+   *
+   * @param above the object's path
+   * @param line null if no build has it
+   */
+  record Field(int place, String above, @Nullable Line line, Span holder, int index) {
+    Span span() {
+      return holder.parts().get(index);
+    }
+
+    String path() {
+      return above + "." + span().name();
+    }
+  }
+
+  final List<Field> fields = new ArrayList<>();
+
+  /** The lines of the fields that some object lacks, by the object's place. */
+  final List<Lack> lacks = new ArrayList<>();
+
+  record Lack(int place, Line line) {}
+
+  private final SchemaEntry entry;
+  private final byte[] bytes;
+
+  /** Bytes that are not JSON have no fields. */
+  public StoredFields(SchemaEntry entry, byte[] bytes) {
+    this.entry = entry;
+    this.bytes = bytes;
+    Line root = entry.find(SchemaEntry.TOP, Step.VALUE, "");
+    Span value = root == null ? null : parse(bytes);
+    if (value != null) {
+      enter(root, "", value, List.of());
+    }
+  }
+
+  private static @Nullable Span parse(byte[] bytes) {
+    try {
+      return Span.of(bytes);
+    } catch (IOException notJson) {
+      return null;
+    }
+  }
+
+  /** Returns the paths of the fields that no build has. A retired one counts unless it is unset. */
+  public List<String> strangers() {
+    return fields.stream()
+        .filter(
+            each -> each.line == null || (each.line.notes().contains(Note.RETIRED) && isSet(each)))
+        .map(Field::path)
+        .distinct()
+        .toList();
+  }
+
+  boolean isSet(Field field) {
+    return field.line == null || !json(field).equals(field.line.unset());
+  }
+
+  String json(Field field) {
+    return field.span().json(bytes);
+  }
+
+  /**
+   * Returns the value without the field at that path wherever it is set, in every object of that
+   * class. All other bytes stay as they are.
+   */
+  public byte[] without(String path) {
+    BitSet cut = new BitSet();
+    fieldsSetAt(path).forEachOrdered(field -> cut(field, cut));
+    ByteArrayOutputStream left = new ByteArrayOutputStream(bytes.length);
+    for (int i = cut.nextClearBit(0); i < bytes.length; i = cut.nextClearBit(i + 1)) {
+      left.write(bytes[i]);
+    }
+    return left.toByteArray();
+  }
+
+  /** Returns the JSON of what {@link #without} would remove. */
+  public List<String> setAt(String path) {
+    return fieldsSetAt(path).map(this::json).toList();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two classes may have equal lines.
+  private Stream<Field> fieldsSetAt(String path) {
+    Line line = entry.field(path);
+    return fields.stream()
+        .filter(field -> field.line == line && (line != null || field.path().equals(path)))
+        .filter(this::isSet);
+  }
+
+  /** A field goes with the comma before it, or with the one after it if nothing is left before. */
+  private static void cut(Field field, BitSet cut) {
+    List<Span> all = field.holder.parts();
+    Span span = field.span();
+    if (cut.nextClearBit(all.get(0).from()) < span.from()) {
+      cut.set(all.get(field.index - 1).end(), span.end());
+    } else {
+      cut.set(
+          span.from(), field.index + 1 < all.size() ? all.get(field.index + 1).from() : span.end());
+    }
+  }
+
+  /** {@code typeIds} are the fields of this object that have chosen its class. */
+  private void enter(@Nullable Line line, String above, Span value, List<String> typeIds) {
+    if (line == null || line.holds() == SchemaEntry.NOTHING) {
+      return;
+    }
+    int place = line.holds();
+    String path = line.pathBelow(above);
+    Line typeId = first(place, Step.TYPE_ID);
+    Line each =
+        first(place, value.token() == JsonToken.START_ARRAY ? Step.ELEMENT : Step.MAP_VALUE);
+    if (each != null) {
+      value.parts().forEach(part -> enter(each, path, part, List.of()));
+    } else if (value.token() == JsonToken.START_ARRAY) {
+      for (int i = 0; i < value.parts().size(); i++) {
+        enter(entry.find(place, Step.COLUMN, "" + i), path, value.parts().get(i), List.of());
+      }
+    } else if (typeId != null) {
+      Span id = value.get(typeId.name());
+      List<String> used = new ArrayList<>(typeIds);
+      used.add(typeId.name());
+      enter(id == null ? null : named(place, Step.SUBTYPE, id.text()), path, value, used);
+    } else if (value.token() == JsonToken.START_OBJECT) {
+      enterObject(place, path, value, typeIds);
+    }
+  }
+
+  private void enterObject(int place, String path, Span object, List<String> typeIds) {
+    for (int i = 0; i < object.parts().size(); i++) {
+      Span part = object.parts().get(i);
+      Line line = named(place, Step.FIELD, part.name());
+      if (line != null || !(typeIds.contains(part.name()) || isIgnored(place, part.name()))) {
+        fields.add(new Field(place, path, line, object, i));
+        enter(line, path, part, List.of());
+      }
+    }
+    for (Line line : entry.at(place)) {
+      if (line.step() == Step.FIELD
+          && object.get(line.name()) == null
+          && line.aliases().stream().allMatch(alias -> object.get(alias) == null)) {
+        lacks.add(new Lack(place, line));
+      }
+    }
+  }
+
+  private boolean isIgnored(int place, String name) {
+    return entry.find(place, Step.IGNORED, name) != null || first(place, Step.ANY) != null;
+  }
+
+  private @Nullable Line first(int place, Step step) {
+    return entry.at(place).stream().filter(line -> line.step() == step).findFirst().orElse(null);
+  }
+
+  private @Nullable Line named(int place, Step step, String name) {
+    Line exact = entry.find(place, step, name);
+    return exact != null
+        ? exact
+        : entry.at(place).stream()
+            .filter(line -> line.step() == step && line.aliases().contains(name))
+            .findFirst()
+            .orElse(null);
+  }
+}

@@ -1,0 +1,234 @@
+package dev.leasehold.internal.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.leasehold.Codec;
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Retired;
+import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.value.Value;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Builds open one table in turn. JSON is spelt with single quotes. */
+class SchemaEntryTest {
+  private SchemaEntry entry = SchemaEntry.NONE;
+
+  @SuppressWarnings("unchecked")
+  private <V> Codec<V> open(Class<V> type) {
+    TableSchema schema = new TableSchema("t", (JsonCodec<V>) Codecs.json(type));
+    entry = SchemaEntry.of(schema.addedTo(entry).toBytes());
+    schema.learn(entry);
+    return (Codec<V>) schema.codec;
+  }
+
+  private void openAll(Class<?>... builds) {
+    entry = SchemaEntry.NONE;
+    List.of(builds).forEach(this::open);
+  }
+
+  private static byte[] json(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private static String text(byte[] json) {
+    return new String(json, UTF_8).replace('"', '\'');
+  }
+
+  private <V> String rewritten(Class<V> build, String stored) {
+    Codec<V> codec = open(build);
+    return text(Value.encode(codec, Value.of(json(stored)).decodeWhole(codec)).bytes());
+  }
+
+  private void assertClash(Class<?> one, Class<?> other, String path) {
+    for (Class<?>[] order : new Class<?>[][] {{one, other}, {other, one}}) {
+      assertThatThrownBy(() -> openAll(order))
+          .isInstanceOf(CodecException.class)
+          .hasMessageContaining(path);
+    }
+  }
+
+  record Gold(long gold) {}
+
+  record SmallGold(int gold) {}
+
+  record GoldAsTime(Instant gold) {}
+
+  @Retired("gold")
+  record GoldAsText(String gold) {}
+
+  enum Spell {
+    FIRE,
+    ICE
+  }
+
+  record SpellSet(EnumSet<Spell> spells) {}
+
+  record SpellList(List<Spell> spells) {}
+
+  static final class ComputedGold {
+    public String name;
+
+    @JsonProperty
+    public long getGold() {
+      return 10;
+    }
+  }
+
+  @Test
+  void aNameKeepsItsKindUnlessTheChangeIsMeant() {
+    assertClash(Gold.class, GoldAsTime.class, "$.gold");
+    assertClash(SpellSet.class, SpellList.class, "$.spells");
+    assertClash(Gold.class, ComputedGold.class, "$.gold");
+    assertClash(Gold.class, String.class, "Give the table a new name");
+    openAll(Gold.class, SmallGold.class, GoldAsText.class, Gold.class);
+    assertThat(entry.field("$.gold").kinds()).containsExactlyInAnyOrder("number", "text");
+  }
+
+  record SparseLives(long gold, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lives) {}
+
+  record NoLives(long gold, long lives) {}
+
+  static final class ThreeLives {
+    public long gold;
+    public long lives = 3;
+  }
+
+  @Test
+  void aFieldThatAnyBuildLeavesOutHasOneDefault() {
+    assertClash(SparseLives.class, ThreeLives.class, "$.lives");
+    assertThatThrownBy(() -> openAll(NoLives.class, ThreeLives.class, SparseLives.class))
+        .hasMessageContaining("$.lives");
+    assertThatThrownBy(() -> openAll(NoLives.class, SparseLives.class, ThreeLives.class))
+        .hasMessageContaining("$.lives");
+  }
+
+  record Coins(long coins) {}
+
+  record AliasedGold(@JsonAlias("coins") long gold) {}
+
+  record AliasedTime(@JsonAlias("coins") Instant gold) {}
+
+  @Retired("coins")
+  record OtherGold(long gold) {}
+
+  @Test
+  void aRenameMustBeDeclaredAndNoBuildStoresBothNames() {
+    assertClash(Coins.class, Gold.class, "@JsonAlias");
+    assertClash(Coins.class, AliasedTime.class, "Instant");
+    openAll(Coins.class, AliasedGold.class);
+    assertThat(rewritten(Coins.class, "{'coins':5}")).isEqualTo("{'coins':5}");
+    assertThat(rewritten(Gold.class, "{'gold':5}")).isEqualTo("{'gold':5}");
+    openAll(Coins.class, OtherGold.class);
+    assertThat(rewritten(Gold.class, "{'gold':5,'coins':0}")).isEqualTo("{'gold':5}");
+  }
+
+  @Test
+  void anOldBuildStoresANewFieldOnlyAsItsFirstBuildLeftItUnset() {
+    openAll(Gold.class, ThreeLives.class, NoLives.class);
+    assertThat(rewritten(Gold.class, "{'gold':1,'lives':3}")).isEqualTo("{'gold':1,'lives':3}");
+    assertThatThrownBy(() -> rewritten(Gold.class, "{'gold':1,'lives':0}"))
+        .hasMessageContainingAll("lives", "does not know");
+    openAll(Gold.class, SparseLives.class);
+    assertThat(rewritten(Gold.class, "{'gold':1}")).isEqualTo("{'gold':1}");
+  }
+
+  record Purses(Gold hand, Gold bank) {}
+
+  record SplitPurses(NoLives hand, Gold bank) {}
+
+  record Chain(Chain next) {}
+
+  record LongerChain(LongerChain next, long links) {}
+
+  @Test
+  void aClassMayBeSplitOrHoldItself() {
+    openAll(Purses.class, SplitPurses.class);
+    String split = "{'hand':{'gold':1,'lives':0},'bank':{'gold':2}}";
+    assertThat(rewritten(SplitPurses.class, split)).isEqualTo(split);
+    assertThat(entry.field("$.bank.lives")).isNull();
+
+    openAll(Chain.class, LongerChain.class);
+    SchemaEntry full = entry;
+    String chain = "{'next':{'next':null,'links':0},'links':0}";
+    assertThat(rewritten(Chain.class, chain)).isEqualTo(chain);
+    open(LongerChain.class);
+    assertThat(entry).as("after both builds have come back").isEqualTo(full);
+  }
+
+  sealed interface Item {}
+
+  record Sword(int edge) implements Item {}
+
+  record Bag(List<Item> held) implements Item {}
+
+  record Hero(Map<String, Item> slots, Map<String, Object> extras) {}
+
+  @Test
+  void fieldsThatNoBuildHasAreFoundAtAnyDepth() {
+    open(Hero.class);
+    byte[] hero =
+        json(
+            "{'note':1,'extras':{'a':{'b':1}},'slots':{'back':{'held':[{'edge':1,'@type':'Sword'},"
+                + "{'@type':'Sword','rune':2}],'@type':'Bag'}}}");
+    assertThat(new StoredFields(entry, hero).strangers())
+        .containsExactly("$.note", "$.slots{}<Bag>.held[]<Sword>.rune");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'gold':1.50,'lives':7}            | {'gold':1.50}
+          { 'lives' : 7 , 'gold':'é' }       | { 'gold':'é' }
+          {'lives':'é\\''}                   | {}
+          {'a':null,'lives':[{}],'gold':1e3} | {'a':null,'gold':1e3}
+          {'lives':1,'lives':2,'gold':1}     | {'gold':1}
+          {'gold':{'lives':7},'lives':0}     | {'gold':{'lives':7},'lives':0}
+          """)
+  void cuttingOutAFieldThatIsSetChangesNoOtherByte(String before, String after) {
+    openAll(Gold.class, NoLives.class);
+    assertThat(text(new StoredFields(entry, json(before)).without("$.lives"))).isEqualTo(after);
+  }
+
+  @Test
+  void formatOneOpensAndIsStillWritten() {
+    String sample =
+        "{'format':1,'places':[[{'step':'VALUE','name':'','holds':1,'kinds':['object']}],"
+            + "[{'step':'FIELD','name':'gold','kinds':['number'],'aliases':['coins'],'unset':'0'},"
+            + "{'step':'FIELD','name':'lives','kinds':['number'],'unset':'0',"
+            + "'notes':['ADDED','LEFT_OUT']}]]}";
+    openAll(AliasedGold.class, SparseLives.class);
+    assertThat(SchemaEntry.of(json(sample))).isEqualTo(entry);
+    assertThat(text(entry.toBytes())).isEqualTo(sample);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "{",
+        "{'format':2,'places':[[]]}",
+        "{'format':1,'places':[]}",
+        "{'format':1,'places':[[{'step':'VALUE','name':'','holds':1}]]}"
+      })
+  void anyOtherEntryIsRefused(String stored) {
+    assertThatThrownBy(() -> SchemaEntry.of(json(stored)))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContaining(SchemaEntry.TABLE);
+  }
+}

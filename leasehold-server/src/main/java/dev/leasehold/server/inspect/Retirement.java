@@ -1,0 +1,143 @@
+package dev.leasehold.server.inspect;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Page;
+import dev.leasehold.Table;
+import dev.leasehold.internal.schema.SchemaEntry;
+import dev.leasehold.internal.schema.StoredFields;
+import dev.leasehold.server.disk.Folders;
+import dev.leasehold.store.Scan;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes one field from a table's values while the game runs. What the field holds is on disk
+ * before it is removed, and the rest of each value is changed by nobody but the game.
+ */
+final class Retirement {
+  private static final int KEYS_AT_ONCE = 256;
+
+  private record Found(String key, byte[] value, @Nullable Instant expires) {}
+
+  private interface Step {
+    void take(List<Found> batch) throws IOException;
+  }
+
+  private final Leasehold member;
+  private final Table<byte[]> table;
+  private final SchemaEntry entry;
+  private final String path;
+
+  Retirement(Leasehold member, String table, SchemaEntry entry, String path) {
+    this.member = member;
+    this.table = member.table(table, Codecs.bytes());
+    this.entry = entry;
+    this.path = path;
+  }
+
+  long count() throws IOException {
+    return scan(batch -> {});
+  }
+
+  /** Returns how many keys had the field set. */
+  long run(Path file) throws IOException {
+    try (FileChannel saved =
+        FileChannel.open(
+            file,
+            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+      Folders.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+      long keys = scan(batch -> remove(batch, saved));
+      member
+          .table(SchemaEntry.TABLE, Codecs.bytes())
+          .update(
+              table.name(),
+              now -> now == null ? null : SchemaEntry.of(now).retiring(path).toBytes());
+      if (keys == 0) {
+        Files.delete(file);
+      }
+      return keys;
+    }
+  }
+
+  private long scan(Step step) throws IOException {
+    long keys = 0;
+    String after = null;
+    do {
+      String at = after;
+      Page<Page.Item<byte[]>> page =
+          MemberCommand.patiently(() -> table.scan("", at, Scan.MOST_KEYS));
+      List<Found> found =
+          page.items().stream()
+              .map(item -> new Found(item.key(), item.value(), item.expiresAt().orElse(null)))
+              .filter(each -> !setIn(each.value).isEmpty())
+              .toList();
+      for (int i = 0; i < found.size(); i += KEYS_AT_ONCE) {
+        step.take(found.subList(i, Math.min(found.size(), i + KEYS_AT_ONCE)));
+      }
+      keys += found.size();
+      after = page.next();
+    } while (after != null);
+    return keys;
+  }
+
+  /** A value whose field has changed since it was saved is saved again. */
+  private void remove(List<Found> batch, FileChannel saved) throws IOException {
+    for (List<Found> left = batch; !left.isEmpty(); ) {
+      ByteArrayOutputStream lines = new ByteArrayOutputStream();
+      for (Found each : left) {
+        JsonLines.write(lines, each.key, each.value, each.expires);
+      }
+      lines.writeTo(Channels.newOutputStream(saved));
+      saved.force(false);
+      List<CompletableFuture<byte[]>> writes = left.stream().map(this::removeIfAsSaved).toList();
+      List<Found> changed = new ArrayList<>();
+      for (int i = 0; i < left.size(); i++) {
+        byte[] now = await(writes.get(i));
+        if (now != null && !setIn(now).isEmpty()) {
+          changed.add(new Found(left.get(i).key, now, left.get(i).expires));
+        }
+      }
+      left = changed;
+    }
+  }
+
+  private CompletableFuture<byte[]> removeIfAsSaved(Found found) {
+    List<String> saved = setIn(found.value);
+    return table
+        .async()
+        .update(
+            found.key,
+            now ->
+                now != null && setIn(now).equals(saved)
+                    ? new StoredFields(entry, now).without(path)
+                    : now);
+  }
+
+  private List<String> setIn(byte[] value) {
+    return new StoredFields(entry, value).setAt(path);
+  }
+
+  private static byte @Nullable [] await(CompletableFuture<byte[]> write) {
+    try {
+      return write.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

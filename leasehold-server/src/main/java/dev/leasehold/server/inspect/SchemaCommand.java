@@ -1,0 +1,137 @@
+package dev.leasehold.server.inspect;
+
+import static dev.leasehold.server.inspect.Terminal.row;
+
+import dev.leasehold.Leasehold;
+import dev.leasehold.LeaseholdException;
+import dev.leasehold.internal.schema.Line;
+import dev.leasehold.internal.schema.SchemaEntry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code schema}. */
+@CommandLine.Command(
+    name = "schema",
+    description = "Shows the fields that the builds of a JSON table have, or retires one.")
+@SuppressWarnings("NullAway.Init") // picocli sets the options
+public final class SchemaCommand extends MemberCommand {
+  @Parameters(paramLabel = "TABLE", description = "Such as inventory.")
+  String tableName;
+
+  @Option(
+      names = "--retire",
+      paramLabel = "PATH",
+      description =
+          "Removes a field, such as '$.fame', from each value that has it set, so that builds which"
+              + " lack it can write those keys. Needs --save or --dry-run.")
+  @Nullable String retired;
+
+  @Option(
+      names = "--save",
+      paramLabel = "FILE",
+      description = "A new file that gets each value before it is changed, as export writes them.")
+  @Nullable Path file;
+
+  @Option(names = "--dry-run", description = "Counts the keys that --retire would change.")
+  boolean dryRun;
+
+  record Field(String path, List<String> kinds, @Nullable String unset, List<String> notes) {}
+
+  record Fields(String table, List<Field> fields) implements Report {
+    @Override
+    public void print(Terminal terminal) {
+      terminal.table(
+          "PATH,KIND,UNSET,NOTES",
+          fields,
+          field ->
+              row(
+                  field.path,
+                  String.join(" or ", field.kinds),
+                  Objects.requireNonNullElse(field.unset, ""),
+                  String.join(", ", field.notes)));
+    }
+  }
+
+  record Retired(String path, long keys, boolean dryRun) implements Report {
+    @Override
+    public void print(Terminal terminal) {
+      terminal.line(
+          (dryRun ? "Nothing was changed. Would remove " : "Removed ")
+              + path
+              + " from "
+              + keys
+              + " keys.");
+    }
+  }
+
+  @Override
+  Report ask(Inquiry inquiry) throws IOException {
+    String table = tableName(tableName);
+    if (retired == null && (dryRun || file != null)) {
+      throw new IllegalArgumentException("--save and --dry-run go with --retire");
+    } else if (retired != null && !dryRun && file == null) {
+      throw new IllegalArgumentException(
+          "--retire removes data. Give --save FILE to keep the old values, or --dry-run to count them");
+    }
+    SchemaEntry entry = FieldCheck.entryOf(inquiry, table);
+    if (entry.equals(SchemaEntry.NONE)) {
+      throw new IOException(
+          "The table '%s' has no entry. It gets one when a member of 0.8.0 or later opens it with Codecs.json"
+              .formatted(table));
+    }
+    if (retired != null) {
+      return retire(inquiry, table, entry, retired);
+    }
+    return new Fields(
+        table,
+        entry.list().stream()
+            .filter(listed -> !listed.line().kinds().isEmpty())
+            .map(SchemaCommand::describe)
+            .toList());
+  }
+
+  private static Field describe(SchemaEntry.Listed listed) {
+    Line line = listed.line();
+    List<String> notes = new ArrayList<>();
+    line.notes().stream()
+        .sorted()
+        .forEach(note -> notes.add(note.name().toLowerCase(Locale.ROOT).replace('_', ' ')));
+    line.aliases().stream().sorted().forEach(alias -> notes.add("alias " + alias));
+    if (listed.like() != null) {
+      notes.add("like " + listed.like());
+    }
+    return new Field(listed.path(), line.kinds().stream().sorted().toList(), line.unset(), notes);
+  }
+
+  private Report retire(Inquiry inquiry, String table, SchemaEntry entry, String path)
+      throws IOException {
+    Line line = entry.field(path);
+    if (line != null && !SchemaEntry.mayRetire(line)) {
+      throw new IllegalArgumentException(
+          ("%s was not added to the table '%s', but has been in use from the start, perhaps under"
+                  + " another name. To remove it, deploy a build that lists it in @Retired")
+              .formatted(path, table));
+    }
+    long keys;
+    try (Leasehold member = join(inquiry.cluster, 1)) {
+      Retirement retirement = new Retirement(member, table, entry, path);
+      keys = dryRun ? retirement.count() : retirement.run(Objects.requireNonNull(file));
+    } catch (LeaseholdException e) {
+      throw new IOException(e.getMessage() + ". Run it again to go on, with another file", e);
+    }
+    if (line == null && keys == 0) {
+      throw new IOException(
+          "No build and no value of the table '%s' has a field %s. A path looks like '$.bag[].rune'"
+              .formatted(table, path));
+    }
+    return new Retired(path, keys, dryRun);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.leasehold.server.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Table;
+import dev.leasehold.server.config.Protection;
+import dev.leasehold.server.inspect.TestCluster.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands go by a table's entry. */
+@Timeout(180)
+class SchemaCommandsTest {
+  private static TestCluster cluster;
+  private static Leasehold game;
+
+  @TempDir Path folder;
+
+  record Player(long gold) {}
+
+  record Famous(long gold, long fame) {}
+
+  record Glorious(long gold, long glory) {}
+
+  @BeforeAll
+  static void startServers(@TempDir Path root) throws IOException {
+    cluster = new TestCluster(root, 1, Protection.LOOPBACK);
+    game = member();
+  }
+
+  private static Leasehold member() {
+    return cluster.member(builder -> builder.timeout(Duration.ofSeconds(30)));
+  }
+
+  @AfterAll
+  static void stopServers() {
+    cluster.close();
+  }
+
+  @Test
+  void putAndImportNameAFieldThatNoBuildHas() throws IOException {
+    Table<Player> players = game.table("noted", Codecs.json(Player.class));
+    Outcome put = cluster.run("put", "noted/ada", "{\"gold\":1,\"gmNote\":\"hi\"}");
+    assertThat(put.status()).isOne();
+    assertThat(put.err()).contains("$.gmNote");
+
+    Path in =
+        Files.write(
+            folder.resolve("in.jsonl"),
+            List.of(
+                "{\"key\":\"ada\",\"value\":{\"glod\":1}}",
+                "{\"key\":\"bo\",\"value\":{\"gold\":2}}"));
+    Outcome imported = cluster.run("import", "noted", in.toString());
+    assertThat(imported.status()).isEqualTo(Report.INCOMPLETE);
+    assertThat(imported.err()).contains("Line 1", "$.glod");
+    assertThat(players.get("ada")).isNull();
+    assertThat(players.get("bo")).isEqualTo(new Player(2));
+  }
+
+  @Test
+  void putRefusesWhatGetWrapsAroundAValueInAnyTable() {
+    Table<String> texts = game.table("wrapped", Codecs.string());
+    texts.put("ada", "{\"gold\":1}");
+    var report = cluster.json("get", "wrapped/ada");
+    for (var wrapper : List.of(report, report.get("value"), cluster.json("get", "wrapped/none"))) {
+      assertThat(cluster.run("put", "wrapped/ada", wrapper.toPrettyString()).err())
+          .contains("get --json");
+    }
+    assertThat(cluster.run("put", "wrapped/bo", report.at("/value/text").asText()).status())
+        .isZero();
+    assertThat(texts.get("ada")).isEqualTo(texts.get("bo")).isEqualTo("{\"gold\":1}");
+  }
+
+  @Test
+  void retiringARolledBackFieldSavesItAndFreesItsKeysWithNoRestart() throws IOException {
+    Table<Player> players = game.table("rolled", Codecs.json(Player.class));
+    try (Leasehold canary = member()) {
+      Table<Famous> famous = canary.table("rolled", Codecs.json(Famous.class));
+      famous.expiringAfter(Duration.ofDays(1)).put("ada", new Famous(1, 7));
+      famous.put("bo", new Famous(2, 0));
+    }
+    assertThat(cluster.run("schema", "rolled").out())
+        .containsPattern("\\$\\.fame +number +0 +added");
+    assertThat(players.get("ada")).isEqualTo(new Player(1));
+    assertThatThrownBy(() -> players.update("ada", ada -> ada)).hasMessageContaining("--retire");
+    String saved = folder.resolve("fame.jsonl").toString();
+    for (String path : List.of("$.gold", "$.fmae", "fame")) {
+      assertThat(cluster.run("schema", "rolled", "--retire", path, "--save", saved).status())
+          .isOne();
+    }
+    assertThat(cluster.run("schema", "rolled", "--retire", "$.fame").err()).contains("--save");
+    assertThat(
+            cluster.json("schema", "rolled", "--retire", "$.fame", "--dry-run").get("keys").asInt())
+        .isOne();
+
+    assertThat(cluster.run("schema", "rolled", "--retire", "$.fame", "--save", saved).out())
+        .contains("Removed $.fame from 1 keys");
+
+    assertThat(Files.readAllLines(Path.of(saved)))
+        .singleElement()
+        .asString()
+        .contains("\"fame\":7");
+    assertThat(cluster.json("get", "rolled/ada").has("expires")).isTrue();
+    assertThat(players.update("ada", ada -> new Player(ada.gold() + 1))).isEqualTo(new Player(2));
+    assertThat(member().table("rolled", Codecs.json(Glorious.class)).update("bo", bo -> bo))
+        .isEqualTo(new Glorious(2, 0));
+  }
+}

@@ -1,0 +1,272 @@
+package dev.leasehold.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Command;
+import dev.leasehold.Leasehold;
+import dev.leasehold.MovePolicy;
+import dev.leasehold.NotAppliedException;
+import dev.leasehold.RequestId;
+import dev.leasehold.Table;
+import dev.leasehold.Transfer;
+import dev.leasehold.UpdateFailedException;
+import dev.leasehold.testkit.EmbeddedCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One deploy gives players fame and items a rune, while members of the old build go on. */
+class AddedFieldTest {
+  interface Player<P, I> {
+    P earn(long amount);
+
+    P with(List<I> items);
+
+    List<I> bag();
+  }
+
+  record OldItem(int kind) {}
+
+  record NewItem(int kind, int rune) {}
+
+  record Old(String name, long gold, List<OldItem> bag) implements Player<Old, OldItem> {
+    @Override
+    public Old earn(long amount) {
+      return new Old(name, gold + amount, bag);
+    }
+
+    @Override
+    public Old with(List<OldItem> items) {
+      return new Old(name, gold, items);
+    }
+  }
+
+  record New(String name, long gold, List<NewItem> bag, long fame) implements Player<New, NewItem> {
+    @Override
+    public New earn(long amount) {
+      return new New(name, gold + amount, bag, fame);
+    }
+
+    @Override
+    public New with(List<NewItem> items) {
+      return new New(name, gold, items, fame);
+    }
+  }
+
+  /** A member of either build. Both have the same procedures. */
+  private final class Build<P extends Player<P, I>, I> {
+    final Command<P, Long, P> earn;
+    final Command<P, I, Void> grant;
+    final Command<P, I, Void> replace;
+    final Transfer<P, P, Long, Void> pay;
+    final Leasehold member;
+    final Table<P> players;
+
+    Build(Class<P> player, Class<I> item) {
+      earn =
+          new Command<>(
+              "earn",
+              1,
+              Codecs.int64(),
+              Codecs.json(player),
+              (cell, gold) -> {
+                cell.set(cell.get().earn(gold));
+                return cell.get();
+              });
+      grant =
+          new Command<>(
+              "grant",
+              1,
+              Codecs.json(item),
+              Codecs.none(),
+              (cell, given) -> {
+                cell.set(
+                    cell.get()
+                        .with(Stream.concat(cell.get().bag().stream(), Stream.of(given)).toList()));
+                return null;
+              });
+      replace =
+          new Command<>(
+              "replace",
+              1,
+              Codecs.json(item),
+              Codecs.none(),
+              (cell, given) -> {
+                cell.set(cell.get().with(List.of(given)));
+                return null;
+              });
+      pay =
+          new Transfer<>(
+              "pay",
+              1,
+              Codecs.int64(),
+              Codecs.none(),
+              (from, to, gold) -> {
+                from.set(from.get().earn(-gold));
+                to.set(to.get().earn(gold));
+                return null;
+              });
+      member =
+          cluster.member(
+              builder ->
+                  builder.register(earn, grant, replace, pay).movePolicy(policy).timeout(PATIENCE));
+      players = member.table("players", Codecs.json(player));
+    }
+  }
+
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final New ADA = new New("ada", 0, List.of(), 7);
+
+  @AutoClose private final EmbeddedCluster cluster = EmbeddedCluster.start();
+  private MovePolicy policy = MovePolicy.NEVER_MOVE;
+
+  private Build<Old, OldItem> oldBuild() {
+    return new Build<>(Old.class, OldItem.class);
+  }
+
+  /** Starts the new build, which stores ada with fame and bo with none. */
+  private Build<New, NewItem> canary() {
+    Build<New, NewItem> canary = new Build<>(New.class, NewItem.class);
+    canary.players.put("ada", ADA);
+    canary.players.put("bo", new New("bo", 0, List.of(), 0));
+    return canary;
+  }
+
+  @ParameterizedTest
+  @EnumSource(MovePolicy.class)
+  void proceduresRunOnceAndInOrderThoughCallerAndOwnerAreOld(MovePolicy moves) {
+    policy = moves;
+    var caller = oldBuild();
+    var other = oldBuild();
+    var canary = canary();
+    long gold = 0;
+    for (var owner : List.of(caller, other)) {
+      owner.players.prefer("ada");
+      List<CompletableFuture<Old>> calls =
+          Stream.generate(() -> caller.players.async().apply("ada", caller.earn, 1L))
+              .limit(50)
+              .toList();
+      assertThat(calls.stream().map(call -> call.join().gold()))
+          .containsExactlyElementsOf(LongStream.rangeClosed(gold + 1, gold + 50).boxed().toList());
+      owner.players.prefer("ada");
+      owner.players.prefer("bo");
+      caller.member.transact(caller.pay, caller.players.key("bo"), caller.players.key("ada"), 5L);
+      gold += 55;
+    }
+    assertThat(canary.players.get("ada")).isEqualTo(ADA.earn(110));
+    assertThat(canary.players.get("bo").gold()).isEqualTo(-10);
+    assertThat(caller.member.unwritable().writes()).isZero();
+  }
+
+  @Test
+  void aReadOfOneKeyLeavesAllOthersWritable() {
+    var old = oldBuild();
+    var canary = canary();
+    Old ada = old.players.get("ada");
+
+    old.players.update("bo", bo -> bo.earn(1));
+    Old bo = old.players.get("bo");
+    assertThat(old.players.compareAndSet("bo", bo, bo.earn(1))).isTrue();
+    old.players.put("cy", new Old("cy", ada.gold(), List.of()));
+    assertThat(canary.players.get("bo")).isEqualTo(new New("bo", 2, List.of(), 0));
+    old.players.delete("bo");
+    assertThat(canary.players.keys("", null, 9).items()).containsExactlyInAnyOrder("ada", "cy");
+  }
+
+  @Test
+  void aCopyIsRefusedAndTheKeyAtFaultIsNamed() {
+    var old = oldBuild();
+    var canary = canary();
+    for (Table<?> owner : List.of(canary.players, old.players)) {
+      owner.prefer("ada");
+      Old copy = old.players.get("ada").earn(1);
+      assertThatThrownBy(() -> old.players.put("countess", copy))
+          .isInstanceOf(CodecException.class)
+          .hasMessageContainingAll("players/ada", "fame");
+    }
+    assertThat(old.member.unwritable().writes()).isEqualTo(2);
+    assertThat(old.member.unwritable().lastReason()).contains("players/ada");
+  }
+
+  @Test
+  void afterARollbackOnlyTheKeyWithTheFieldWaitsForTheNewBuild() {
+    var old = oldBuild();
+    oldBuild();
+    canary().member.close();
+    RequestId id = RequestId.of("pay", Instant.now());
+    Runnable pay =
+        () -> old.member.transact(old.pay, old.players.key("bo"), old.players.key("ada"), 5L, id);
+
+    assertThatThrownBy(pay::run)
+        .isInstanceOf(UpdateFailedException.class)
+        .hasMessageContainingAll("players/ada", "fame");
+    assertThat(old.players.apply("bo", old.earn, 5L).gold()).isEqualTo(5);
+
+    var again = new Build<>(New.class, NewItem.class);
+    pay.run();
+    assertThat(again.players.get("ada")).isEqualTo(ADA.earn(5));
+  }
+
+  @Test
+  void anOldBuildsArgumentTakesThePlaceOfNoItemWithARune() {
+    var old = oldBuild();
+    var canary = canary();
+    canary.players.apply("bo", canary.grant, new NewItem(1, 9));
+    OldItem copy = new OldItem(old.players.get("bo").bag().get(0).kind());
+
+    assertThatThrownBy(() -> old.players.apply("bo", old.replace, copy))
+        .isInstanceOf(UpdateFailedException.class)
+        .hasMessageContainingAll("players/bo", "rune");
+    old.players.apply("bo", old.grant, new OldItem(2));
+    assertThat(canary.players.get("bo").bag())
+        .containsExactly(new NewItem(1, 9), new NewItem(2, 0));
+  }
+
+  record Misfit(String name, Instant gold) {}
+
+  @Test
+  void aBuildThatDoesNotFitIsRefusedAndLeavesNoTrace() {
+    oldBuild();
+    Leasehold member = cluster.member(builder -> builder.timeout(PATIENCE));
+    assertThatThrownBy(() -> member.table("players", Codecs.json(Misfit.class)))
+        .isInstanceOf(CodecException.class)
+        .hasMessageContainingAll("'players'", "$.gold", "Instant");
+    assertThat(member.table("players", Codecs.json(Old.class)).get("ada")).isNull();
+  }
+
+  @Test
+  void aTableThatOpensWhileItsEntryIsOutOfReachIsCheckedBeforeItsFirstCall() {
+    var canary = canary();
+    Leasehold fit = cluster.member();
+    Leasehold misfit = cluster.member();
+    CompletableFuture<Old> earned;
+    CompletableFuture<Void> put;
+    try (var first = cluster.cutOff(fit);
+        var second = cluster.cutOff(misfit)) {
+      earned = hurriedly(fit, Old.class).async().update("bo", bo -> bo.earn(1));
+      put = hurriedly(misfit, Misfit.class).async().put("cy", new Misfit("cy", Instant.EPOCH));
+    }
+    assertThat(earned.join().gold()).isOne();
+    assertThatThrownBy(put::join)
+        .hasCauseInstanceOf(NotAppliedException.class)
+        .hasMessageContaining("$.gold");
+    assertThat(canary.players.get("cy")).isNull();
+  }
+
+  private static <V> Table<V> hurriedly(Leasehold member, Class<V> type) {
+    return member
+        .withTimeout(Duration.ofMillis(100))
+        .table("players", Codecs.json(type))
+        .withTimeout(PATIENCE);
+  }
+}
