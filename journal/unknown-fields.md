@@ -3,6 +3,8 @@
 0.4.0 to 0.6.0 [carried such fields](json-codec.md#fields-that-an-old-build-does-not-know) through an old build's writes: with the very object, with the key, or with a declared identity.
 Each release mended the cases that the last check had found, and a check of 0.6.0 found seven more.
 
+0.8.0 has [narrowed part 2](added-fields.md) to the objects that were read.
+
 ## The rule
 
 **A build may read a value that it does not know whole, but writes nothing that could rest on it.**
@@ -59,7 +61,7 @@ and copies of an earlier read, for both codecs. With `-Dmodels.count=150`:
 The differences of 0.6.0 were counted, not traced one by one. The writes that still pass met no added field.
 
 So the price is high. If a deploy adds a field in one step, old processes soon refuse nearly all writes of that class, and so does a build that is rolled back. One stray field in one value stops a process
-that reads it from writing that class. A field that is added [in two steps](../docs/values.md#adding-a-field-with-no-refusals) causes no refusal, and one that is listed in `@Retired` blocks nothing.
+that reads it from writing that class. A field that is added in two steps causes no refusal, and one that is listed in `@Retired` blocks nothing.
 
 ## What went wrong on the way
 
