@@ -23,7 +23,7 @@ All objects then agree, so nothing has to be matched or carried. [Another entry]
 | A graph with one node for each class | Wrong once a class that was used in two fields is split: each half would store the other's fields |
 | **A graph of pairs of nodes, made anew at each merge** | Chosen |
 | Entries for procedures' arguments and results | Not built. A procedure's version already says that its encodings have changed. A result borrows the unset fields that the member's tables know for its classes |
-| Let a build read before it is admitted | The prototype did. A build with the wrong default would then show 3 lives for 0, so reads wait too |
+| Let a build read before it is admitted | The prototype did. A build with the wrong default would then show 3 lives for 0, so only a value that encodes back to its own bytes is shown |
 
 `table(...)` throws `CodecException`, which the first read of such a value threw before. So `DeployRewritesKnownFields` passes unchanged.
 
@@ -44,7 +44,7 @@ The flag that remains only stops old builds from storing the default, and lets a
 | A registered procedure copies an object from a static cache | Its writes are checked for objects that were read in part, like any other |
 | An old build copies an object with an unset field into a table whose entry lacks it | It is stored without the field, like every older value there, and reads as the default. Accepted |
 | A default is found by making blank objects | If that is wrong, an old build stores that constant in values that lacked the field. No stored field changes |
-| The entry's shard is down | A running member needs nothing from it. A new one opens the table after its timeout, and that table's calls wait, on every shard. That is new, and is the price of the check |
+| The entry's shard is down | A running member needs nothing from it. A new one opens the table after its timeout, and its writes to that table wait, on every shard. That is new, and is the price of the check |
 | An old member meets a field before its watch rings | A write that is refused reads the entry once and runs again. An object that was read too early is judged again when it is written. A `get` and a `put` of the result that both fall within that gap are still refused; none was in 36,902 such pairs in three runs |
 | 400 members open a new table at once | Half with each build, all in one JVM that shared 4 cores with the servers. The median was 1.0, 1.5 and 1.4 s, and the longest 2.7, 2.9 and 2.3 s. No first call failed |
 

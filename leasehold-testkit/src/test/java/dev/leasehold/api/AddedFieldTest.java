@@ -263,6 +263,26 @@ class AddedFieldTest {
     assertThat(canary.players.get("cy")).isNull();
   }
 
+  @Test
+  void untilThenItShowsOnlyTheValuesThatItWouldWriteAlike() {
+    var old = oldBuild();
+    old.players.put("bo", new Old("bo", 0, List.of()));
+    Leasehold holder = cluster.member();
+    holder.table("players", Codecs.bytes()).put("ada", Codecs.json(New.class).encode(ADA));
+    old.players.prefer("ada");
+    holder.table("leasehold.schemas", Codecs.bytes()).prefer("players");
+    Leasehold canary = cluster.member();
+    // The entry cannot gain the new field until this member's lease has ended.
+    cluster.kill(holder);
+
+    Table<New> players = hurriedly(canary, New.class);
+    assertThat(players.get("ada")).isEqualTo(ADA);
+    assertThatThrownBy(() -> players.get("bo"))
+        .isInstanceOf(NotAppliedException.class)
+        .hasMessageContaining("leasehold.schemas/players");
+    assertThat(players.update("bo", bo -> bo.earn(1))).isEqualTo(players.get("bo"));
+  }
+
   private static <V> Table<V> hurriedly(Leasehold member, Class<V> type) {
     return member
         .withTimeout(Duration.ofMillis(100))

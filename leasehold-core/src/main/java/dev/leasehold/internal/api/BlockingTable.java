@@ -34,6 +34,9 @@ final class BlockingTable<V> implements Table<V> {
   private final LongAdder localReads;
   private final AsyncTable<V> async;
 
+  /** Threads may race to set it, since a table that is usable stays so. */
+  private boolean usable;
+
   BlockingTable(Gate gate, TableCalls<V> calls) {
     this.gate = gate;
     this.calls = calls;
@@ -49,6 +52,12 @@ final class BlockingTable<V> implements Table<V> {
   /** Returns a key's value or {@link Entry#HIDDEN}, with no lock. */
   @SuppressWarnings("unchecked") // A process has one codec for each table.
   private @Nullable V local(String key) {
+    if (!usable) {
+      usable = calls.table.isUsable();
+      if (!usable) {
+        return (V) Entry.HIDDEN;
+      }
+    }
     try {
       Object value = owned.read(key, clock, codec);
       if (value != Entry.HIDDEN) {

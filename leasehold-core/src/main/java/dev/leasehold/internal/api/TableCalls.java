@@ -1,5 +1,8 @@
 package dev.leasehold.internal.api;
 
+import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.NotAppliedException;
+import java.util.Arrays;
 import dev.leasehold.Cell;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
@@ -75,7 +78,17 @@ final class TableCalls<V> {
 
   /** Decodes the value that was read for a key. */
   V decode(String name, Value value) {
-    return gate.calls.decode(new Key(table.name, name), value, codec);
+    return decode(new Key(table.name, name), value);
+  }
+
+  private V decode(Key key, Value value) {
+    V decoded = gate.calls.decode(key, value, codec);
+    // A build that does not fit the entry could fill a missing field with the wrong default.
+    if (decoded != null && !table.isUsable() && !Arrays.equals(((Schema<V>) codec).write(decoded), value.bare().bytes())) {
+      throw new NotAppliedException(
+          "The value of " + key + " cannot be read until this build's fields have been checked against " + table.schema.key);
+    }
+    return decoded;
   }
 
   /** Encodes what a caller has given to a write. */
@@ -108,7 +121,7 @@ final class TableCalls<V> {
         "get",
         "",
         (router, done) -> new ReadCall(router, key, table, done),
-        value -> gate.calls.decode(key, value, codec),
+        value -> decode(key, value),
         0,
         null,
         key);

@@ -10,9 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back the calls on a table until its entry has admitted this build. Reads wait too, since a
- * build that does not fit could misread a value. Calls get here only if opening the table could not
- * wait for that.
+ * Holds back a table's writes and watches until its entry has admitted this build, and ends all of
+ * its calls if it has not. That happens only if opening the table could not wait for the entry.
  */
 final class SchemaChecks extends Timer {
   private final Router router;
@@ -42,7 +41,9 @@ final class SchemaChecks extends Timer {
       }
       return schema;
     }
-    return awaited(call.key);
+    TableSchema schema = awaited(call.key);
+    boolean watches = call instanceof ReadCall read && read.isForWatch();
+    return schema != null && (watches || schema.refusal() != null) ? schema : null;
   }
 
   private @Nullable TableSchema awaited(Key key) {
