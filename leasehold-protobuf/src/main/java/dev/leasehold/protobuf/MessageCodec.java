@@ -57,6 +57,11 @@ final class MessageCodec<M extends Message> implements Schema<M> {
     return types;
   }
 
+  @Override
+  public boolean isHiddenInside(Object type) {
+    return !type.equals(prototype.getDescriptorForType());
+  }
+
   /** Map entries are sorted, so that equal messages have equal bytes in every process. */
   @Override
   public byte[] write(M value) {

@@ -202,7 +202,8 @@ class ProtobufCodecTest {
         (DynamicMessage) ada.getRepeatedField(ada.getDescriptorForType().findFieldByName("bag"), 0);
     assertThatThrownBy(() -> mail.put("bob", sword.toBuilder().build()))
         .isInstanceOf(CodecException.class);
-    mail.put("bob", old.make("Item", "name: 'sword'"));
+    assertThatThrownBy(() -> mail.put("bob", old.make("Item", "name: 'sword'")))
+        .isInstanceOf(CodecException.class);
     assertThatThrownBy(() -> older.delete("ada")).hasCauseInstanceOf(CodecException.class);
   }
 

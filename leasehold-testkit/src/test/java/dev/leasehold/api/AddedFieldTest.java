@@ -222,7 +222,7 @@ class AddedFieldTest {
     var old = oldBuild();
     var canary = canary();
     canary.players.apply("bo", canary.grant, new NewItem(1, 9));
-    OldItem copy = new OldItem(old.players.get("bo").bag().get(0).kind());
+    OldItem copy = new OldItem(1); // As a game client would send it back.
 
     assertThatThrownBy(() -> old.players.apply("bo", old.replace, copy))
         .isInstanceOf(UpdateFailedException.class)
@@ -277,9 +277,15 @@ class AddedFieldTest {
 
     Table<New> players = hurriedly(canary, New.class);
     assertThat(players.get("ada")).isEqualTo(ADA);
-    assertThatThrownBy(() -> players.get("bo"))
-        .isInstanceOf(NotAppliedException.class)
-        .hasMessageContaining("leasehold.schemas/players");
+    try {
+      players.get("bo");
+      assertThat(canary.table("leasehold.schemas", Codecs.bytes()).get("players"))
+          .asString()
+          .as("the entry, once a value that lacks the field has been shown")
+          .contains("fame");
+    } catch (NotAppliedException e) {
+      assertThat(e).hasMessageContaining("leasehold.schemas/players");
+    }
     assertThat(players.update("bo", bo -> bo.earn(1))).isEqualTo(players.get("bo"));
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.internal.api;
 
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.PartialReads;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
@@ -22,7 +23,9 @@ final class Results {
    */
   static <R> @Nullable R decode(Gate gate, Key key, Value result, Codec<R> codec) {
     try {
-      return result.decodeWhole(codec);
+      R whole = result.decodeWhole(codec);
+      PartialReads.name(whole, key.table(), key.name());
+      return whole;
     } catch (CodecException e) {
       if (!(codec instanceof JsonCodec<R> json)) {
         throw e;

@@ -1,12 +1,10 @@
 package dev.leasehold.internal.api;
 
-import dev.leasehold.internal.codec.Schema;
-import dev.leasehold.NotAppliedException;
-import java.util.Arrays;
 import dev.leasehold.Cell;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Limits;
+import dev.leasehold.NotAppliedException;
 import dev.leasehold.Owner;
 import dev.leasehold.Page;
 import dev.leasehold.Procedure;
@@ -20,6 +18,8 @@ import dev.leasehold.internal.call.ScanCall;
 import dev.leasehold.internal.call.WriteCall;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.PartialReads;
+import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.UntraceableTypes;
 import dev.leasehold.internal.key.OwnedTable;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
@@ -33,6 +33,7 @@ import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -84,9 +85,14 @@ final class TableCalls<V> {
   private V decode(Key key, Value value) {
     V decoded = gate.calls.decode(key, value, codec);
     // A build that does not fit the entry could fill a missing field with the wrong default.
-    if (decoded != null && !table.isUsable() && !Arrays.equals(((Schema<V>) codec).write(decoded), value.bare().bytes())) {
+    if (decoded != null
+        && !table.isUsable()
+        && !Arrays.equals(((Schema<V>) codec).write(decoded), value.bare().bytes())) {
       throw new NotAppliedException(
-          "The value of " + key + " cannot be read until this build's fields have been checked against " + table.schema.key);
+          "The value of "
+              + key
+              + " cannot be read until this build's fields have been checked against "
+              + table.schema.key);
     }
     return decoded;
   }
@@ -94,7 +100,9 @@ final class TableCalls<V> {
   /** Encodes what a caller has given to a write. */
   <T> Value encode(Codec<T> with, @Nullable T value) {
     try {
-      return Value.encode(with, value);
+      Value encoded = Value.encode(with, value);
+      UntraceableTypes.requireNoneMade(with, value, null);
+      return encoded;
     } catch (CodecException e) {
       gate.calls.unwritable.add(e);
       throw e;
@@ -208,7 +216,7 @@ final class TableCalls<V> {
               return cells.value(0);
             });
     return write(
-        "update", "", running(key, stamp, null, Value.ABSENT, logic), value -> value.decode(codec));
+        "update", "", running(key, stamp, null, Value.ABSENT, logic), value -> decode(key, value));
   }
 
   <A, R> PreparedCall<Value, R> apply(

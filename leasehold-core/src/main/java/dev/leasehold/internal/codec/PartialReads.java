@@ -1,13 +1,13 @@
 package dev.leasehold.internal.codec;
 
+import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
-import java.lang.ref.Cleaner;
-import java.lang.ref.WeakReference;
+import dev.leasehold.store.Key;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -19,68 +19,15 @@ import org.jspecify.annotations.Nullable;
  * store one, through any member or table. Nor may it store a copy of one: an object of that class
  * which has, in the same field, the very text, list or object that the original has.
  *
- * <p>An object that is built from numbers alone cannot be told from a new one, and is stored as
- * such. The fields are safe even then, since this build never replaces or deletes their value.
+ * <p>A copy that is built from numbers alone cannot be told from a new object. {@link
+ * UntraceableTypes} covers nested objects that hold nothing else.
  */
 public final class PartialReads {
-  private static final Map<Object, Mark> MARKS = new ConcurrentHashMap<>();
+  private static final WeakIdentityMap<Mark> MARKS = new WeakIdentityMap<>();
   private static final Set<String> TABLES = ConcurrentHashMap.newKeySet();
 
-  /** Its thread starts only in a process that has read a value in part. */
-  private static final class Sweeper {
-    static final Cleaner CLEANER = Cleaner.create();
-  }
-
-  /** One decoding. */
-  private static final class Read {
-    final UnknownFields unknown;
-    final BooleanSupplier isWholeNow;
-    volatile String key = "a stored value";
-
-    Read(UnknownFields unknown, BooleanSupplier isWholeNow) {
-      this.unknown = unknown;
-      this.isWholeNow = isWholeNow;
-    }
-  }
-
-  /** Stands for an object by its identity, and does not keep it alive. */
-  private static final class Mark extends WeakReference<Object> {
-    final int hash;
-    final Read read;
-
-    /** Where an incomplete object holds it, or null if it is such an object. */
-    final @Nullable Field field;
-
-    Mark(Object marked, Read read, @Nullable Field field) {
-      super(marked);
-      hash = System.identityHashCode(marked);
-      this.read = read;
-      this.field = field;
-    }
-
-    @Override
-    public int hashCode() {
-      return hash;
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return this == other;
-    }
-  }
-
-  /** Finds an object's mark in the map. */
-  private record Probe(Object wanted) {
-    @Override
-    public int hashCode() {
-      return System.identityHashCode(wanted);
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Mark mark && mark.refersTo(wanted);
-    }
-  }
+  /** {@code field} is where an incomplete object holds it, or null if it is such an object. */
+  private record Mark(Origin origin, @Nullable Field field) {}
 
   private PartialReads() {}
 
@@ -92,6 +39,7 @@ public final class PartialReads {
    * @param isWholeNow whether the bytes have turned out to hold only fields that are unset
    */
   public static void add(
+      Codec<?> codec,
       Object value,
       Object twin,
       UnknownFields unknown,
@@ -100,17 +48,35 @@ public final class PartialReads {
     if (unknown.types().isEmpty()) {
       return;
     }
-    Read read = new Read(unknown, isWholeNow);
-    IdentityHashMap<Object, @Nullable Field> constants = telltales(twin, unknown, kept);
-    telltales(value, unknown, kept)
-        .forEach(
-            (part, field) -> {
-              if (!constants.containsKey(part)) {
-                Mark mark = new Mark(part, read, field);
-                MARKS.put(mark, mark);
-                Sweeper.CLEANER.register(part, () -> MARKS.remove(mark));
-              }
-            });
+    Origin origin = new Origin(unknown, isWholeNow);
+    IdentityHashMap<Object, @Nullable Field> marked = telltales(value, unknown, kept);
+    telltales(twin, unknown, kept).keySet().forEach(marked::remove);
+    marked.forEach((part, field) -> MARKS.put(part, new Mark(origin, field)));
+    if (!unknown.ofAnotherBuild()) {
+      return;
+    }
+    marked.remove(value);
+    marked.forEach(
+        (part, field) -> {
+          if (field == null && !isTraceable(part, kept, marked)) {
+            UntraceableTypes.add(part.getClass(), origin);
+          }
+        });
+    if (codec instanceof Schema<?> schema) {
+      unknown.types().stream()
+          .filter(schema::isHiddenInside)
+          .forEach(type -> UntraceableTypes.add(type, origin));
+    }
+  }
+
+  /** A boxed number does not count, since code that passes it on may box it anew. */
+  private static boolean isTraceable(
+      Object object,
+      Function<Class<?>, Field[]> kept,
+      IdentityHashMap<Object, @Nullable Field> marked) {
+    return Arrays.stream(kept.apply(object.getClass()))
+        .map(field -> heldIn(field, object))
+        .anyMatch(held -> marked.containsKey(held) && !(held instanceof Number));
   }
 
   /** Returns the objects that may be incomplete, and what each of their fields holds. */
@@ -135,7 +101,7 @@ public final class PartialReads {
     return found;
   }
 
-  private static List<Object> objectsIn(Object value, Function<Class<?>, Field[]> kept) {
+  static List<Object> objectsIn(Object value, Function<Class<?>, Field[]> kept) {
     List<Object> objects = new ArrayList<>(List.of(value));
     Contents.find(
         value,
@@ -153,12 +119,14 @@ public final class PartialReads {
     return field.getType().isPrimitive() ? null : Structure.read(field, object);
   }
 
-  /** Notes the key from which a value has just been read, if it is incomplete. */
+  /** Notes the key from which a value has just been read. */
   public static void name(@Nullable Object value, String table, String key) {
-    Mark mark = MARKS.isEmpty() ? null : markOf(value);
+    Mark mark = MARKS.get(value);
     if (mark != null) {
-      mark.read.key = table + "/" + key;
+      mark.origin.key = new Key(table, key);
       TABLES.add(table);
+    } else if (value != null) {
+      UntraceableTypes.shownWhole(value);
     }
   }
 
@@ -187,16 +155,12 @@ public final class PartialReads {
   }
 
   private static boolean checkPart(@Nullable Object part, @Nullable Field field) {
-    Mark mark = markOf(part);
+    Mark mark = MARKS.get(part);
     if (mark != null
         && (mark.field == null || mark.field.equals(field))
-        && !mark.read.isWholeNow.getAsBoolean()) {
-      throw mark.read.unknown.refusalOfCopy(mark.read.key);
+        && !mark.origin.isWholeNow.getAsBoolean()) {
+      throw mark.origin.refusal("The value has an object, or a copy of one, that was read from ");
     }
     return mark != null;
-  }
-
-  private static @Nullable Mark markOf(@Nullable Object part) {
-    return part == null ? null : MARKS.get(new Probe(part));
   }
 }

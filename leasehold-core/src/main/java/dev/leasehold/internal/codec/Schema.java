@@ -23,6 +23,11 @@ public interface Schema<V> extends Codec<V> {
   /** Returns the classes or message types that a value can hold, its own included. */
   Collection<?> types();
 
+  /** Whether one of those types is nested in the values, where {@link Contents} cannot find it. */
+  default boolean isHiddenInside(Object type) {
+    return false;
+  }
+
   /** Encodes a value, whatever this process has read. */
   byte[] write(V value);
 

@@ -35,16 +35,6 @@ public record UnknownFields(
     return new CodecException("The value holds " + explanation(), null);
   }
 
-  /** Returns the failure of a write that would store what was read of that value. */
-  CodecException refusalOfCopy(String key) {
-    return new CodecException(
-        "The value has an object that was read from "
-            + key
-            + ", or a copy of one. That holds "
-            + explanation(),
-        null);
-  }
-
   /** Returns why a process whose program has decoded that value itself writes none like it. */
   String consequence() {
     return "Until it restarts, this process writes and deletes nothing that can hold a type which its"
@@ -52,7 +42,7 @@ public record UnknownFields(
         + explanation();
   }
 
-  private String explanation() {
+  String explanation() {
     return example
         + (ofAnotherBuild
             ? ", which this build does not know. Repeat the call through a newer build. If no build"

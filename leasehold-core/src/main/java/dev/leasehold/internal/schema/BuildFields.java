@@ -29,7 +29,7 @@ final class BuildFields {
     places.add(top);
     Outline root = codec.outline();
     top.add(new Line(Step.VALUE, "", place(root), Set.of(kindOf(root)), Set.of(), null, Set.of()));
-    entry = new SchemaEntry(places);
+    entry = new SchemaEntry(places, 0);
   }
 
   @Nullable Outline outline(int place) {

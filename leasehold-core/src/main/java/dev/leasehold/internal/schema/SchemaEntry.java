@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * The fields of all builds that have opened one table. It is a graph, since a class may hold
  * itself. Each place in a value has its lines, and the first place has the one line that leads to
  * the whole value.
+ *
+ * @param retirements how often an operator has removed a field from the table's values
  */
-public record SchemaEntry(List<List<Line>> places) {
+public record SchemaEntry(List<List<Line>> places, int retirements) {
   /** The reserved table that holds each entry under its table's name. */
   public static final String TABLE = "leasehold.schemas";
 
   /** The entry of a table that no build has opened. */
-  public static final SchemaEntry NONE = new SchemaEntry(List.of(List.of()));
+  public static final SchemaEntry NONE = new SchemaEntry(List.of(List.of()), 0);
 
   static final int TOP = 0;
 
@@ -111,6 +113,7 @@ public record SchemaEntry(List<List<Line>> places) {
                     lines.stream()
                         .map(each -> each == ended ? each.with(Note.RETIRED) : each)
                         .toList())
-            .toList());
+            .toList(),
+        retirements + 1);
   }
 }

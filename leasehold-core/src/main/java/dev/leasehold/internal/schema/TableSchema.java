@@ -1,6 +1,7 @@
 package dev.leasehold.internal.schema;
 
 import dev.leasehold.CodecException;
+import dev.leasehold.internal.codec.UntraceableTypes;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
@@ -27,6 +28,7 @@ public final class TableSchema {
 
   private final BuildFields build;
   private final Map<String, Long> readNanos = new HashMap<>();
+  private @Nullable Integer retirements;
   private volatile Map<Outline, Map<String, Guest>> guests = Map.of();
 
   /** It may run the constructors of the codec's classes. */
@@ -71,6 +73,11 @@ public final class TableSchema {
               all.put(outline, both);
             });
     guests = all;
+    UntraceableTypes.reconsider();
+    if (retirements != null && retirements < entry.retirements()) {
+      UntraceableTypes.retiredIn(key.name());
+    }
+    retirements = entry.retirements();
   }
 
   /** Takes in an entry that was read because a value had those unknown fields. */

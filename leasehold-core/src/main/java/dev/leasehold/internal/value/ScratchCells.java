@@ -9,6 +9,7 @@ import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
 import dev.leasehold.internal.codec.OutdatedTypes;
 import dev.leasehold.internal.codec.UnknownFields;
+import dev.leasehold.internal.codec.UntraceableTypes;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.schema.OlderArgument;
 import java.time.Duration;
@@ -301,7 +302,7 @@ public final class ScratchCells implements Cells {
         requireWhole();
       }
       if (codec instanceof JsonCodec<V> json && json.mayWriteMore() && value.bytes() != null) {
-        set(value.decodeWhole(codec));
+        become(Value.encode(codec, value.decodeWhole(codec)));
       } else {
         become(value);
       }
@@ -314,6 +315,9 @@ public final class ScratchCells implements Cells {
         requireWholeOrUnreadable();
       } else if (read == null) {
         requireWhole();
+      }
+      if (!mayStayUnset) {
+        UntraceableTypes.requireNoneMade(codec, replacement, read);
       }
       become(Value.encode(codec, replacement));
     }

@@ -14,12 +14,14 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.JsonForms;
 import dev.leasehold.internal.wire.Buffer;
 import dev.leasehold.internal.wire.Wire;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -202,15 +204,27 @@ public final class Value {
     V value = decodeBytes(codec, unknown::add);
     if (value != null && !unknown.isEmpty()) {
       V twin = Objects.requireNonNull(of(bytes).decodeBytes(codec, again -> {}));
-      PartialReads.add(value, twin, unknown.get(0), Sameness.keptBy(codec), () -> isWhole(codec));
+      PartialReads.add(
+          codec,
+          value,
+          twin,
+          unknown.get(0),
+          Sameness.keptBy(codec),
+          wholeness(bytes, new WeakReference<>(codec)));
     }
     return value;
   }
 
-  private boolean isWhole(Codec<?> codec) {
-    List<UnknownFields> unknown = new ArrayList<>(0);
-    decodeBytes(codec, unknown::add);
-    return unknown.isEmpty();
+  /** The test may be kept for long, so it keeps neither the codec nor a decoding alive. */
+  private static BooleanSupplier wholeness(byte @Nullable [] bytes, WeakReference<Codec<?>> with) {
+    return () -> {
+      Codec<?> codec = with.get();
+      try {
+        return codec != null && of(bytes).decodeWhole(codec) != null;
+      } catch (CodecException stillUnknown) {
+        return false;
+      }
+    };
   }
 
   /**

@@ -155,7 +155,7 @@ class UnknownFieldsTest {
   record Purse(long gold) {}
 
   @Test
-  void anObjectThatWasReadInPartIsStoredNowhereAndNewOnesAre() {
+  void aNestedObjectOfNumbersThatWasReadInPartIsNotRebuilt() {
     Codec<Chest> chests = Codecs.json(Chest.class);
     assertThat(Value.encode(chests, new Chest(List.of(new Sword(1)))).size()).isPositive();
     Value stored = json("{'gold':1,'sword':{'wear':5,'x':9}}");
@@ -163,12 +163,14 @@ class UnknownFieldsTest {
     assertThat(read).isEqualTo(new Knight(1, new Sword(5)));
 
     assertRefused(Writes.update(Codecs.json(Knight.class), stored, knight -> knight));
-    Sword copy = read.sword();
+    Sword copy = new Sword(read.sword().wear() + 1);
     assertRefused(Writes.update(chests, Value.ABSENT, none -> new Chest(List.of(copy))));
-    assertThatThrownBy(() -> Value.encode(Codecs.json(Sword.class), copy))
+    assertThatThrownBy(() -> Value.encode(Codecs.json(Sword.class), read.sword()))
         .isInstanceOf(CodecException.class)
         .hasMessageContainingAll("Sword", "[x]", "newer build", "@Retired");
-    assertThat(updated(Sword.class, "{'wear':1}", s -> new Sword(5))).isEqualTo("{'wear':5}");
+    assertThat(
+            updated(Knight.class, "{'gold':1,'sword':{'wear':1}}", k -> new Knight(2, k.sword())))
+        .contains("'gold':2");
   }
 
   record Squire(String name, String lord, List<String> deeds) {

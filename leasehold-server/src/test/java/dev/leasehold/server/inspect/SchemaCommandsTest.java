@@ -2,8 +2,10 @@ package dev.leasehold.server.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
 import dev.leasehold.Leasehold;
 import dev.leasehold.Table;
 import dev.leasehold.server.config.Protection;
@@ -80,6 +82,52 @@ class SchemaCommandsTest {
     assertThat(cluster.run("put", "wrapped/bo", report.at("/value/text").asText()).status())
         .isZero();
     assertThat(texts.get("ada")).isEqualTo(texts.get("bo")).isEqualTo("{\"gold\":1}");
+  }
+
+  record Item(int id) {}
+
+  record Bag(List<Item> items) {}
+
+  record RunedItem(int id, int rune) {}
+
+  record RunedBag(List<RunedItem> items) {}
+
+  @Test
+  void anItemThatMayHaveBeenRebuiltFromItsNumbersIsRefusedUntilItsFieldIsRetired() {
+    Table<Bag> bags = game.table("bags", Codecs.json(Bag.class));
+    Table<RunedBag> runed = member().table("bags", Codecs.json(RunedBag.class));
+    runed.put("ada", new RunedBag(List.of(new RunedItem(1, 9))));
+    runed.put("bo", new RunedBag(List.of(new RunedItem(2, 0))));
+    Command<Bag, Item, Void> grant =
+        new Command<>(
+            "grant",
+            1,
+            Codecs.json(Item.class),
+            Codecs.none(),
+            (cell, item) -> {
+              cell.set(new Bag(List.of(item == null ? new Item(3) : item)));
+              return null;
+            });
+    Item copy = new Item(bags.get("ada").items().get(0).id());
+    Bag bag = new Bag(List.of(copy));
+    List<Runnable> writes =
+        List.of(
+            () -> bags.apply("cy", grant, copy),
+            () -> bags.put("cy", bag),
+            () -> bags.update("cy", none -> bag));
+
+    writes.forEach(
+        write -> assertThatThrownBy(write::run).hasMessageContainingAll("bags/ada", "rune"));
+    bags.update("bo", bo -> new Bag(bo.items()));
+    bags.apply("cy", grant, bags.get("bo").items().get(0));
+    bags.apply("cy", grant, null);
+
+    String saved = folder.resolve("runes.jsonl").toString();
+    assertThat(
+            cluster.run("schema", "bags", "--retire", "$.items[].rune", "--save", saved).status())
+        .isZero();
+    TestCluster.until(() -> catchThrowable(() -> writes.forEach(Runnable::run)) == null);
+    assertThat(bags.get("cy")).isEqualTo(bag);
   }
 
   @Test
