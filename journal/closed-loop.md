@@ -34,14 +34,17 @@ Calls wait in the engine's first line, not before it. The caller's own thread us
 
 In the simulation, with 4 members making 100 writes a second, 5 s of serving took 2,986 engine turns. 5 s of outage took 11,272 before and 1,499 after. One write that waited 2 s at an owner cost 31 pings before, and at most 6 after.
 
-The lab ran on four cores of a busy shared machine, at the study's density. No run had a violation. **There are fewer than three runs of each, and the parts were not measured alone.**
-The first two rows are of the first version of `Credit`, below.
+The lab ran on four cores of a busy shared machine, at the study's density. No run had a violation. **Most cells have fewer than three runs, and the parts were not measured alone.**
+The second row, and two runs of the first, are of the first version of `Credit`, below.
 
 | `lab run tidewater` | 0.7.2 | New |
 |---|---|---|
-| `--tuned --members 50 --keys 250000 --rate 2500 --warm-up 15 --faults store-outage`: from the kill until the replicas are up to date; errors; engines' cores | 26 s; 19,700; 1.76 | 15 s, 12 s; 6,700, 5,400; 0.76, 0.82 |
+| `--tuned --members 50 --keys 250000 --rate 2500 --warm-up 15 --faults store-outage`: from the kill until the replicas are up to date; errors; engines' cores | 26 s; 19,700; 1.76 | 15, 12, 12 s; 6,700, 5,400, 5,200; 0.76, 0.82, 0.85 |
 | `--cold --members 16 --keys 80000 --rate 12000 --seconds 35`, JVMs told of 32 processors: errors | 81,600 | 26,900; 48,700 with credit always on |
-| `--tuned --members 100 --keys 100000 --rate 5000 --warm-up 15 --seconds 15`: errors of 75,000 | 9,300, 24,500 | 5,000 |
+| `--tuned --members 100 --keys 100000 --rate 5000 --warm-up 15 --seconds 15`: errors of 75,000 | 9,300, 24,500 | 5,000, 9,500 |
+
+The third row is no clear gain. With the warm-up counted, its errors were 11,400 and 47,400 against 18,600 and 25,600, and its lost leases 0 and 1 against 0 and 4. All four runs recovered.
+At that density the servers need their weight.
 
 With the old lab, whose tuned members did not keep their keys, 0.7.2 took 38 s and had 43,000 errors in the first row.
 
