@@ -70,22 +70,48 @@ public final class Injector {
     upgrade.get();
   }
 
-  /** Replaces one process at a time, in a seeded order, and takes turns with the other faults. */
+  /**
+   * Returns the servers and members in a seeded order, mostly one in each step. On PostgreSQL those
+   * that connect to it are one step, which follows the coordinators, as its upgrade requires.
+   */
+  private List<List<?>> upgradeSteps(long seed) {
+    List<Integer> everyMember = IntStream.range(0, members.count()).boxed().toList();
+    List<?> connected = cluster().access().postgres() != null ? everyMember : cluster().gateways();
+    List<List<?>> steps = new ArrayList<>();
+    Stream.concat(cluster().servers().stream(), everyMember.stream())
+        .filter(process -> !connected.contains(process))
+        .forEach(process -> steps.add(List.of(process)));
+    Collections.shuffle(steps, new Random(seed));
+    if (!connected.isEmpty()) {
+      int last =
+          cluster().coordinators().stream()
+              .mapToInt(each -> steps.indexOf(List.of(each)))
+              .max()
+              .orElseThrow();
+      steps.add(last + 1, connected);
+    }
+    return steps;
+  }
+
+  /** Replaces the processes step by step, and takes turns with the other faults. */
   private Callable<Boolean> upgrade(long seed) {
-    List<Object> order = new ArrayList<>(cluster().servers());
-    IntStream.range(0, members.count()).forEach(order::add);
-    Collections.shuffle(order, new Random(seed));
+    List<List<?>> steps = upgradeSteps(seed);
     return () -> {
-      for (Object process : order) {
-        Lock turn = process instanceof Server ? harmingServers : harmingMembers;
+      for (List<?> step : steps) {
+        boolean ofServers = step.get(0) instanceof Server;
+        Lock turn = ofServers ? harmingServers : harmingMembers;
         turn.lockInterruptibly();
         try {
-          say.accept("upgrading " + (process instanceof Server ? "" : "member ") + process);
-          if (process instanceof Server server) {
-            server.upgrade();
+          for (Object process : step) {
+            say.accept("upgrading " + (ofServers ? "" : "member ") + process);
+            if (process instanceof Server server) {
+              server.upgrade();
+            } else {
+              members.upgrade((Integer) process);
+            }
+          }
+          if (ofServers) {
             cluster().awaitHealth();
-          } else {
-            members.upgrade((Integer) process);
           }
         } finally {
           turn.unlock();
