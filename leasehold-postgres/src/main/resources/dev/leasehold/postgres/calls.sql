@@ -148,8 +148,8 @@ BEGIN
   COMMIT;
 END $$;
 
--- Deletes the calls that are over a week old by both clocks, except on the anchor's lanes. A running
--- process looks for a call for a day, by its own clock.
+-- A process looks for a call for a day after it made it, or read it in the anchor. So this deletes only
+-- calls that a week of later ones had replaced by two days ago, on both clocks, and none of the anchor's.
 CREATE OR REPLACE PROCEDURE leasehold.forget_calls_3(
   ticket bigint[], known_lineage uuid, declared text, caller_now_millis bigint, anchored_lanes bigint[],
   INOUT answer boolean) LANGUAGE plpgsql
@@ -160,7 +160,9 @@ BEGIN
   PERFORM leasehold.enter_3(ticket, known_lineage, declared);
   DELETE FROM leasehold.calls WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM leasehold.calls
-    WHERE called_at < least(now(), to_timestamp(caller_now_millis / 1000.0)) - interval '7 days'
+    WHERE called_at < (
+        SELECT max(called_at) - interval '7 days' FROM leasehold.calls
+        WHERE called_at < least(now(), to_timestamp(caller_now_millis / 1000.0)) - interval '2 days')
       AND lane <> ALL (anchored_lanes)
     FOR UPDATE SKIP LOCKED));
   answer := true;

@@ -140,7 +140,7 @@ class WholeDatabaseTest {
   void aStartDeletesNoCallThatOnlyTheDatabasesClockTakesForOld() throws Exception {
     TestMember running = SERVER.member("running");
     running.create("ada", "1");
-    SERVER.sql("insert into leasehold.calls (lane, call) values (7, 1)");
+    addCall(7, 8);
     // The procedures then see a clock that has jumped, and no process does.
     SERVER.sql(
         """
@@ -187,10 +187,8 @@ class WholeDatabaseTest {
   void aRunningProcessDeletesNoCallWhenItsServerComesBackAWeekLater() throws Exception {
     TestMember running = SERVER.member("running");
     running.create("ada", "1");
-    SERVER.sql("insert into leasehold.calls (lane, call) values (7, 1)");
-    SERVER.sql(
-        "set leasehold.entered = yes; update leasehold.calls set called_at = now() - interval '8 days'"
-            + " where lane = 7");
+    addCall(7, 11);
+    addCall(8, 3);
     String oldCall = "select call from leasehold.calls where lane = 7";
 
     SERVER.postgres.restart();
@@ -199,6 +197,23 @@ class WholeDatabaseTest {
     assertThat(SERVER.sql(oldCall)).containsExactly("1");
     SERVER.member("new");
     assertThat(SERVER.sql(oldCall)).isEmpty();
+  }
+
+  /** Another process that is starting may just have read such a call in the anchor. */
+  @Test
+  void aStartAfterALongStopDeletesNoneOfTheLastCallsBeforeIt() throws Exception {
+    SERVER.member("first").client().store().close();
+    addCall(7, 30);
+
+    SERVER.member("second");
+
+    assertThat(SERVER.sql("select call from leasehold.calls where lane = 7")).containsExactly("1");
+  }
+
+  private static void addCall(int lane, int daysAgo) throws Exception {
+    SERVER.sql(
+        "insert into leasehold.calls values (%s, 1, now() - interval '%s days')"
+            .formatted(lane, daysAgo));
   }
 
   @Test
