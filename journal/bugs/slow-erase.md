@@ -11,4 +11,4 @@ Erasing in parts before the commit would change receipts for an erasure that is 
 
 **Test.** `TimeoutsTest.anErasureThatOutlastsTheStatementTimeoutEndsAndLetsOtherWritesThrough` timed out without the fix.
 
-**Still open.** In `LargeEraseHoldsOtherWrites` a key with 300,000 receipts took 4.2 s to erase, and a write to another key waited for all of it. When another member erased the key, the longest write took 81 ms. No fix was built.
+**Later, in 0.8.0.** In `LargeEraseHoldsOtherWrites` a key with 300,000 receipts took 4.2 s to erase, and a write to another key waited for all of it. When another member erased the key, the longest write took 81 ms. With two connections the lane of commits may use one, so erasures got a lane of their own. The erasure then took 3.8 s, and the longest write 19 ms. `TimeoutsTest.aLongErasureHoldsUpNoOtherCall` covers it.

@@ -1,0 +1,60 @@
+# Recording every call to PostgreSQL
+
+## The problem
+
+Up to 0.7.2 the coordinator was told of one call a second, the [mark](own-database.md), and a process that lost the coordinator kept its server. So a process that was cut off looked like a dead one,
+and each fix guessed which it was: notes in the database, the server's address, the time of its last `ANALYZE`, witnesses carried by members. Whether a standby had a commit was guessed from the primary's senders, slots and names.
+Model-run testers broke each guess. Fourteen programs still failed on 0.7.2:
+
+| Kind | Programs |
+|---|---|
+| Two servers answer, or a copy lacks an answer | `CopyAtCutOffIsServed`, `IsolatedMemberReturnsToOriginal`, `ThirdServerIsTakenForStandby`, `LastMomentsOfPostgresAreLost`, `RebuiltCoordinatorTakesOldCopy` |
+| The standby lacks an acknowledged write | `NamesakeArchiverAcknowledges`, `PassingSenderAcknowledges`, `CascadedReplicaVouchesForStandby`, `BusyCheckpointerSkipsStandby` |
+| A good server is refused | `CrashAndMoveIsCalledACopy`, `ClosedMemberBlocksFailover`, `StartWaitsForLostConnection` |
+| Others | `OldDirectMemberReadsHeader`, `CrashKeepsServersName` |
+
+`BusyCheckpointerSkipsStandby` showed that no inspection of the primary can be enough. Commits go by a flag that only the checkpointer sets, so after a reload the setting and `pg_stat_replication` both say "sync" while no commit waits.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Let a cut-off process's permit run out | It stops writes without the coordinator too, and still loses the last second unseen |
+| Commit in Raft, with PostgreSQL as a copy | It deletes the most. But an acknowledged write would not be in the user's database, and every such user would have to run shards |
+| Record log positions | SQL does not show a commit's own position, and a position means nothing after a dump |
+| Record each call at the coordinator | Taken. It refuses every loss, but prevents none |
+| Ask the standby for each call | Taken as well. Names, slots, wildcards and minor releases stop mattering |
+
+[The manual](../docs/postgres-recovery.md) has the result. The price is that nothing is answered from the store while the coordinator has no quorum.
+
+## What the design rests on
+
+A throw-away model of the anchor was searched before it was built: 866,708 states (2 processes, 2 calls, 2 copies, 2 moves), 321,224 states (3 calls, 1 copy, 1 move), and 30,000 random runs, with no violation.
+Each of nine weakened forms gave one, and 0.7.2's rule was among them. It left out Raft, restores and reads of old rows. The parts that it needed:
+
+- Reads, claims, look-ups and scans are recorded too, since a read can show a commit that nobody has recorded.
+- A move compares the whole anchor, not only the server's name.
+- A connection takes a new lane on each server. Otherwise its own later call hides the one that is missing.
+- A call leaves the anchor only for a recorded call that found it. Each process's calls already look for its earlier ones, and once a second it takes over the anchor's 32 oldest. So the anchor holds about one call for each busy connection.
+
+The wait after a move is at the lease leader. A prototype had it in the process that moved, which holds up no other process. Each replica counts from when it applied the move, so an election does not shorten it.
+
+## The rebuilt coordinator
+
+| Who names the database | Verdict |
+|---|---|
+| A running process, as in 0.7.2 | With none running, any copy is taken |
+| `adopt('ID')`, and the database raises the coordinator's generation | A direct member must join before it reaches the database, so the coordinator would change its generation after giving out ids. Its id is also unknown until it has begun |
+| `adopt(GENERATION)`, granted once and only upward | Taken. An old cluster file costs a second rebuild, and `adopt` says so |
+
+`adopt` only leaves a word. The fence falls when the new coordinator's first process arrives, so a mistyped number stops nothing.
+A coordinator does not exit when a database names a higher generation, as it does with shards: a wrong URL to a staging copy would end production's coordinators. It only renews no lease.
+
+## What went wrong, and what it costs
+
+- **Side by side, a call can be recorded that no standby has.** That needs a primary which did not wait, as beside a namesake archiver. The call is never answered, but the standby is refused if it is promoted then, until `after_restore`. Asking the standby first would avoid that, and add its round trip to every call.
+- **A hot standby runs no query if transactions are serializable by default.** The first build so got no answer in nine cases of `MaintenanceTest`. The question now sets its own level.
+- **Dropping the old procedures made a wrong URL destructive.** The cluster's id was checked after the migration, which would have shut out another cluster's gateways. It is checked before it now. Found by reading.
+- **After a stop of over a week, one start could delete a call that another had just read in the anchor,** which would then halt the database. Calls are now deleted only once a week of later ones is two days old. Found by reading; `WholeDatabaseTest` failed without the fix.
+- **The server's name survives the crash of one server process,** which empties an unlogged table. Neither rule sees that, so every call looks for the rows that prove the tables whole.
+- A cancelled wait for the standby is still known by its source file's name, `syncrep.c`. That matters only where the standby is declared out of reach.
