@@ -50,7 +50,34 @@ The wait after a move is at the lease leader. A prototype had it in the process 
 `adopt` only leaves a word. The fence falls when the new coordinator's first process arrives, so a mistyped number stops nothing.
 A coordinator does not exit when a database names a higher generation, as it does with shards: a wrong URL to a staging copy would end production's coordinators. It only renews no lease.
 
-## What went wrong, and what it costs
+## Cost
+
+A prototype that asked the standby and the coordinator in turn, with one caller and everything on two cores, gave these medians in milliseconds. Nobody found why its second run was slow.
+
+| | 0.7.2 | Recording | Recording and the standby |
+|---|---|---|---|
+| Write | 2.2, 2.2, 2.3 | 2.9, 4.2, 3.6 | 3.3, 9.7, 3.7 |
+| Claim | 4.1, 3.6, 4.8 | 4.1, 9.4, 5.3 | 5.6, 13.2, 5.1 |
+| Longest write after the lease leader is killed | 8 to 11 | 684 to 705 | 688 to 717 |
+
+The real build does both side by side. One query asks the standby about all waiting calls, and the leader logs a round's calls in one entry.
+These are alternating runs through gateways, on 32 cores of a shared AMD EPYC host. They compare whole commits, c6fe5092 and d60942cc, so other changes are in them too.
+
+    ./leasehold lab run tidewater --store postgres --members 16 --keys 200000 --rate 100000 --warm-up 25 --seconds 20
+
+| | 0.7.2 | Anchored |
+|---|---|---|
+| Write p50, ms | 8.6, 7.8, 7.4 | 26.8, 17.7, 9.5 |
+| Write p99 | 76, 21, 20 | 102, 46, 24 |
+| Read p99 | 15, 3.6, 3.0 | 17, 7.1, 3.0 |
+| Coordinators' cores | 1.07, 0.89, 0.95 | 1.37, 1.46, 1.32 |
+| Gateways' cores | 0.76, 0.74, 0.72 | 0.77, 0.85, 0.86 |
+| PostgreSQL's cores | 1.90, 1.82, 1.80 | 1.79, 1.91, 1.91 |
+| Seconds that the CPUs waited for the host | 206, 174, 68 | 265, 371, 115 |
+
+No call failed. The host took more from each anchored run, so how much of the first two gaps is the design's is not known.
+
+## What went wrong
 
 - **Side by side, a call can be recorded that no standby has.** That needs a primary which did not wait, as beside a namesake archiver. The call is never answered, but the standby is refused if it is promoted then, until `after_restore`. Asking the standby first would avoid that, and add its round trip to every call.
 - **A hot standby runs no query if transactions are serializable by default.** The first build so got no answer in nine cases of `MaintenanceTest`. The question now sets its own level.
