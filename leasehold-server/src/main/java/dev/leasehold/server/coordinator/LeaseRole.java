@@ -352,6 +352,12 @@ public final class LeaseRole implements Role<Runnable> {
     };
   }
 
+  /** The state is so small that a snapshot is as cheap, and on PostgreSQL the log grows fast. */
+  @Override
+  public boolean hasIncrementalSnapshots() {
+    return true;
+  }
+
   @Override
   public void restore(Path directory) throws IOException {
     table = LeaseTable.restore(directory);
