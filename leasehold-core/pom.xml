@@ -35,10 +35,11 @@
       <artifactId>jackson-datatype-jsr310</artifactId>
       <version>2.23.0</version>
     </dependency>
+    <!-- The last version that runs on any ASM 9. A service's other libraries may bring an old one. -->
     <dependency>
       <groupId>org.ow2.asm</groupId>
       <artifactId>asm-analysis</artifactId>
-      <version>9.10.1</version>
+      <version>9.5</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

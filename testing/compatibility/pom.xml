@@ -108,7 +108,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <executions>
-          <!-- The codec's tests again, on the oldest Jackson that the docs name. -->
+          <!-- The codec's tests again, on the oldest Jackson and ASM that the docs name. -->
           <execution>
             <id>oldest-jackson</id>
             <phase>integration-test</phase>
@@ -126,8 +126,14 @@
               <reportNameSuffix>oldest-jackson</reportNameSuffix>
               <classpathDependencyExcludes>
                 <exclude>com.fasterxml.jackson*:*</exclude>
+                <exclude>org.ow2.asm:asm</exclude>
               </classpathDependencyExcludes>
               <additionalClasspathDependencies>
+                <dependency>
+                  <groupId>org.ow2.asm</groupId>
+                  <artifactId>asm</artifactId>
+                  <version>9.0</version>
+                </dependency>
                 <dependency>
                   <groupId>com.fasterxml.jackson.datatype</groupId>
                   <artifactId>jackson-datatype-jdk8</artifactId>

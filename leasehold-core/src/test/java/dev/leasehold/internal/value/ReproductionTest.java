@@ -255,8 +255,8 @@ class ReproductionTest {
         Arguments.of(Scattered.class, "['b','a']", "['a','b']"),
         Arguments.of(Roster.class, "['b','a']", "['a','b']"),
         // What JDK 17 prints for a float, and what later ones print.
-        Arguments.of(Score.class, "1.23456792E8", "" + 123456792f),
-        Arguments.of(Score.class, "1.2345679E8", "" + 123456792f));
+        Arguments.of(Score.class, "1.23456792E8", Float.toString(123456792f)),
+        Arguments.of(Score.class, "1.2345679E8", Float.toString(123456792f)));
   }
 
   private static <V> String rewritten(Codec<V> codec, String stored) {

@@ -242,6 +242,7 @@ final class Assembly {
     }
     if (extras != null) {
       noteUnknown(made, extras);
+      in.at = outer;
     }
     return made;
   }

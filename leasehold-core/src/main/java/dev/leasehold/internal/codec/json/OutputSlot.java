@@ -61,11 +61,19 @@ final class OutputSlot extends Slot {
 
   /** Returns whether a finished object accounts for what was stored under this name. */
   boolean isExplained(Assembly object, Object made, Node stored) throws IOException {
-    boolean same = original != null ? object.has(original) : givesBack(object.in, made, stored);
-    if (sort == Sort.READ_ONLY && !same) {
-      throw new Decoding.Changed(place, "it is written, but never read");
+    if (sort == Sort.READ_ONLY
+        && new OpenedWriter(writer)
+            .omits(
+                object.in.binding.mapped().mapper::getSerializerProviderInstance, resultIn(made))) {
+      return false;
     }
-    if (sort != Sort.READ_ONLY && same) {
+    if (sort == Sort.READ_ONLY) {
+      object.in.at = this;
+      new LeafCheck(object.in).judge(shape, stored, resultIn(made));
+      return true;
+    }
+    boolean same = original != null ? object.has(original) : givesBack(object.in, made, stored);
+    if (same) {
       DerivedGetters.keepWriting(made.getClass(), name);
     }
     return same;
@@ -73,9 +81,17 @@ final class OutputSlot extends Slot {
 
   private boolean givesBack(Decoding in, Object made, Node stored) {
     try {
-      return new LeafCheck(in).givesBackAll(shape, stored, writer.get(made));
-    } catch (Exception getterFailed) {
+      return new LeafCheck(in).givesBackAll(shape, stored, resultIn(made));
+    } catch (IOException getterFailed) {
       return false;
+    }
+  }
+
+  private @Nullable Object resultIn(Object holder) throws IOException {
+    try {
+      return writer.get(holder);
+    } catch (Exception e) {
+      throw Creator.failure(place, e);
     }
   }
 
