@@ -164,8 +164,18 @@ class ClassRulesTest {
         .containsExactly("5");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"YYYY-MM-dd", "yyyy-MM-dd e", "d MMM yyyy", "yyyy-MM-dd hh a"})
+  void aPatternThatDependsOnTheLocaleNeedsOne(String pattern) throws Exception {
+    String body = "@JsonFormat(pattern = \"" + pattern + "\"%s) public LocalDateTime v;";
+    assertThatThrownBy(() -> codecOf(body.formatted("")))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("locale = ");
+    assertThat(codecOf(body.formatted(", locale = \"en\""))).isNotNull();
+  }
+
   @Test
-  void soIsARecordThatAlwaysStampsAComponent() {
+  void aRecordThatAlwaysStampsAComponentIsRefused() {
     assertThatThrownBy(() -> codecOf("public record A(Year v) { public A { v = Year.now(); } }"))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll("A.v", "Year.now");

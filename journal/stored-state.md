@@ -1,0 +1,70 @@
+# A codec that stores state
+
+## The problem
+
+Up to 0.7.2 the JSON codec left everything to Jackson, encoded the result again, and compared the two trees. From the differences it guessed what users'
+getters, setters and constructors had done: a set probe, a pairing of set elements, a search for "times of our era", a wait for the clock to tick. Each of three
+releases added a guess and new bugs with it. Seventeen of the open fault programs were the codec's: a setter that stamps the day made a key unreadable, a rotated cipher key did too,
+a Croatian October read as a Polish November, and an old build stored a sword that had been traded away.
+
+## The design
+
+A type is described once, as a graph of shapes from a closed set. One engine on Jackson's parser and generator writes and reads them. The JSON is unchanged.
+
+1. **State is stored.** A getter that provably returns a field is replaced by that field.
+2. **Nothing comes from outside.** A write is read back and compared. That one check stands for all later readings only if the code is deterministic, so the class files must show
+   that for each stored getter, and for whatever fills a field that is not stored. See [class files](class-files.md).
+3. **Constructors and setters run, and cannot change stored state.** Each argument is remembered first. A class's field is put back, and a record's read fails. Added elements, and
+   a record's other order, leave a value readable but not writable.
+4. **A converted leaf is judged alone.** It must encode to what was stored, unless it never writes the same twice.
+5. **A field is left out only if a missing one provably reads as the same.**
+
+## Options
+
+A study came first, with a prototype. Its figures are CPU time on a loaded machine, for a bean of about 480 bytes.
+
+| Option | Result |
+|---|---|
+| Apache Fory 1.7.8 | About ten times faster with no checks (0.2 µs to encode). An old class's write turned 500 gems into 0. Binary, and 1.5 s at first use |
+| Avro 1.12.1 by reflection | Binary, 0.7 s at first use, 6.6 µs to encode against 2.3 |
+| A fingerprint in each value | 0.7.2 would take it for an unknown field, which ends the rollback |
+| Run no setters | A setter that builds a transient index would leave it empty, in silence |
+| Store fields and never look at getters | Accessors that encrypt would store plain text, in silence |
+| The prototype: refuse every getter with logic and every field that is not stored | None of the 17 programs showed its bug. It refused 2.6% of the generated classes that 0.7.2 stores and three of nine Kotlin samples, failed 132 of 216 value tests, and was 7 to 10% slower on plain records |
+| Hook Jackson's own bean deserializers (not built) | Every structural feature comes free. But plain records need the path without a mapper, which starts 0.6 s sooner, so there would be two engines again |
+| **Own shapes, with callbacks from Jackson** | Chosen |
+
+The prototype's weakness was that an own engine must redo Jackson's features. Two things bound that here. Whatever the shapes do not do, such as filters, merging or external type ids,
+is a converted leaf that Jackson reads. And the objects inside a leaf are handed back to their shapes, so an item in a Guava list keeps all five rules. When that leaf is judged, each such
+object is written as it was stored, so no comparison needs to understand it.
+
+## What failed, and wrong guesses
+
+- **"Always store a field, whatever `@JsonInclude(NON_DEFAULT)` says."** The prototype did so. 0.7.2 takes a stored `"lives":3` that it would leave out for a change, so by its code it could not have read such values
+  during a deploy. A default that is a proven constant is therefore still left out. One that comes from outside, even from a setting, is stored, and 0.7.2 cannot read that while it equals its own default.
+- **Hashes in place of snapshots.** They show that a setter sorted its argument in place, but cannot undo it. Snapshots can, and an immutable value is its own.
+- **Passing over a fresh default by its field** in a compare-and-set, as the prototype did. One item that lacks its id would excuse the stored ids of all others. It is done for each object.
+- **"An enum has no excuse for varying."** An encrypted enum would have become unreadable.
+- **A copy in place of a decoding for all records** let a null `Optional` through, which reads back empty. Reading the code found it; the generated classes had not.
+- **Only proven defaults in a request's lasting form.** `RetryWithNewDefaultSaysReused` takes its default from a static field, and still failed. That form now leaves out what two new objects agree on.
+  A mistake there can only join two requests that share an id and both hold their builds' defaults.
+- **Padding as no addition.** `putIfAbsent("sword", List.of())` and `putIfAbsent("pets", List.of())` are the same code. Both now make a value unwritable until the field is `@Retired`.
+- **Probing whether a constructor passes a list through a set.** One that sorts cannot be told from it, and an old build that sorts would destroy a player's order. Both read, and neither writes.
+
+## The comparison with 0.7.2
+
+`ReleasedCodecTest` runs both codecs on generated classes with three mappers: each reads what the other wrote, their request fingerprints match, and for each object
+one field is removed, nulled, moved or added. Its first run, of 4,296 cases, had 200 faults, many of them its own. The real ones were a getter that wraps a field in an `Optional`, one field stored under two names
+that disagree (the later one won in silence), a second name that 0.7.2 never writes, a null for a left-out zero, times as numbers in a map, and object ids behind an any-getter.
+3,000 fresh seeds on JDK 25 found one more cause, in read-only fields. After that fix their 12,904 cases had no fault, and no class was refused.
+
+FIGURES
+
+## What is left
+
+- A record whose constructor drops elements by the clock cannot be read once it would. Java cannot make a record without its constructor. The bytes are safe, and `@Retired` mends it.
+- Two judgements of a leaf are not proofs. Text that differs at each write is not checked. A leaf that holds a set may give its elements, or the letters of a joined text, in any order.
+- A value in which an id comes before its object is read as one leaf, so a setter's change in it fails the read and is not put back.
+- `ExcusedState` stays, against the study's plan. An application's own codec may store a transient field, and a compare-and-set must see it.
+- A float's stored digits are no longer kept. JDK 17 and 19 print some floats differently, so `float` and `double` are different kinds in a table's entry.
+- The code did not shrink: `internal/codec` grew from OLDLINES to NEWLINES lines.
