@@ -48,6 +48,7 @@ object is written as it was stored, so no comparison needs to understand it.
 - **A copy in place of a decoding for all records** let a null `Optional` through, which reads back empty. Reading the code found it; the generated classes had not.
 - **Only proven defaults in a request's lasting form.** `RetryWithNewDefaultSaysReused` takes its default from a static field, and still failed. That form now leaves out what two new objects agree on.
   A mistake there can only join two requests that share an id and both hold their builds' defaults.
+- **"A left-out field is never a renamed one."** That ended `SparseClassUnreadableInDeploy`, and let 500 `coins` read as 0 `gold` again wherever no entry refuses the rename. Now only a name that the table's entry lists is above suspicion.
 - **Padding as no addition.** `putIfAbsent("sword", List.of())` and `putIfAbsent("pets", List.of())` are the same code. Both now make a value unwritable until the field is `@Retired`.
 - **Probing whether a constructor passes a list through a set.** One that sorts cannot be told from it, and an old build that sorts would destroy a player's order. Both read, and neither writes.
 
@@ -58,7 +59,21 @@ one field is removed, nulled, moved or added. Its first run, of 4,296 cases, had
 that disagree (the later one won in silence), a second name that 0.7.2 never writes, a null for a left-out zero, times as numbers in a map, and object ids behind an any-getter.
 3,000 fresh seeds on JDK 25 found one more cause, in read-only fields. After that fix their 12,904 cases had no fault, and no class was refused.
 
-FIGURES
+## Speed
+
+`./leasehold lab codec`, with both builds side by side on a busy machine, three times. Each cell is the median in µs, 0.7.2 → now. A run differs from the next by up to a factor of two,
+so only the mapper's row is beyond doubt. Encoding alone is level within that noise (0.93 to 1.18 of before).
+
+| | Change at the owner | New value | Read elsewhere |
+|---|---|---|---|
+| Plain record, 500 B | 1.6 → 1.3 | 2.7 → 2.7 | 2.5 → 2.0 |
+| Plain record, 1 MB | 2,760 → 2,100 | 4,860 → 3,920 | 4,800 → 3,680 |
+| Record through the mapper, 500 B | 6.9 → 1.1 | 9.6 → 2.3 | 3.7 → 1.9 |
+| The same, 1 MB | 14,060 → 2,160 | 13,130 → 4,080 | 7,120 → 4,010 |
+| Bean, 500 B | 9.9 → 7.4 | 6.3 → 5.0 | 2.9 → 2.1 |
+| Bean, 1 MB | 19,390 → 16,360 | 15,970 → 9,870 | 5,690 → 3,540 |
+
+The first version sent every object through the general path. In one run a plain record's change at the owner was then 27 to 35% slower than 0.7.2's. Objects whose fields are all plain now have a loop of their own.
 
 ## What is left
 
@@ -67,4 +82,4 @@ FIGURES
 - A value in which an id comes before its object is read as one leaf, so a setter's change in it fails the read and is not put back.
 - `ExcusedState` stays, against the study's plan. An application's own codec may store a transient field, and a compare-and-set must see it.
 - A float's stored digits are no longer kept. JDK 17 and 19 print some floats differently, so `float` and `double` are different kinds in a table's entry.
-- The code did not shrink: `internal/codec` grew from OLDLINES to NEWLINES lines.
+- The code did not shrink: `internal/codec` grew from 7,943 to about 12,250 lines.

@@ -52,10 +52,12 @@ final class Guests {
     Map<String, Guest> guests = new LinkedHashMap<>();
     for (Line known : entry.at(pair.known())) {
       if (known.step() == Step.FIELD
-          && known.unset() != null
           && !build.retired(pair.own()).contains(known.name())
           && !EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
-        guests.put(known.name(), new Guest(known.unset(), isStoredAlike(pair, known)));
+        String unset = known.unset();
+        guests.put(
+            known.name(),
+            unset == null ? Guest.NEVER_UNSET : new Guest(unset, isStoredAlike(pair, known)));
       }
     }
     return guests;

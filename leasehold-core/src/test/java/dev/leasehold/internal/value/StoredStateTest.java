@@ -23,6 +23,9 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Retired;
+import dev.leasehold.internal.codec.Schema;
+import dev.leasehold.internal.codec.json.Guest;
+import dev.leasehold.internal.codec.json.JsonCodec;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -400,8 +403,15 @@ class StoredStateTest {
   record Sparse(long gold, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fame) {}
 
   @Test
-  void aFieldThatIsLeftOutIsNotTakenForARenamedOne() {
-    assertThat(json("{'gold':10,'gems':500}").decode(Codecs.json(Sparse.class)))
-        .isEqualTo(new Sparse(10, 0));
+  void aFieldThatIsLeftOutIsNotTakenForOneThatAnotherBuildIsKnownToHaveAdded() {
+    JsonCodec<Sparse> codec = (JsonCodec<Sparse>) Codecs.json(Sparse.class);
+    byte[] stored = json("{'gold':10,'gems':500}").bytes();
+    for (Guest gems : List.of(new Guest("0", true), Guest.NEVER_UNSET)) {
+      Schema.Reading<Sparse> read =
+          codec.withGuests(object -> Map.of("gems", gems)).read(stored, false);
+      assertThat(read.value()).isEqualTo(new Sparse(10, 0));
+      assertThat(read.unknown()).isNotNull();
+    }
+    assertThatThrownBy(() -> codec.read(stored, false)).hasMessageContaining("@JsonAlias");
   }
 }

@@ -386,13 +386,14 @@ class UnknownFieldsTest {
   @Test
   void aFieldThatMayHaveBeenRenamedIsNotReadAsZero() {
     for (String stored : List.of("{'coins':500}", "{'coins':0}", "{'wallet':{'gold':500}}")) {
-      assertThatThrownBy(() -> json(stored).decode(Codecs.json(Purse.class)))
-          .isInstanceOf(CodecException.class)
-          .hasMessageContaining("@JsonAlias");
+      for (Class<?> type : List.of(Purse.class, SparsePurse.class)) {
+        assertThatThrownBy(() -> json(stored).decode(Codecs.json(type)))
+            .isInstanceOf(CodecException.class)
+            .hasMessageContaining("@JsonAlias");
+      }
     }
-    assertRefused(
-        Writes.update(
-            Codecs.json(SparsePurse.class), json("{'coins':500}"), p -> new SparsePurse(1)));
+    assertThatThrownBy(() -> updated(SparsePurse.class, "{'coins':500}", p -> new SparsePurse(1)))
+        .hasMessageContaining("@JsonAlias");
   }
 
   @Retired("tokens")

@@ -295,7 +295,7 @@ final class Assembly {
       if (slot instanceof Property property && given[property.index] == null) {
         if (property.placement == Property.Placement.UNWRAPPED) {
           unwrapped(property).refuseRenames(holder, strangers);
-        } else if (property.placement == Property.Placement.NAMED && property.omission == null) {
+        } else if (property.placement == Property.Placement.NAMED) {
           Renames.refuse(holder, property.name, property.type, strangers);
         }
       }
