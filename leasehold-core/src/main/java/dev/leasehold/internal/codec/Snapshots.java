@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Date;
 import java.util.Deque;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,10 @@ public final class Snapshots {
   }
 
   private @Nullable Object take(@Nullable Object value, Set<Object> met) {
-    if (value == null || value instanceof String) {
+    if (value == null
+        || value instanceof String
+        || value instanceof Long
+        || value instanceof Integer) {
       return value;
     }
     Structure structure = Structure.of(value.getClass());
@@ -131,6 +135,14 @@ public final class Snapshots {
       int size = sizeOf(held);
       return size == 0 ? Change.NONE : size > 0 ? Change.GROWN : Change.OTHER;
     }
+    if (source instanceof String || source instanceof Long || source instanceof Integer) {
+      return source.equals(held) ? Change.NONE : Change.OTHER;
+    }
+    if (snapshot instanceof List<?> one
+        && held instanceof List<?> other
+        && haveSameObjects(one, other)) {
+      return Change.NONE;
+    }
     Structure structure = Structure.of(source.getClass());
     if (structure.kind == Structure.Kind.SCALAR
         || structure.kind == Structure.Kind.OPAQUE
@@ -147,6 +159,16 @@ public final class Snapshots {
     return held instanceof Collection || Structure.of(held.getClass()).kind == Structure.Kind.HOLDER
         ? compareElements(before, held)
         : Change.OTHER;
+  }
+
+  private static boolean haveSameObjects(List<?> one, List<?> other) {
+    Iterator<?> others = other.iterator();
+    for (Object element : one) {
+      if (!others.hasNext() || element != others.next()) {
+        return false;
+      }
+    }
+    return !others.hasNext();
   }
 
   /** Returns -1 for anything but a collection, a map or an array. */

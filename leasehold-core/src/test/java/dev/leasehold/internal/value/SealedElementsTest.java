@@ -70,7 +70,8 @@ class SealedElementsTest {
   void whatIsBesideItIsStillChecked(Class<?> type) {
     assertThat(stored(rewrite(type, "{'receipt':'0:99','kind':'UNKNOWN'}")).get(0))
         .contains(":99'");
-    Writes.assertRefused(rewrite(type, "{'receipt':'0:99','level':60}"));
+    assertThatThrownBy(() -> stored(rewrite(type, "{'receipt':'0:99','level':60}")))
+        .hasMessageContaining("the unknown field 'level'");
     assertThatThrownBy(() -> stored(rewrite(type, "{'receipt':'0:99','kind':'DRAGON'}")))
         .hasMessageContaining("would change what is stored");
   }

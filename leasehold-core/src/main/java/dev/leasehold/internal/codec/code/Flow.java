@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param writes the inputs of each field of the object that it may assign, or change inside
  * @param assigned the origins of what it assigns to each field
  * @param branches it has a condition other than a test for null
+ * @param onlyLooks it is sure to change no object but its own, and of that only the fields
  * @param onlyAssigns it does nothing but put its parameters into fields
  */
 public record Flow(
@@ -32,6 +33,7 @@ public record Flow(
     Map<Field, Set<Object>> writes,
     Map<Field, Set<Object>> assigned,
     boolean branches,
+    boolean onlyLooks,
     boolean onlyAssigns) {
 
   /** An input that may differ between two runs, such as a clock. */
@@ -49,7 +51,7 @@ public record Flow(
     Map<Field, Set<Object>> writes = new HashMap<>();
     Structure.of(self).declared().forEach(field -> writes.put(field, anything));
     Stream.of(self.getDeclaredFields()).forEach(field -> writes.put(field, anything));
-    return new Flow(anything, Set.of(Origin.OTHER), writes, Map.of(), true, false);
+    return new Flow(anything, Set.of(Origin.OTHER), writes, Map.of(), true, false, false);
   }
 
   /** Returns the field of which a getter only returns the contents, or null if it does more. */

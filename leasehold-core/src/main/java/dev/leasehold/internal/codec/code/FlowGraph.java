@@ -54,6 +54,7 @@ final class FlowGraph {
   private final List<AbstractInsnNode> returns = new ArrayList<>();
   private boolean branches;
   private boolean onlyAssigns = true;
+  private boolean onlyLooks = true;
 
   FlowGraph(ClassFiles files, Class<?> self, Class<?> owner, MethodNode method)
       throws AnalyzerException {
@@ -77,7 +78,8 @@ final class FlowGraph {
     returns.forEach(each -> returned.addAll(originsOf(operand(each, 0), 0)));
     Map<Field, Set<Object>> writes = new HashMap<>();
     writers.forEach((field, nodes) -> writes.put(field, inputsOf(nodes)));
-    return new Flow(inputsOf(returns), returned, writes, assigned, branches, onlyAssigns);
+    return new Flow(
+        inputsOf(returns), returned, writes, assigned, branches, onlyLooks, onlyAssigns);
   }
 
   private void visit(AbstractInsnNode instruction) {
@@ -97,6 +99,7 @@ final class FlowGraph {
       return;
     }
     onlyAssigns &= isIdle(instruction);
+    onlyLooks &= onlyLooks(instruction);
     if (field != null) {
       edgesOf(instruction).add(field);
     } else if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.ARETURN) {
@@ -114,6 +117,17 @@ final class FlowGraph {
     }
   }
 
+  private static boolean onlyLooks(AbstractInsnNode instruction) {
+    if (instruction instanceof MethodInsnNode call) {
+      return KnownCalls.onlyLooks(call);
+    }
+    if (instruction instanceof InvokeDynamicInsnNode call) {
+      return call.name.startsWith("makeConcat");
+    }
+    int opcode = instruction.getOpcode();
+    return opcode != Opcodes.PUTFIELD && (opcode < Opcodes.IASTORE || opcode > Opcodes.SASTORE);
+  }
+
   private static boolean isIdle(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();
     return instruction instanceof MethodInsnNode call
@@ -129,6 +143,7 @@ final class FlowGraph {
   /** Takes in what another method of the same object does with the arguments of this call. */
   private void inline(AbstractInsnNode call, Flow callee) {
     onlyAssigns &= callee.onlyAssigns();
+    onlyLooks &= callee.onlyLooks();
     branches |= callee.branches();
     edgesOf(call).addAll(passed(call, callee.result()));
     callee

@@ -35,7 +35,7 @@ final class KnownCalls {
   private static final Pattern CHANGES_FIRST_ARGUMENT =
       Pattern.compile(
           "<init>|(add|put|set|remove|retain|offer|poll|compute|append|delete|getAnd|compareAnd)\\w*"
-              + "|\\w+(AndGet|Assign)|clear|sort(By|With)?|push|pop|merge|replace(All)?|insert|fill"
+              + "|\\w+(AndGet|Assign)|clear|(parallelS|s)ort\\w*|push|pop|merge|replace(All)?|insert|fill"
               + "|shuffle|reverse|swap|rotate|copy|flip|and|or|xor|getOrPut");
 
   private static final Pattern COPIES =
@@ -43,6 +43,11 @@ final class KnownCalls {
           "java/util/((List|Set|Map)#copyOf|Collections#unmodifiable\\w+|Optional#ofNullable"
               + "|(ArrayList|LinkedList|ArrayDeque|(Linked)?Hash(Set|Map))#<init>)"
               + "|kotlin/collections/\\w+#to(Mutable)?(List|Set|Map)|\\[.*#clone");
+
+  private static final Pattern ONLY_LOOKS =
+      Pattern.compile(
+          "java/lang/(Math|Boolean|Integer|Long|Float|Double|\\w+Exception|\\w*Error)#.*|java/(time|math)/\\w+#.*"
+              + "|(java|kotlin)/.*#(size|length|is(Empty|Blank)|currentTimeMillis|empty\\w*)|java/lang/(Object|Record)#<init>");
 
   private KnownCalls() {}
 
@@ -69,6 +74,14 @@ final class KnownCalls {
   /** Whether it gives the contents of its one argument in another container. */
   static boolean copies(MethodInsnNode call) {
     return COPIES.matcher(call.owner + "#" + call.name).matches() && !call.desc.startsWith("(I");
+  }
+
+  /** Whether it is sure to change none of its arguments. */
+  static boolean onlyLooks(MethodInsnNode call) {
+    return checksNull(call)
+        || copies(call)
+        || makesUnmodifiable(call)
+        || ONLY_LOOKS.matcher(call.owner + "#" + call.name).matches();
   }
 
   static boolean makesUnmodifiable(MethodInsnNode call) {

@@ -207,6 +207,7 @@ final class Assembly {
   }
 
   private Object finish() throws IOException {
+    in.at = outer;
     if (extras != null && !extras.strangers.isEmpty()) {
       refuseRenames(shape.type, extras.strangers);
     }

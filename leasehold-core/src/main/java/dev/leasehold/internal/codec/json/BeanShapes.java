@@ -287,6 +287,7 @@ final class BeanShapes {
       isConverted |= !written.equals(output.getType());
       property.shape = Conversions.of(shapes.binding, opened, input, own);
       shapes.binding.copies = false;
+      shapes.binding.hasLeaves = true;
     } else {
       later.add(() -> property.shape = shapes.shapeOf(input.getType(), own));
     }

@@ -26,6 +26,9 @@ abstract class Binding {
   /** Whether {@link Shape#copy} gives what decoding would, as it does where all are records. */
   boolean copies = true;
 
+  /** Whether any of its shapes is a converted leaf. */
+  boolean hasLeaves;
+
   /** Whether {@code JsonIdentityInfo} gives some of its objects ids. */
   volatile boolean hasObjectIds;
 

@@ -92,6 +92,11 @@ final class ClassRules {
     Construction construction = check(type, creator, List.of(shape.properties), setters);
     boolean direct = creator.build == null && creator.code instanceof Constructor;
     Flow creating = direct ? files.flowOf(type, creator.code) : null;
+    shape.onlyLooks =
+        creating != null
+            && shape.lazyGetters.isEmpty()
+            && !shape.isReachedByItsParts
+            && (creator.absent.length == 0 || creating.onlyLooks());
     boolean onlyAssigns =
         creating != null
             && shape.lazyGetters.isEmpty()
@@ -109,6 +114,8 @@ final class ClassRules {
               : flow != null
                   && assigned
                   && (setter == null || (flow.onlyAssigns() && flow.writes().size() == 1));
+      shape.onlyLooks &= setter == null || (flow != null && flow.onlyLooks());
+      shape.onlyLooks &= property.getter == null || files.flowOf(type, property.getter).onlyLooks();
       Executable taker = setter != null ? setter : takerOf(creator);
       int parameter = setter != null ? 0 : property.parameter;
       FieldDefault.Proof proof = FieldDefault.Proof.DERIVED;

@@ -14,6 +14,7 @@ import dev.leasehold.internal.codec.Schema;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.Function;
@@ -121,8 +122,10 @@ public final class JsonCodec<V> implements Schema<V> {
   /** Throws {@link CodecException} if it would not give back a stored field that it knows. */
   @Override
   public Reading<V> read(byte[] bytes, boolean checked) {
+    Reading<V> exact =
+        checked || !binding.hasLeaves || binding.hasObjectIds ? null : readIfExact(bytes);
     try {
-      return read(bytes, checked, false);
+      return exact != null ? exact : read(bytes, checked, false);
     } catch (IOException first) {
       if (binding.hasObjectIds) {
         // An id may come before its object, or stand inside a converted leaf. The whole value is
@@ -134,6 +137,20 @@ public final class JsonCodec<V> implements Schema<V> {
         }
       }
       throw failure("cannot be read from these bytes", first);
+    }
+  }
+
+  /**
+   * One encoding of the whole value is cheaper than one of each leaf. Returns null if it differs.
+   */
+  private @Nullable Reading<V> readIfExact(byte[] bytes) {
+    try {
+      Reading<V> reading = read(bytes, true, false);
+      return Arrays.equals(bytes, binding.write(binding.root(), reading.value(), view, Map.of()))
+          ? reading
+          : null;
+    } catch (IOException | RuntimeException leftToTheChecks) {
+      return null;
     }
   }
 

@@ -96,6 +96,7 @@ final class MapperShapes {
     if (shape != null) {
       return shape;
     }
+    binding.hasLeaves = true;
     binding.copies = false;
     if (!type.isAbstract() && !type.isArrayType() && !Structure.isOfJdk(type.getRawClass())) {
       rules.applyToOpaque(type.getRawClass());

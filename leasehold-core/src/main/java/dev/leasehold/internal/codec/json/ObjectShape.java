@@ -39,6 +39,9 @@ final class ObjectShape extends Shape {
   /** Whether the class files show that its creator and its setters only assign their fields. */
   boolean onlyAssigns;
 
+  /** Whether they show that this code changes nothing inside what it is given. */
+  boolean onlyLooks;
+
   /** Whether each slot is a field that is always written under its name. */
   private boolean hasOnlyFields;
 

@@ -35,7 +35,7 @@ final class Settling {
   void remember(Property property, @Nullable Object value) {
     if (!property.retired && (property.field != null || property.getter != null)) {
       stored[property.index] = true;
-      snapshots[property.index] = in.snapshots().take(value);
+      snapshots[property.index] = shape.onlyLooks ? value : in.snapshots().take(value);
     }
   }
 
