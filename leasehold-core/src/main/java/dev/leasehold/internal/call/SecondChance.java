@@ -56,9 +56,15 @@ final class SecondChance {
   /** A build is in the entry before it writes, so this read finds the field if any build has it. */
   private void readEntry(TableSchema schema, String fields, Runnable then) {
     Router router = write.router;
+    int learnt = schema.entriesLearnt();
     Completion<Value> learn =
         Completion.of(
             entry -> {
+              if (learnt != schema.entriesLearnt() && !schema.wasReadFor(fields, Long.MAX_VALUE)) {
+                // What has been learnt meanwhile may be newer than this.
+                readEntry(schema, fields, then);
+                return;
+              }
               schema.readFor(fields, entry.bare().bytes(), router.context.now());
               then.run();
             },

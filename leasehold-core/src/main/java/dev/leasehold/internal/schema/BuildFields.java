@@ -60,6 +60,10 @@ final class BuildFields {
       lines.add(line(step, step == Step.COLUMN ? "" + lines.size() : member.name(), member));
     }
     outline.tolerated().stream().sorted().forEach(name -> lines.add(Line.bare(Step.IGNORED, name)));
+    outline.retired().stream()
+        .filter(name -> members.stream().noneMatch(member -> member.name().equals(name)))
+        .sorted()
+        .forEach(name -> lines.add(Line.bare(Step.DROPPED, name)));
     String typeProperty = outline.typeProperty();
     if (typeProperty != null) {
       lines.add(Line.bare(Step.TYPE_ID, typeProperty));
@@ -77,7 +81,7 @@ final class BuildFields {
         name,
         place(member.value()),
         Set.of(stored ? kindOf(member.value()) : COMPUTED),
-        member.aliases(),
+        step == Step.COLUMN ? Set.of(member.name()) : member.aliases(),
         stored ? member.defaultJson() : null,
         stored && member.leftOut() ? Set.of(Note.LEFT_OUT) : Set.of());
   }
@@ -91,7 +95,7 @@ final class BuildFields {
     return switch (outline.kind()) {
       case "row" -> Step.COLUMN;
       case "list", "set" -> Step.ELEMENT;
-      case "map" -> Step.MAP_VALUE;
+      case "map", "unordered-map" -> Step.MAP_VALUE;
       case "one-of" -> Step.SUBTYPE;
       default -> Step.FIELD;
     };

@@ -64,12 +64,13 @@ final class EntryMerge {
     for (Line known : entry.at(pair.known)) {
       Line own = build.entry.find(pair.own, known.step(), known.name());
       boolean retired = isRetired(pair, known, converts);
-      Line line = own == null ? lacked(known, retired) : shared(known, own, path, retired);
+      Line line = own == null ? lacked(pair, known, retired) : shared(known, own, path, retired);
       changed |= !line.equals(known);
       Pair below = new Pair(known.holds(), own == null ? SchemaEntry.NOTHING : own.holds());
       lines.add(line.holding(place(below, line.pathBelow(path), retired)));
     }
     for (Line own : build.entry.at(pair.own)) {
+      requireDistinct(pair, own, path);
       if (entry.find(pair.known, own.step(), own.name()) == null) {
         changed = true;
         lines.add(added(pair, own, path, isRetired(pair, own, converts)));
@@ -87,23 +88,62 @@ final class EntryMerge {
     };
   }
 
-  private static Line lacked(Line known, boolean retired) {
-    return retired && known.step() == Step.FIELD ? known.with(Note.RETIRED) : known;
+  private Line lacked(Pair pair, Line known, boolean retired) {
+    if (known.step() != Step.FIELD || pair.own == SchemaEntry.NOTHING) {
+      return known;
+    } else if (retired) {
+      return known.with(Note.RETIRED);
+    }
+    return hasUnderAnyName(entry, build, pair, known) ? known : asGuest(known);
+  }
+
+  /** A build that lacks a field leaves it out while it is unset, which fixes its default. */
+  private static Line asGuest(Line line) {
+    boolean hasDefault = line.unset() != null && !line.notes().contains(Note.DEFAULTS_DIFFER);
+    return hasDefault ? line.with(Note.LEFT_OUT) : line;
+  }
+
+  /** Throws if two lines are one field to one build, and two fields to another. */
+  private void requireDistinct(Pair pair, Line own, String above) {
+    Line listed = entry.find(pair.known, own.step(), own.name());
+    for (Line known : entry.at(pair.known)) {
+      if (known.step() != own.step() || known.name().equals(own.name())) {
+        continue;
+      }
+      boolean clash;
+      if (own.step() == Step.COLUMN) {
+        clash = known.aliases().containsAll(own.aliases());
+      } else if (listed == null) {
+        clash =
+            known.isAliasOf(own) && build.entry.find(pair.own, known.step(), known.name()) != null;
+      } else {
+        clash =
+            own.isAliasOf(known)
+                && !listed.isAliasOf(known)
+                && !known.notes().contains(Note.RETIRED);
+      }
+      if (clash) {
+        throw refusal(
+            "One build would read %s as %s. Give a new field a name that no build has as an alias, and"
+                + " in an array the last place",
+            own.pathBelow(above), known.pathBelow(above));
+      }
+    }
   }
 
   private static Line shared(Line known, Line own, String above, boolean converts) {
     Set<Note> notes = union(known.notes(), own.notes());
-    notes.remove(Note.RETIRED);
-    if (!Objects.equals(known.unset(), own.unset())) {
+    String unset = notes.remove(Note.RETIRED) ? own.unset() : known.unset();
+    if (!Objects.equals(unset, own.unset())) {
       notes.add(Note.DEFAULTS_DIFFER);
     }
     if (!converts) {
       requireSameKind(known, own, own.pathBelow(above));
       if (isAmbiguous(notes) && !isAmbiguous(known.notes())) {
         throw refusal(
-            "A build leaves out %s while it is empty, and builds would read a missing one differently:"
+            "A build leaves out %s while it is unset, and builds would read a missing one differently:"
                 + " this one as %s, and the first as %s. Keep its default and its @JsonInclude as they"
-                + " were, or give it a new name",
+                + " were, or give it a new name. If values in which it is unset are meant to change, list it in its class's @Retired",
             own.pathBelow(above), shownDefault(own), shownDefault(known));
       }
     }
@@ -113,7 +153,7 @@ final class EntryMerge {
         known.holds(),
         union(known.kinds(), own.kinds()),
         union(known.aliases(), own.aliases()),
-        known.unset(),
+        unset,
         notes);
   }
 
@@ -145,6 +185,10 @@ final class EntryMerge {
 
   private Line added(Pair pair, Line own, String above, boolean converts) {
     String path = own.pathBelow(above);
+    if (own.step() == Step.FIELD && entry.find(pair.known, Step.DROPPED, own.name()) != null) {
+      throw refusal(
+          "An earlier build lists %s in @Retired, and would drop it. Give it another name", path);
+    }
     for (Line known : entry.at(pair.known)) {
       if (known.isAliasOf(own)) {
         shared(known, own, above, converts);
@@ -163,7 +207,7 @@ final class EntryMerge {
             path, known.pathBelow(above), known.name());
       }
     }
-    return line.with(Note.ADDED);
+    return asGuest(line.with(Note.ADDED));
   }
 
   /** Whether the build lacks a field that is in use, and nothing says what became of it. */

@@ -13,7 +13,7 @@ import java.util.Set;
 
 /**
  * Finds a build's guests: the fields of other builds that it can handle for as long as they are
- * unset. All objects of a class then agree on such a field, so nothing has to follow an object.
+ * unset. Its writes leave such a field out, so nothing has to follow an object.
  */
 final class Guests {
   private final SchemaEntry entry;
@@ -54,21 +54,11 @@ final class Guests {
       if (known.step() == Step.FIELD
           && !build.retired(pair.own()).contains(known.name())
           && !EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
-        String unset = known.unset();
-        guests.put(
-            known.name(),
-            unset == null ? Guest.NEVER_UNSET : new Guest(unset, isStoredAlike(pair, known)));
+        String unset = known.notes().contains(Note.DEFAULTS_DIFFER) ? null : known.unset();
+        guests.put(known.name(), unset == null ? Guest.NEVER_UNSET : new Guest(unset, false));
       }
     }
     return guests;
-  }
-
-  /** Whether each build that has a field stores it, under this name and in this form. */
-  private boolean isStoredAlike(Pair pair, Line known) {
-    return known.kinds().size() == 1
-        && !known.notes().contains(Note.LEFT_OUT)
-        && !known.notes().contains(Note.RETIRED)
-        && entry.at(pair.known()).stream().noneMatch(known::isAliasOf);
   }
 
   /** Code may move an object between any two places of its class, so all of them must agree. */

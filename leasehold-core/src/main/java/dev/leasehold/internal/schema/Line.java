@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param kinds what builds store there. It has several only after a change that was meant
  * @param aliases the other names under which a build reads it
  * @param unset what a missing field reads as in the first build that had it, as JSON, if that is a
- *     constant. It never changes, since builds that lack the field store it
+ *     constant.
  */
 public record Line(
     Step step,
@@ -27,7 +27,10 @@ public record Line(
   public enum Step {
     VALUE,
     FIELD,
-    /** A field of an object that is stored as an array. Its name is its position. */
+    /**
+     * A field of an object that is stored as an array. Its name is its position, and its aliases
+     * are the field's names.
+     */
     COLUMN,
     ELEMENT,
     MAP_VALUE,
@@ -36,6 +39,8 @@ public record Line(
     TYPE_ID,
     /** A name that a build passes over, although it is no field. */
     IGNORED,
+    /** A name that a build drops, since its class lists it in {@code Retired}. */
+    DROPPED,
     /** Says that a build takes any name here. */
     ANY
   }
@@ -44,7 +49,7 @@ public record Line(
   public enum Note {
     /** An earlier build had its class without it. */
     ADDED,
-    /** A build does not store it while it is empty. */
+    /** A build does not store it while it is unset, by an annotation or because it lacks it. */
     LEFT_OUT,
     /** Builds read a missing one differently. */
     DEFAULTS_DIFFER,
@@ -75,7 +80,7 @@ public record Line(
   String pathBelow(String above) {
     return switch (step) {
       case VALUE -> "$";
-      case FIELD, TYPE_ID, IGNORED -> above + "." + name;
+      case FIELD, TYPE_ID, IGNORED, DROPPED -> above + "." + name;
       case COLUMN, ELEMENT -> above + "[" + name + "]";
       case MAP_VALUE -> above + "{}";
       case SUBTYPE -> above + "<" + name + ">";

@@ -7,7 +7,7 @@ import dev.leasehold.internal.codec.json.JsonCodec;
 import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.store.Key;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +29,8 @@ public final class TableSchema {
   private final BuildFields build;
   private final Map<String, Long> readNanos = new HashMap<>();
   private @Nullable Integer retirements;
-  private volatile Map<Outline, Map<String, Guest>> guests = Map.of();
+  private int entriesLearnt;
+  private volatile IdentityHashMap<Outline, Map<String, Guest>> guests = new IdentityHashMap<>();
 
   /** It may run the constructors of the codec's classes. */
   public TableSchema(String table, JsonCodec<?> plain) {
@@ -56,23 +57,10 @@ public final class TableSchema {
     return EntryMerge.of(entry, build);
   }
 
-  /**
-   * Takes in other builds' fields. A guest stays one even if the entry is deleted, since values
-   * that were decoded with it may still be written.
-   */
+  /** Takes in other builds' fields. */
   public void learn(SchemaEntry entry) {
-    Map<Outline, Map<String, Guest>> all = new HashMap<>(guests);
-    Guests.of(entry, build)
-        .forEach(
-            (outline, found) -> {
-              Map<String, Guest> both = new LinkedHashMap<>(all.getOrDefault(outline, Map.of()));
-              found.forEach(
-                  (name, guest) ->
-                      both.merge(
-                          name, guest, (was, now) -> was.json().equals(now.json()) ? now : was));
-              all.put(outline, both);
-            });
-    guests = all;
+    entriesLearnt++;
+    guests = Guests.of(entry, build);
     UntraceableTypes.reconsider();
     if (retirements != null && retirements < entry.retirements()) {
       UntraceableTypes.retiredIn(key.name());
@@ -80,12 +68,18 @@ public final class TableSchema {
     retirements = entry.retirements();
   }
 
+  public int entriesLearnt() {
+    return entriesLearnt;
+  }
+
   /** Takes in an entry that was read because a value had those unknown fields. */
   public void readFor(String fields, byte @Nullable [] entry, long nowNanos) {
     if (readNanos.size() > MOST_READS_KEPT) {
       readNanos.clear();
     }
-    readNanos.putIfAbsent(fields, nowNanos);
+    if (readNanos.putIfAbsent(fields, nowNanos) != null) {
+      return;
+    }
     try {
       learn(SchemaEntry.of(entry));
     } catch (CodecException unreadable) {

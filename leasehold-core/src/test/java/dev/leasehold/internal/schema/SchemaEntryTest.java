@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.leasehold.Codec;
@@ -136,13 +137,45 @@ class SchemaEntryTest {
   }
 
   @Test
-  void anOldBuildStoresANewFieldOnlyAsItsFirstBuildLeftItUnset() {
-    openAll(Gold.class, ThreeLives.class, NoLives.class);
-    assertThat(rewritten(Gold.class, "{'gold':1,'lives':3}")).isEqualTo("{'gold':1,'lives':3}");
+  void anOldBuildLeavesOutAnUnsetFieldWhoseDefaultMustThenStay() {
+    openAll(Gold.class, ThreeLives.class);
+    assertThat(rewritten(Gold.class, "{'gold':1,'lives':3}")).isEqualTo("{'gold':1}");
     assertThatThrownBy(() -> rewritten(Gold.class, "{'gold':1,'lives':0}"))
         .hasMessageContainingAll("lives", "does not know");
-    openAll(Gold.class, SparseLives.class);
-    assertThat(rewritten(Gold.class, "{'gold':1}")).isEqualTo("{'gold':1}");
+    assertThatThrownBy(() -> open(NoLives.class)).hasMessageContaining("$.lives");
+    entry = entry.retiring("$.lives");
+    open(NoLives.class);
+    assertThat(rewritten(Gold.class, "{'gold':1,'lives':0}")).isEqualTo("{'gold':1}");
+
+    assertThatThrownBy(() -> openAll(ThreeLives.class, Gold.class, NoLives.class))
+        .hasMessageContaining("$.lives");
+    openAll(ThreeLives.class, NoLives.class);
+    assertThatThrownBy(() -> rewritten(Gold.class, "{'gold':1,'lives':3}"))
+        .hasMessageContaining("does not know");
+  }
+
+  @Retired("lives")
+  record Deathless(long gold) {}
+
+  record GoldAndCoins(long gold, long coins) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Stack(int id, int count) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Shifted(int id, int level, int count) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Longer(int id, int amount, int level) {}
+
+  @Test
+  void aNewFieldTakesNoNameOrPlaceThatAnotherBuildUses() {
+    assertThatThrownBy(() -> openAll(Deathless.class, NoLives.class))
+        .hasMessageContainingAll("$.lives", "@Retired");
+    openAll(NoLives.class, Deathless.class, NoLives.class);
+    assertClash(AliasedGold.class, GoldAndCoins.class, "$.coins");
+    assertClash(Stack.class, Shifted.class, "$[1]");
+    openAll(Stack.class, Longer.class, Stack.class);
   }
 
   record Purses(Gold hand, Gold bank) {}
@@ -163,7 +196,7 @@ class SchemaEntryTest {
     openAll(Chain.class, LongerChain.class);
     SchemaEntry full = entry;
     String chain = "{'next':{'next':null,'links':0},'links':0}";
-    assertThat(rewritten(Chain.class, chain)).isEqualTo(chain);
+    assertThat(rewritten(Chain.class, chain)).isEqualTo("{'next':{'next':null}}");
     open(LongerChain.class);
     assertThat(entry).as("after both builds have come back").isEqualTo(full);
   }
