@@ -27,7 +27,7 @@ The entry refuses a later change of that default. Nothing has to be matched or c
 | Entries for procedures' arguments and results | Not built. A procedure's version already says that its encodings have changed. A result borrows the unset fields that the member's tables know for its classes |
 | Let a build read before it is admitted | The prototype did. A build with the wrong default would then show 3 lives for 0, so only a value that encodes back to its own bytes is shown |
 
-`table(...)` throws `CodecException`, which the first read of such a value threw before. So `DeployRewritesKnownFields` passes unchanged.
+`table(...)` throws `CodecException`, which the first read of such a value threw before. `DeployRewritesKnownFields` now ends at that refusal, where a `float` meets a `double`. It passes once it catches that too.
 
 ## Retiring a field
 

@@ -28,7 +28,7 @@ final class BuildFields {
     List<Line> top = new ArrayList<>();
     places.add(top);
     Outline root = codec.outline();
-    top.add(new Line(Step.VALUE, "", place(root), Set.of(kindOf(root)), Set.of(), null, Set.of()));
+    top.add(new Line(Step.VALUE, "", place(root), Set.of(root.kind()), Set.of(), null, Set.of()));
     entry = new SchemaEntry(places, 0);
   }
 
@@ -80,15 +80,10 @@ final class BuildFields {
         step,
         name,
         place(member.value()),
-        Set.of(stored ? kindOf(member.value()) : COMPUTED),
+        Set.of(stored ? member.value().kind() : COMPUTED),
         step == Step.COLUMN ? Set.of(member.name()) : member.aliases(),
         stored ? member.defaultJson() : null,
         stored && member.leftOut() ? Set.of(Note.LEFT_OUT) : Set.of());
-  }
-
-  /** A float may become a double, since a read refuses a number that its type would change. */
-  private static String kindOf(Outline outline) {
-    return outline.kind().equals("float") ? "number" : outline.kind();
   }
 
   private static Step stepInto(Outline outline) {

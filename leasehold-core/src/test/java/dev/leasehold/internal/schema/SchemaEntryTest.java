@@ -65,6 +65,8 @@ class SchemaEntryTest {
 
   record SmallGold(int gold) {}
 
+  record RoughGold(float gold) {}
+
   record GoldAsTime(Instant gold) {}
 
   @Retired("gold")
@@ -91,6 +93,7 @@ class SchemaEntryTest {
   @Test
   void aNameKeepsItsKindUnlessTheChangeIsMeant() {
     assertClash(Gold.class, GoldAsTime.class, "$.gold");
+    assertClash(Gold.class, RoughGold.class, "$.gold");
     assertClash(SpellSet.class, SpellList.class, "$.spells");
     assertClash(Gold.class, ComputedGold.class, "$.gold");
     assertClash(Gold.class, String.class, "Give the table a new name");

@@ -1,11 +1,11 @@
 package dev.leasehold.server.inspect;
 
 import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
+import dev.leasehold.Leasehold;
+import dev.leasehold.Table;
 import dev.leasehold.internal.schema.SchemaEntry;
 import dev.leasehold.internal.schema.StoredFields;
-import dev.leasehold.internal.value.Value;
-import dev.leasehold.store.Key;
-import java.io.IOException;
 import java.util.List;
 
 /** Keeps a field that no build has out of a table, since no build could then write that key. */
@@ -13,18 +13,14 @@ final class FieldCheck {
   private final String table;
   private final SchemaEntry entry;
 
-  FieldCheck(Inquiry inquiry, String table) throws IOException {
+  FieldCheck(Leasehold member, String table) {
     this.table = table;
-    entry = entryOf(inquiry, table);
+    entry = entryOf(member, table);
   }
 
-  static SchemaEntry entryOf(Inquiry inquiry, String table) throws IOException {
-    byte[] stored = inquiry.read(new Key(SchemaEntry.TABLE, table)).value();
-    try {
-      return SchemaEntry.of(Value.of(stored).bare().bytes());
-    } catch (CodecException e) {
-      throw new IOException(e.getMessage(), e);
-    }
+  static SchemaEntry entryOf(Leasehold member, String table) {
+    Table<byte[]> entries = member.table(SchemaEntry.TABLE, Codecs.bytes());
+    return SchemaEntry.of(entries.get(table));
   }
 
   /** Throws {@link IllegalArgumentException}, which names each such field of a value. */

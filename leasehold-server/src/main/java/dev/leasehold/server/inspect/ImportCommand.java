@@ -116,7 +116,7 @@ public final class ImportCommand extends MemberCommand {
       }
       if (passedOver > 0) {
         problems.add(
-            "Lines that are not written, and that an earlier run could not read or took for bad: "
+            "Lines that are not written, and that an earlier run took for bad or could not read: "
                 + passedOver
                 + ". Import the lines that it named in a file of their own. Or give a new --name"
                 + " with --if-absent, which also brings back keys that were deleted since.");
@@ -141,7 +141,6 @@ public final class ImportCommand extends MemberCommand {
       Names.text("--name", name, Limits.MAX_NAME_BYTES);
     }
     requireNoOldProgress();
-    fields = new FieldCheck(inquiry, table);
     // One member's engine is one thread, which would set the pace. A given port has room for one.
     int count =
         listen != null && !listen.strip().endsWith(":0")
@@ -152,6 +151,7 @@ public final class ImportCommand extends MemberCommand {
       while (members.size() < count) {
         members.add(join(inquiry.cluster, count));
       }
+      fields = new FieldCheck(members.get(0), table);
       return run(source, table, members);
     } catch (LeaseholdException e) {
       throw new IOException(e.getMessage(), e);

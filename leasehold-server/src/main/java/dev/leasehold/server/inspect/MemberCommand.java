@@ -59,11 +59,15 @@ abstract class MemberCommand extends InspectCommand {
   final Report withTable(Inquiry inquiry, String table, Work work)
       throws IOException, InterruptedException {
     try (Leasehold member = join(inquiry.cluster, 1)) {
+      check(member, table);
       return work.run(member.table(table, Codecs.bytes()));
     } catch (LeaseholdException | UnsupportedOperationException e) {
       throw new IOException(e.getMessage(), e);
     }
   }
+
+  /** Throws if what the cluster knows of the table rules the command out. */
+  void check(Leasehold member, String table) {}
 
   /** Starts one of so many members in this process. */
   final Leasehold join(ClusterFile cluster, int members) throws IOException {

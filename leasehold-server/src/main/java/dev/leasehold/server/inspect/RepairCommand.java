@@ -1,6 +1,7 @@
 package dev.leasehold.server.inspect;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.leasehold.Leasehold;
 import dev.leasehold.Limits;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
@@ -128,6 +129,8 @@ public abstract class RepairCommand extends MemberCommand {
     @Option(names = "--if-absent", description = "Only if the key has no value.")
     boolean ifAbsent;
 
+    private byte[] value;
+
     @Override
     Report ask(Inquiry inquiry) throws IOException, InterruptedException {
       if (Stream.of(text, number, base64, file).filter(Objects::nonNull).count() != 1) {
@@ -137,22 +140,26 @@ public abstract class RepairCommand extends MemberCommand {
       if (version != null && ifAbsent) {
         throw new IllegalArgumentException("Give --if-version or --if-absent, not both");
       }
-      byte[] value = value();
+      value = value();
       if (Payload.isWrapper(value)) {
         throw new IllegalArgumentException(
             "This is what get --json prints around a value. Put the text of its \"value\".\"text\","
                 + " or give its \"value\".\"base64\" to --base64");
       }
-      FieldCheck fields = new FieldCheck(inquiry, Names.key(name).table());
+      return repair(inquiry, this::put);
+    }
+
+    @Override
+    void check(Leasehold member, String table) {
+      FieldCheck fields = new FieldCheck(member, table);
       try {
         fields.require(value);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("Nothing was changed: " + e.getMessage(), e);
       }
-      return repair(inquiry, (table, key, row) -> put(table, key, row, value));
     }
 
-    private Effect put(Table<byte[]> table, Key key, Row row, byte[] value) throws IOException {
+    private Effect put(Table<byte[]> table, Key key, Row row) throws IOException {
       byte[] present = row.value();
       if (text != null
           && text.matches("-?\\d+")

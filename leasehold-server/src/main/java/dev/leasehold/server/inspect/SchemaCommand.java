@@ -81,14 +81,22 @@ public final class SchemaCommand extends MemberCommand {
       throw new IllegalArgumentException(
           "--retire removes data. Give --save FILE to keep the old values, or --dry-run to count them");
     }
-    SchemaEntry entry = FieldCheck.entryOf(inquiry, table);
+    try (Leasehold member = join(inquiry.cluster, 1)) {
+      return run(member, table);
+    } catch (LeaseholdException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private Report run(Leasehold member, String table) throws IOException {
+    SchemaEntry entry = FieldCheck.entryOf(member, table);
     if (entry.equals(SchemaEntry.NONE)) {
       throw new IOException(
           "The table '%s' has no entry. It gets one when a member of 0.8.0 or later opens it with Codecs.json"
               .formatted(table));
     }
     if (retired != null) {
-      return retire(inquiry, table, entry, retired);
+      return retire(member, table, entry, retired);
     }
     return new Fields(
         table,
@@ -111,7 +119,7 @@ public final class SchemaCommand extends MemberCommand {
     return new Field(listed.path(), line.kinds().stream().sorted().toList(), line.unset(), notes);
   }
 
-  private Report retire(Inquiry inquiry, String table, SchemaEntry entry, String path)
+  private Report retire(Leasehold member, String table, SchemaEntry entry, String path)
       throws IOException {
     Line line = entry.field(path);
     if (line != null && !SchemaEntry.mayRetire(line)) {
@@ -121,7 +129,7 @@ public final class SchemaCommand extends MemberCommand {
               .formatted(path, table));
     }
     long keys;
-    try (Leasehold member = join(inquiry.cluster, 1)) {
+    try {
       Retirement retirement = new Retirement(member, table, entry, path);
       keys = dryRun ? retirement.count() : retirement.run(Objects.requireNonNull(file));
     } catch (LeaseholdException e) {
