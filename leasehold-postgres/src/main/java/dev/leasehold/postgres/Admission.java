@@ -208,13 +208,9 @@ final class Admission implements AutoCloseable {
       if (!last.isNone() && !candidate.isNamedBy(last)) {
         TimeUnit.NANOSECONDS.sleep(QUIET_NANOS);
       }
-      boolean wasQuiet;
-      if (mark != null && !last.isNone()) {
-        // The mark becomes the first anchor as it is, and the next round goes on from that.
-        wasQuiet = mark.end(memory) && move(view, last);
-      } else {
-        wasQuiet = move(view, candidate.anchor());
-      }
+      // An earlier mark becomes the first anchor as it is, and the next round goes on from that.
+      Anchor next = mark == null || last.isNone() ? candidate.anchor() : last;
+      boolean wasQuiet = (mark == null || mark.endWith(next, memory)) && move(view, next);
       timesInUse += wasQuiet ? 0 : 1;
     }
   }

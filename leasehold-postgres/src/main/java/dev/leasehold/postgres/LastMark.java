@@ -31,10 +31,22 @@ record LastMark(String text) {
     return new Anchor(call.lane(), words[1], words[2], Long.parseLong(words[3]), List.of(call));
   }
 
-  /** Makes this mark the last. Returns false if another has replaced it. */
-  boolean end(ClusterMemory memory) {
+  /**
+   * Replaces this mark by the last, which describes the first anchor. Members of 0.7.2 join again
+   * only if there is one. Returns false if another has replaced this.
+   */
+  boolean endWith(Anchor first, ClusterMemory memory) {
+    Anchor.Call call = first.calls().get(0);
+    String last =
+        "%s %s %s %s %s %s"
+            .formatted(
+                ENDED,
+                first.lineage(),
+                first.server(),
+                first.databaseMillis(),
+                call.lane(),
+                call.number());
     return memory.replaceMark(
-        text.getBytes(StandardCharsets.US_ASCII),
-        text.replace(StoreMarks.POSTGRES, ENDED).getBytes(StandardCharsets.US_ASCII));
+        text.getBytes(StandardCharsets.US_ASCII), last.getBytes(StandardCharsets.US_ASCII));
   }
 }

@@ -184,7 +184,7 @@ public final class MemberProcess {
     }
     engineNode.close();
     reserve.giveUp();
-    // The store leaves a last mark with the coordinator, through the keeper.
+    // A store may leave a last mark with the coordinator, through the keeper.
     closeStore();
     keeperNode.close();
     Logs.flush();

@@ -62,6 +62,14 @@ class UpgradeTest {
     assertThat(memory.mark()).asString(StandardCharsets.US_ASCII).startsWith("postgres-2 ");
   }
 
+  /** Without a mark an old member does not join again, and an old gateway takes any database. */
+  @Test
+  void aCoordinatorThatNoOldReleaseHasUsedGetsThatMarkToo() {
+    open();
+
+    assertThat(memory.mark()).asString(StandardCharsets.US_ASCII).startsWith("postgres-2 ");
+  }
+
   /** Leaves a mark as 0.7.2 did, of a call so far after the last that the database has. */
   private byte[] mark(int ahead) throws SQLException {
     String words =
