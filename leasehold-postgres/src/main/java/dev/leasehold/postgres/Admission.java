@@ -72,16 +72,15 @@ final class Admission implements AutoCloseable {
     return pass != null ? pass : admit(session, null);
   }
 
-  /**
-   * Returns only if an answer may be passed on. The coordinator and the standby work side by side.
-   */
+  /** Returns only if an answer may be passed on. */
   void confirm(Pass pass, Session.Answer<?> answer) throws SQLException {
+    // The standby comes first. Once promoted, it would be refused for lacking a recorded call.
+    standby.await(pass.server, answer.call());
     Future<Boolean> recorded =
         keeper.record(
             new Anchor.Report(pass.anchorId, answer.call(), answer.found(), databaseMillis),
             pass.stamp);
     try {
-      standby.await(pass.server, answer.call());
       if (!recorded.get(Link.PATIENCE_SECONDS, TimeUnit.SECONDS)) {
         admitted.updateAndGet(present -> pass.isLike(present) ? null : present);
         throw new SQLException(
@@ -225,7 +224,7 @@ final class Admission implements AutoCloseable {
     return present.id() != from.anchor().id();
   }
 
-  private static SQLException stopping(InterruptedException cause) {
+  static SQLException stopping(InterruptedException cause) {
     Thread.currentThread().interrupt();
     return new SQLException("The process is stopping.", "57014", cause);
   }

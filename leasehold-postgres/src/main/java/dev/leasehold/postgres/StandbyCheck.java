@@ -63,7 +63,7 @@ final class StandbyCheck implements AutoCloseable {
   }
 
   /** Returns once a standby has the call, if its server is meant to have one. */
-  void await(Server server, Anchor.Call call) throws SQLException, InterruptedException {
+  void await(Server server, Anchor.Call call) throws SQLException {
     if (isDeclaredAway || !server.hasStandby()) {
       return;
     }
@@ -76,6 +76,8 @@ final class StandbyCheck implements AutoCloseable {
       if (!found.await(Link.PATIENCE_SECONDS, TimeUnit.SECONDS)) {
         throw noWord();
       }
+    } catch (InterruptedException e) {
+      throw Admission.stopping(e);
     } finally {
       waiting.remove(call);
     }

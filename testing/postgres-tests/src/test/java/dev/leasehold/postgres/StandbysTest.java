@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,26 @@ class StandbysTest {
       TestServer.run(standby, "select pg_wal_replay_resume()");
     }
     assertThat(commit.get()).isTrue();
+  }
+
+  @Test
+  void noCallIsRecordedThatWouldGetTheStandbyRefusedAfterItsPromotion() throws Exception {
+    TestMemory memory = new TestMemory();
+    TestMember running = new TestMember(SERVER.connect(memory.of(store())));
+    String standby = url(SERVER.postgres.standbyPort());
+    TestServer.run(standby, "select pg_wal_replay_pause()");
+    try {
+      TestServer.await(
+          () ->
+              TestServer.run(standby, "select pg_get_wal_replay_pause_state()").contains("paused"));
+      running.expectNoAnswer(running.claim("ada", 1));
+
+      String anchored = Arrays.toString(Columns.pairs(memory.view().anchor().calls()));
+      assertThat(TestServer.run(standby, "select leasehold.lacks(array" + anchored + ")"))
+          .containsExactly("f");
+    } finally {
+      TestServer.run(standby, "select pg_wal_replay_resume()");
+    }
   }
 
   @Test
