@@ -67,7 +67,6 @@ class MovesTest {
       useHotKeysForASecond();
     }
     long[] before = served();
-    long movesBefore = moves();
     useHotKeysForASecond();
     long[] served = served();
     Arrays.setAll(served, member -> served[member] - before[member]);
@@ -76,7 +75,14 @@ class MovesTest {
     long fairShare = Arrays.stream(served).sum() / MEMBERS;
     assertThat(Arrays.stream(served))
         .allMatch(calls -> calls > fairShare / 2 && calls < fairShare * 3 / 2);
-    assertThat(moves() - movesBefore).isLessThan(3);
+
+    // The coldest keys are judged only every few seconds, so the last may move in the next one.
+    useHotKeysForASecond();
+    long settled = moves();
+    for (int second = 0; second < 2; second++) {
+      useHotKeysForASecond();
+    }
+    assertThat(moves()).isEqualTo(settled).isLessThan(KEYS * 3 / 2);
   }
 
   @Test
