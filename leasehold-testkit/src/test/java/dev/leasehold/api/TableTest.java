@@ -3,12 +3,14 @@ package dev.leasehold.api;
 import static dev.leasehold.api.Game.ADD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.leasehold.AsyncTable;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Limits;
 import dev.leasehold.NotAppliedException;
+import dev.leasehold.OutcomeUnknownException;
 import dev.leasehold.RefusedException;
 import dev.leasehold.Table;
 import dev.leasehold.UpdateFailedException;
@@ -201,9 +203,17 @@ class TableTest extends ClusterTest {
   void futuresEndWhileAnUpdateBlocksTheEngine() {
     CompletableFuture<Long> unblocked = new CompletableFuture<>();
     CompletableFuture<Long> blocking = a.banks().async().update("k", old -> unblocked.join());
-    assertThatThrownBy(blocking::join).hasCauseInstanceOf(NotAppliedException.class);
+    Throwable ending = catchThrowable(blocking::join).getCause();
     unblocked.complete(1L);
-    assertThat(a.banks().apply("k", ADD, 5L)).isEqualTo(5);
+    long after = a.banks().apply("k", ADD, 5L);
+
+    // If the engine gets no CPU at the deadline, another thread ends the call, and knows less.
+    if (ending instanceof OutcomeUnknownException) {
+      assertThat(after).isIn(5L, 6L);
+    } else {
+      assertThat(ending).isInstanceOf(NotAppliedException.class);
+      assertThat(after).isEqualTo(5);
+    }
   }
 
   @Test
