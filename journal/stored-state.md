@@ -75,6 +75,21 @@ so only the mapper's row is beyond doubt. Encoding alone is level within that no
 
 The first version sent every object through the general path. In one run a plain record's change at the owner was then 27 to 35% slower than 0.7.2's. Objects whose fields are all plain now have a loop of their own.
 
+Values that are mostly converted leaves, or whose setters copy their lists, were first 1.4 to 3 times slower than in 0.7.2 (a read of 16 dates and decimals: 7.1 → 17.6 µs). Now such a value is encoded once as a whole, and its leaves are judged
+only if that differs (7.0 to 9.9 µs in three runs). Code that provably only looks at its arguments gets no snapshot (a bean: 6.3 → 2.1 to 4.9, against 2.8). A list of `@JsonValue` wrappers is still slower: 1.3 → 1.8 µs to read, and 2.9 → 3.4 to write.
+
+## What a model-run test found in the first version
+
+| Find | Cause | Fix |
+|---|---|---|
+| A list was put back, and a transient sum of it was not | Putting back made an object that never existed | Such a field is not put back, and the read fails |
+| A holder's setter stamped a `false` that was left out | Each class was judged alone | A field that another class's code may fill has no constant default, and is stored |
+| A static `new HashMap<>(Map.of(..))` counted as a constant | A copy inherited "unmodifiable" | It does not |
+| `items.forEach(found::add)` counted as a constant | A lambda depended only on what it captured | It depends on the call that is given it |
+| A builder's changed default changed a written null | An empty field was left out without proof | It is stored unless its default is proven, and builders and factories are followed |
+| A retry of 0.7.2's request said "reused" | Its fingerprint had the fields that are newly stored | A request's forms leave them out |
+| An initialiser's `TreeSet`, a `HashMap` and a map keyed by dates hid from a table's entry | Outlines came from declared types | They come from what a decoded object holds |
+
 ## What is left
 
 - A record whose constructor drops elements by the clock cannot be read once it would. Java cannot make a record without its constructor. The bytes are safe, and `@Retired` mends it.
@@ -82,4 +97,5 @@ The first version sent every object through the general path. In one run a plain
 - A value in which an id comes before its object is read as one leaf, so a setter's change in it fails the read and is not put back.
 - `ExcusedState` stays, against the study's plan. An application's own codec may store a transient field, and a compare-and-set must see it.
 - A float's stored digits are no longer kept. JDK 17 and 19 print some floats differently, so `float` and `double` are different kinds in a table's entry.
-- The code did not shrink: `internal/codec` grew from 7,943 to about 12,250 lines.
+- A receipt of 0.7.2 does not match a retry whose argument has since gained a field, if another field holds a default other than zero. A fingerprint has room for two forms, and that would need a third.
+- The code did not shrink: `internal/codec` grew from 7,943 to about 12,700 lines.

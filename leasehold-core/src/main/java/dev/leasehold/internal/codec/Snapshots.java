@@ -43,6 +43,9 @@ public final class Snapshots {
 
     /** Whether nothing was stored for a field, so that code may fill it. */
     boolean wasMissing(Object holder, Field field);
+
+    /** Whether something that is not stored is worked out from a field. */
+    boolean feedsUnstored(Object holder, Field field);
   }
 
   /**
@@ -301,6 +304,14 @@ public final class Snapshots {
       return sourceOf(snapshot);
     }
     @Nullable Object[] parts = new Object[before.parts.length];
+    for (int i = 0; i < before.fields.length; i++) {
+      Field field = before.fields[i];
+      if (knowledge.feedsUnstored(before.source, field)
+          && !knowledge.wasMissing(before.source, field)
+          && compare(before.parts[i], Structure.read(field, before.source)) != Change.NONE) {
+        throw new IllegalAccessException(field + " cannot be put back alone");
+      }
+    }
     for (int i = 0; i < parts.length; i++) {
       parts[i] = restore(before.parts[i]);
     }

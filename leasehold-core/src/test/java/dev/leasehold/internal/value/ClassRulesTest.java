@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
 import dev.leasehold.Stored;
@@ -47,7 +48,11 @@ class ClassRulesTest {
                     null,
                     "-proc:none",
                     "-cp",
-                    jarOf(Stored.class) + File.pathSeparator + jarOf(JsonProperty.class),
+                    jarOf(Stored.class)
+                        + File.pathSeparator
+                        + jarOf(JsonProperty.class)
+                        + File.pathSeparator
+                        + jarOf(ObjectMapper.class),
                     source.toString()))
         .isZero();
     return new ClassLoader(getClass().getClassLoader()) {
@@ -137,6 +142,7 @@ class ClassRulesTest {
   @ValueSource(
       strings = {
         "LocalDate u = LocalDate.now();",
+        "static final Map<Long, Long> PRICES = new HashMap<>(Map.of(1L, 5L)); Long u = PRICES.get(1L);",
         "boolean u; A() { if (Year.now().isLeap()) u = true; }",
         "String u; A() { this(System.getenv(\"ZONE\")); } A(String zone) { u = zone; }",
         "final List<Year> u = new ArrayList<>(); A() { u.add(Year.now()); }",
@@ -189,6 +195,11 @@ class ClassRulesTest {
         "[] | public record A(String name, List<Long> v) { public A { name.length(); v = v == null ? List.of() : List.copyOf(v); } }",
         "0 | public record A(long gold, long v) { public A { if (gold < 100) throw new IllegalArgumentException(); } }",
         " | public int v = Year.now().getValue();",
+        " | public record A(List<Long> all, Set<Long> v) { public A { if (v == null) { v = new HashSet<>(); all.forEach(v::add); } } }",
+        "3 | @com.fasterxml.jackson.databind.annotation.JsonDeserialize(builder = A.B.class) public record A(long at, long v) { static class B { long at = System.nanoTime(), v = 3; public B withAt(long n) { at = n; return this; } public B withV(long n) { v = n; return this; } public A build() { return new A(at, v); } } }",
+        "3 | @com.fasterxml.jackson.databind.annotation.JsonDeserialize(builder = A.B.class) public record A(long at, long v) { A(B b) { this(b.at, b.v); } static class B { long at, v = 3; public B withAt(long n) { at = n; return this; } public B withV(long n) { v = n; return this; } public A build() { return new A(this); } } }",
+        " | @com.fasterxml.jackson.databind.annotation.JsonDeserialize(builder = A.B.class) public record A(long at, long v) { static class B { long at, v; public B withAt(long n) { at = n; return this; } public B withV(long n) { v = n; return this; } public A build() { return new A(at, v == 0 ? at : v); } } }",
+        "0 | public long at, v; A(long at, long v) { this.at = at; this.v = v; } @JsonCreator static A of(@JsonProperty(\"at\") long at, @JsonProperty(\"v\") long v) { return new A(at, v); }",
         " | public record A(long gold, Long v) { public A { v = v == null ? gold / 10 : v; } }",
         " | public long v; long gold; public long getGold() { return gold; } public void setGold(long g) { gold = g; v = 1; }"
       })

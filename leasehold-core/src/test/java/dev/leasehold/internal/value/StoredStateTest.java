@@ -20,14 +20,17 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.json.Guest;
 import dev.leasehold.internal.codec.json.JsonCodec;
+import dev.leasehold.internal.codec.json.Outline;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
@@ -36,12 +39,14 @@ import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Date;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -150,7 +155,7 @@ class StoredStateTest {
     public void setAll(List<Stamped> given) {
       given.forEach(each -> each.setGold(each.gold + 1));
       Collections.reverse(given);
-      indexed = given.size();
+      indexed = 1;
       given.remove(0);
       all = given;
     }
@@ -388,6 +393,124 @@ class StoredStateTest {
     order.count = 0;
     assertThat(lasting(NewOrder.class, order))
         .isNotEqualTo(lasting(OldOrder.class, new OldOrder()));
+  }
+
+  static final class Clamping {
+    public int max = 10;
+    private int hp;
+    transient double ratio;
+
+    public int getHp() {
+      return hp;
+    }
+
+    public void setHp(int to) {
+      hp = Math.min(to, 5);
+      ratio = (double) hp / max;
+    }
+  }
+
+  static final class Healing {
+    private Clamping pet;
+
+    public Clamping getPet() {
+      return pet;
+    }
+
+    public void setPet(Clamping given) {
+      pet = given;
+      pet.setHp(5);
+    }
+  }
+
+  @Test
+  void aFieldIsNotPutBackIfSomethingUnstoredWouldStayAsItWas() {
+    assertThatThrownBy(() -> rewritten(Clamping.class, "{'max':10,'hp':7}"))
+        .hasMessageContaining("Clamping.hp");
+    assertThatThrownBy(() -> rewritten(Healing.class, "{'pet':{'max':10,'hp':2}}"))
+        .hasMessageContaining("Healing.pet");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static final class Quest {
+    public long due;
+    public boolean failed;
+  }
+
+  static final class Judging {
+    private Quest quest;
+
+    public Quest getQuest() {
+      return quest;
+    }
+
+    public void setQuest(Quest given) {
+      quest = given;
+      quest.failed |= quest.due < System.currentTimeMillis();
+    }
+  }
+
+  @Test
+  void aFieldThatItsHolderMayStampIsNotLeftOut() {
+    String stored = "{'quest':{'due':7,'failed':false}}";
+    assertThat(rewritten(Judging.class, stored)).isEqualTo(stored);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class Invoice {
+    public int count = 1;
+    public Instant paidAt;
+    private boolean paid;
+
+    public boolean isPaid() {
+      return paid;
+    }
+
+    public void setPaid(boolean now) {
+      paid = now;
+      paidAt = now ? Instant.now() : null;
+    }
+  }
+
+  @Test
+  void aRequestLeavesOutWhatEarlierReleasesDid() {
+    Codec<Invoice> codec = Codecs.json(Invoice.class);
+    assertThat(Writes.text(Value.encode(codec, new Invoice()).canonical(codec)))
+        .isEqualTo("{'count':1,'paid':false}");
+  }
+
+  record CheckedOrder(int count, String currency) {
+    CheckedOrder {
+      if (count < 5) {
+        throw new IllegalArgumentException();
+      }
+      currency = currency == null ? "gold" : currency;
+    }
+  }
+
+  @Test
+  void aDefaultIsFoundForARequestThoughItsConstructorTakesNoSample() {
+    assertThat(lasting(CheckedOrder.class, new CheckedOrder(5, null)))
+        .isEqualTo(json("{'count':5}").bytes());
+  }
+
+  static final class Decks {
+    public Set<String> linked;
+    public Set<String> sorted = new TreeSet<>();
+    public Map<String, Long> inOrder;
+    public HashMap<String, Long> hashed;
+    public Map<LocalDate, Quest> byDay;
+  }
+
+  @Test
+  void anOutlineShowsWhichContainersKeepAnOrderAndWhatConvertedOnesHold() {
+    List<Outline> fields =
+        ((JsonCodec<?>) Codecs.json(Decks.class))
+            .outline().members().stream().map(Outline.Member::value).toList();
+    assertThat(fields)
+        .extracting(Outline::kind)
+        .containsExactly("list", "set", "map", "unordered-map", "map");
+    assertThat(fields.get(4).members().get(0).value().type()).isEqualTo(Quest.class);
   }
 
   record Maybe(Optional<String> crest) {}

@@ -10,6 +10,7 @@ import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,13 +66,26 @@ public final class ClassFiles {
   }
 
   /** Whether a method, or any that it calls, may take something from outside its arguments. */
-  boolean reachesOutside(Executable code) {
+  public boolean reachesOutside(Executable code) {
     return new Reach(this, find(code.getDeclaringClass(), code)).outside != null;
   }
 
-  /** Returns the fields that a method may assign after their objects have been constructed. */
-  Set<Field> assignedLaterBy(Executable code) {
-    return new Reach(this, find(code.getDeclaringClass(), code)).writes;
+  /**
+   * Returns the fields, of whichever objects, that a method may assign.
+   *
+   * @param orFill also those of the objects that it makes, and those whose contents it may change
+   */
+  public Set<Field> touchedBy(Executable code, boolean orFill) {
+    Reach reach = new Reach(this, find(code.getDeclaringClass(), code));
+    Set<Field> fields = new HashSet<>(reach.writes);
+    if (orFill) {
+      fields.addAll(reach.constructs);
+      reach.reads.stream()
+          .filter(
+              field -> reach.changes && Structure.of(field.getType()).kind != Structure.Kind.SCALAR)
+          .forEach(fields::add);
+    }
+    return fields;
   }
 
   /** False for a class that was made at run time, and in a native image. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param returned the origins of that
  * @param writes the inputs of each field of the object that it may assign, or change inside
  * @param assigned the origins of what it assigns to each field
+ * @param made the objects that it constructs
  * @param branches it has a condition other than a test for null
  * @param onlyLooks it is sure to change no object but its own, and of that only the fields
  * @param onlyAssigns it does nothing but put its parameters into fields
@@ -32,6 +33,7 @@ public record Flow(
     Set<Object> returned,
     Map<Field, Set<Object>> writes,
     Map<Field, Set<Object>> assigned,
+    List<Made> made,
     boolean branches,
     boolean onlyLooks,
     boolean onlyAssigns) {
@@ -39,7 +41,15 @@ public record Flow(
   /** An input that may differ between two runs, such as a clock. */
   record Outside(String name) {}
 
+  /** An input that is one field of a parameter. */
+  record FieldOf(int parameter, Field field) {}
+
+  /** A call of a constructor, with the inputs of each argument. */
+  record Made(String owner, String descriptor, List<Set<Object>> arguments) {}
+
   enum Origin {
+    /** Among the inputs of an argument, the object itself. */
+    SELF,
     NULL,
     UNMODIFIABLE,
     OTHER
@@ -51,7 +61,8 @@ public record Flow(
     Map<Field, Set<Object>> writes = new HashMap<>();
     Structure.of(self).declared().forEach(field -> writes.put(field, anything));
     Stream.of(self.getDeclaredFields()).forEach(field -> writes.put(field, anything));
-    return new Flow(anything, Set.of(Origin.OTHER), writes, Map.of(), true, false, false);
+    return new Flow(
+        anything, Set.of(Origin.OTHER), writes, Map.of(), List.of(), true, false, false);
   }
 
   /** Returns the field of which a getter only returns the contents, or null if it does more. */

@@ -79,7 +79,24 @@ final class FlowGraph {
     Map<Field, Set<Object>> writes = new HashMap<>();
     writers.forEach((field, nodes) -> writes.put(field, inputsOf(nodes)));
     return new Flow(
-        inputsOf(returns), returned, writes, assigned, branches, onlyLooks, onlyAssigns);
+        inputsOf(returns), returned, writes, assigned, made(), branches, onlyLooks, onlyAssigns);
+  }
+
+  private List<Flow.Made> made() {
+    List<Flow.Made> made = new ArrayList<>();
+    for (AbstractInsnNode instruction : code) {
+      if (instruction instanceof MethodInsnNode call && call.name.equals("<init>")) {
+        made.add(
+            new Flow.Made(
+                call.owner,
+                call.desc,
+                operands.of(call).stream()
+                    .skip(1)
+                    .map(each -> isSelf(each) ? Set.<Object>of(Flow.Origin.SELF) : inputsOf(each))
+                    .toList()));
+      }
+    }
+    return made;
   }
 
   private void visit(AbstractInsnNode instruction) {
@@ -89,7 +106,12 @@ final class FlowGraph {
       inline(instruction, own);
       return;
     }
-    operands.of(instruction).forEach(edgesOf(instruction)::addAll);
+    Flow.FieldOf part = fieldOfParameter(instruction);
+    if (part != null) {
+      edgesOf(instruction).add(part);
+    } else {
+      operands.of(instruction).forEach(edgesOf(instruction)::addAll);
+    }
     Field field = ownField(instruction);
     if (field != null && (opcode == Opcodes.PUTFIELD || opcode == Opcodes.PUTSTATIC)) {
       Set<Object> origins = originsOf(operand(instruction, receivers), 0);
@@ -160,7 +182,8 @@ final class FlowGraph {
 
   private Set<Object> passed(AbstractInsnNode call, Set<Object> inputs) {
     Set<Object> nodes = new HashSet<>();
-    for (Object input : inputs) {
+    for (Object each : inputs) {
+      Object input = each instanceof Flow.FieldOf part ? part.parameter() : each;
       nodes.addAll(input instanceof Integer number ? operand(call, number + 1) : Set.of(input));
     }
     return nodes;
@@ -179,6 +202,12 @@ final class FlowGraph {
               reach.reads.stream().filter(read -> reach.changes && canChange(read.getType())))
           .filter(this::isOwn)
           .forEach(field -> add(writers, field, Set.of(instruction)));
+    }
+    for (Set<AbstractInsnNode> argument : operands.of(instruction)) {
+      // Whoever is given a lambda may call it with anything else that it has.
+      makersOf(argument).stream()
+          .filter(InvokeDynamicInsnNode.class::isInstance)
+          .forEach(lambda -> edgesOf(lambda).add(instruction));
     }
     if (!(instruction instanceof FieldInsnNode)) {
       changeArguments(instruction, reach, 0);
@@ -304,7 +333,10 @@ final class FlowGraph {
       } else if (own != null) {
         origins.addAll(originsIn(maker, own.returned(), depth + 1));
       } else if (!copied.isEmpty()) {
-        origins.addAll(originsOf(copied, depth + 1));
+        // A copy of what cannot be modified may well be.
+        originsOf(copied, depth + 1)
+            .forEach(
+                each -> origins.add(each == Flow.Origin.UNMODIFIABLE ? Flow.Origin.OTHER : each));
       } else if (maker instanceof MethodInsnNode call && KnownCalls.makesUnmodifiable(call)) {
         origins.add(Flow.Origin.UNMODIFIABLE);
       } else {
@@ -370,6 +402,18 @@ final class FlowGraph {
             ? isSelf(operand(access, 0))
             : method.name.equals("<clinit>") && access.owner.equals(Type.getInternalName(owner));
     return own ? ClassFiles.field(owner, access) : null;
+  }
+
+  private Flow.@Nullable FieldOf fieldOfParameter(AbstractInsnNode instruction) {
+    if (instruction.getOpcode() != Opcodes.GETFIELD) {
+      return null;
+    }
+    List<AbstractInsnNode> makers = List.copyOf(makersOf(operand(instruction, 0)));
+    int parameter =
+        makers.size() == 1 ? operands.parameters.indexOf(makers.get(0)) - receivers : -1;
+    Field field =
+        parameter < 0 || !onlyLooks ? null : ClassFiles.field(owner, (FieldInsnNode) instruction);
+    return field == null ? null : new Flow.FieldOf(parameter, field);
   }
 
   private boolean isOwn(Field field) {

@@ -9,8 +9,11 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * contracts. Their class files are not read: they are full of caches, and differ between versions.
  */
 final class KnownCalls {
+  private static final String TREES = "com\\.fasterxml\\.jackson\\.databind\\.(JsonNode|node\\.)";
+
   private static final Pattern LIBRARIES =
-      Pattern.compile("(java|javax|jdk|sun|kotlin|org\\.slf4j|com\\.google\\.common)\\.|\\[");
+      Pattern.compile(
+          "(java|javax|jdk|sun|kotlin|org\\.slf4j|com\\.google\\.common)\\.|" + TREES + "|\\[");
 
   /** The classes whose methods work only on their arguments, but for those of the next pattern. */
   private static final Pattern SELF_CONTAINED =
@@ -23,7 +26,9 @@ final class KnownCalls {
               + "|kotlin\\.(\\w+|(jvm|collections|text|ranges|sequences|comparisons|math|enums"
               + "|properties|reflect)\\..*|time\\.Duration.*)"
               + "|com\\.google\\.common\\.(collect|base|primitives|math|util\\.concurrent\\.Atomic).*"
-              + "|org\\.slf4j\\..*|\\[.*");
+              + "|"
+              + TREES
+              + ".*|org\\.slf4j\\..*|\\[.*");
 
   private static final Pattern OUTSIDE =
       Pattern.compile(

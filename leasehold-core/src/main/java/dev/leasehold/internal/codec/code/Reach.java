@@ -42,6 +42,9 @@ final class Reach {
   /** The fields that it assigns, other than in their objects' constructors. */
   final Set<Field> writes = new HashSet<>();
 
+  /** The fields of the objects that it makes. */
+  final Set<Field> constructs = new HashSet<>();
+
   /** Whether it may change an object that it has not made. */
   boolean changes;
 
@@ -84,8 +87,14 @@ final class Reach {
         }
       }
     } else if (instruction instanceof FieldInsnNode access) {
-      if (opcode != Opcodes.PUTFIELD || !constructing) {
-        access(ClassFiles.field(user, access), opcode, access.name);
+      Field field = ClassFiles.field(user, access);
+      if (opcode == Opcodes.PUTFIELD
+          && constructing
+          && field != null
+          && field.getDeclaringClass().isAssignableFrom(user)) {
+        constructs.add(field);
+      } else {
+        access(field, opcode, access.name);
       }
     } else {
       changes |= opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE;

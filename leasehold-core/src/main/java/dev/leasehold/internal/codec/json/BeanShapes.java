@@ -265,6 +265,7 @@ final class BeanShapes {
             && field != null
             && !input.getType().hasRawClass(Optional.class);
     if (opened.mayOmit()) {
+      shapes.binding.omits = true;
       property.omission =
           (providers, value) -> opened.omits(providers, wraps ? Optional.ofNullable(value) : value);
     }

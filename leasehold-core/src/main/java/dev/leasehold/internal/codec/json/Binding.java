@@ -47,6 +47,12 @@ abstract class Binding {
   /** The classes that can be read but not written, each with the reason. */
   final Map<Class<?>, String> unwritable = new ConcurrentHashMap<>();
 
+  /** The fields that the code of another class may fill, and from what. */
+  final Map<Field, FieldDefault.Proof> filledByHolders = new ConcurrentHashMap<>();
+
+  /** Whether a class asks for some field to be left out. */
+  volatile boolean omits;
+
   final DoubtfulFields doubtful = new DoubtfulFields();
 
   private final Map<Class<?>, BoundClass> bound = new ConcurrentHashMap<>();
@@ -98,21 +104,22 @@ abstract class Binding {
   /** Returns a value's JSON, with the Java object behind each JSON object and array. */
   final Node trace(Shape shape, @Nullable Object value, Map<Object, Deque<Node>> echoes)
       throws IOException {
-    return traced(shape, value, echoes).tree(false);
+    return new Trace(
+            value,
+            this::open,
+            (json, same) -> shape.writeOrNull(new Encoding(this, json, null, echoes), same))
+        .tree(false);
   }
 
-  /**
-   * Like {@link #trace}, for a whole value. Stored receipts hold checksums that are made from it.
-   */
-  final Node traceValue(Object value) throws IOException {
-    return traced(root(), value, Map.of()).tree(true);
-  }
-
-  private Trace traced(Shape shape, @Nullable Object value, Map<Object, Deque<Node>> echoes)
-      throws IOException {
+  /** Writes a value as the argument of a request. Stored receipts hold checksums made from this. */
+  final Trace traceRequest(Object value) throws IOException {
     return new Trace(
         value,
         this::open,
-        (json, same) -> shape.writeOrNull(new Encoding(this, json, null, echoes), same));
+        (json, same) -> {
+          Encoding out = new Encoding(this, json, null, Map.of());
+          out.isRequest = true;
+          root().writeOrNull(out, same);
+        });
   }
 }

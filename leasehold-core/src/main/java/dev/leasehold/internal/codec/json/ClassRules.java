@@ -10,7 +10,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +97,9 @@ final class ClassRules {
             && shape.lazyGetters.isEmpty()
             && !shape.isReachedByItsParts
             && (creator.absent.length == 0 || creating.onlyLooks());
+    List<Field> unstored = new ArrayList<>(Structure.of(type).declared());
+    Stream.of(shape.properties).forEach(property -> unstored.removeAll(property.backing));
+    noteFilledParts(shape, setters.values());
     boolean onlyAssigns =
         creating != null
             && shape.lazyGetters.isEmpty()
@@ -118,6 +121,12 @@ final class ClassRules {
       shape.onlyLooks &= property.getter == null || files.flowOf(type, property.getter).onlyLooks();
       Executable taker = setter != null ? setter : takerOf(creator);
       int parameter = setter != null ? 0 : property.parameter;
+      for (Field field : property.backing) {
+        if (unstored.stream()
+            .anyMatch(other -> construction.derives(other, field, taker, parameter))) {
+          shape.feedsUnstored.add(field);
+        }
+      }
       FieldDefault.Proof proof = FieldDefault.Proof.DERIVED;
       if (property.backing.stream().anyMatch(field -> construction.outside(field) != null)) {
         proof = FieldDefault.Proof.UNSTEADY;
@@ -131,6 +140,28 @@ final class ClassRules {
       property.missing = new FieldDefault(shape, property, proof);
     }
     shape.proveOnlyAssigns(onlyAssigns);
+  }
+
+  /**
+   * Notes the fields of other classes that a class's code may fill, in the objects that it holds.
+   */
+  private void noteFilledParts(ObjectShape shape, Collection<Method> setters) {
+    List<Executable> takers = new ArrayList<>(setters);
+    if (shape.creator.absent.length > 0) {
+      takers.add(shape.creator.code);
+    }
+    Stream.ofNullable(shape.creator.build).forEach(takers::add);
+    for (Executable code : takers) {
+      boolean outside = files.reachesOutside(code);
+      for (Field field : files.touchedBy(code, outside)) {
+        if (!field.getDeclaringClass().isAssignableFrom(shape.type)) {
+          binding.filledByHolders.merge(
+              field,
+              outside ? FieldDefault.Proof.UNSTEADY : FieldDefault.Proof.DERIVED,
+              FieldDefault.Proof::and);
+        }
+      }
+    }
   }
 
   /** Checks a class that Jackson reads, so that what its setters change cannot be put back. */
@@ -165,8 +196,9 @@ final class ClassRules {
     Construction construction = new Construction(files, type);
     boolean direct = creator.build == null && creator.code instanceof Constructor;
     if (creator.build != null) {
-      List<Executable> code = new ArrayList<>(setters.values());
-      Collections.addAll(code, creator.code, creator.build);
+      List<Executable> code = new ArrayList<>(List.of(creator.code));
+      code.addAll(setters.values());
+      code.add(creator.build);
       construction.addIndirect(code);
     } else {
       if (direct) {

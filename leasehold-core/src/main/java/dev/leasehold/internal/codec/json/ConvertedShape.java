@@ -37,6 +37,9 @@ final class ConvertedShape extends Shape {
   /** Whether a scalar is the id of an object that is stored, and checked, in another place. */
   private final boolean refers;
 
+  /** What it holds, if it is a container whose elements Jackson hands back to their shapes. */
+  @Nullable Outline container;
+
   ConvertedShape(String kind, Class<?> type, Writer writer, Reader reader, boolean refers) {
     this.type = type;
     this.kind = kind;
@@ -108,6 +111,11 @@ final class ConvertedShape extends Shape {
         .filter(type::isInstance)
         .findFirst()
         .orElse(Creator.zeroOf(type));
+  }
+
+  @Override
+  Outline outline() {
+    return container != null ? container : this;
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import dev.leasehold.internal.codec.MissingFields;
 import dev.leasehold.internal.codec.Snapshots;
+import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.UnknownFields;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -222,6 +223,14 @@ final class Decoding implements Snapshots.Knowledge {
     return unfinished != null && unfinished.contains(holder)
         ? new Field[0]
         : binding.storedIn(holder.getClass());
+  }
+
+  @Override
+  public boolean feedsUnstored(Object holder, Field field) {
+    ObjectShape shape = binding.objects.get(holder.getClass());
+    return shape != null
+        ? shape.feedsUnstored.contains(field)
+        : Structure.of(holder.getClass()).declared().size() > storedIn(holder).length;
   }
 
   @Override

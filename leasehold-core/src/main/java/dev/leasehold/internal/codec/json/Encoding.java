@@ -18,6 +18,9 @@ final class Encoding {
    */
   final Map<Object, Deque<Node>> echoes;
 
+  /** Whether it only makes a fingerprint, which leaves out all that 0.7.2 did. */
+  boolean isRequest;
+
   private @Nullable SerializerProvider provider;
 
   Encoding(
@@ -35,6 +38,7 @@ final class Encoding {
   Encoding within(JsonGenerator other, SerializerProvider its) {
     Encoding inner = new Encoding(binding, other, null, echoes);
     inner.provider = its;
+    inner.isRequest = isRequest;
     return inner;
   }
 

@@ -4,6 +4,7 @@ import dev.leasehold.internal.codec.Comparison;
 import dev.leasehold.internal.codec.Snapshots;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +19,11 @@ final class FieldDefault {
     /** It may depend on the object's other fields, and on nothing else. */
     DERIVED,
     /** It may take something from outside the value, such as the time or a setting. */
-    UNSTEADY
+    UNSTEADY;
+
+    Proof and(Proof other) {
+      return compareTo(other) < 0 ? other : this;
+    }
   }
 
   private record Constant(@Nullable Object value, @Nullable String json) {}
@@ -32,37 +37,64 @@ final class FieldDefault {
   /** Found at its first use, since a codec is often made before its class has been initialised. */
   private volatile @Nullable Constant constant;
 
+  private volatile @Nullable Constant beside;
+
   FieldDefault(ObjectShape holder, Property property, Proof proof) {
     this.proof = proof;
     this.holder = holder;
     this.property = property;
   }
 
+  private Proof proof() {
+    Proof least = proof;
+    for (Field field : property.backing) {
+      least = least.and(holder.binding.filledByHolders.getOrDefault(field, least));
+    }
+    return least;
+  }
+
+  /** Whether its own class's code may fill it from outside. */
+  boolean isStampedByItsClass() {
+    return proof == Proof.UNSTEADY;
+  }
+
   boolean isSteady() {
-    return proof != Proof.UNSTEADY;
+    return proof() != Proof.UNSTEADY;
   }
 
   /** Returns the constant as JSON, or null if none is known. */
   @Nullable String json() {
-    return proven().json;
-  }
-
-  /** As {@link #json}, but also for what only two new objects of this process have agreed on. */
-  @Nullable String observedJson() {
-    return proof == Proof.DERIVED ? null : observed().json;
-  }
-
-  private Constant proven() {
-    return proof == Proof.CONSTANT ? observed() : UNKNOWN;
+    return proof() == Proof.CONSTANT ? observed().json : null;
   }
 
   /**
-   * Whether a value can be left out, as far as that is known. The check of a write sees the rest.
+   * As {@link #json}, but also for what only two new objects of this process have agreed on.
+   *
+   * @param model lends its other fields to a constructor that takes no samples
    */
+  @Nullable String observedJson(Object model) {
+    if (proof == Proof.DERIVED) {
+      return null;
+    }
+    Constant known = observed().json != null ? observed() : beside;
+    if (known == null) {
+      known = findTwice(model);
+      beside = known;
+    }
+    return known.json;
+  }
+
+  /** Whether a value can be left out of what is stored. */
   boolean standsFor(@Nullable Object value) {
-    Constant known = proven();
+    // Earlier releases cannot read a field that they would leave out, unless it is empty.
+    return json() != null ? mayStandFor(value) : isSteady() && !isEmpty(value);
+  }
+
+  /** False if a missing field has been seen to read as something else than a value. */
+  boolean mayStandFor(@Nullable Object value) {
+    Constant known = proof == Proof.DERIVED ? UNKNOWN : observed();
     if (known.json == null) {
-      return isSteady();
+      return true;
     }
     if (value == null || known.value == null) {
       return value == null && known.value == null;
@@ -87,19 +119,23 @@ final class FieldDefault {
   private Constant observed() {
     Constant known = constant;
     if (known == null) {
-      known = find();
-      known = Objects.equals(known.json, find().json) ? known : UNKNOWN;
+      known = findTwice(null);
       constant = known;
     }
     return known;
   }
 
-  private Constant find() {
+  private Constant findTwice(@Nullable Object model) {
+    Constant first = find(model);
+    return Objects.equals(first.json, find(model).json) ? first : UNKNOWN;
+  }
+
+  private Constant find(@Nullable Object model) {
     try {
       Object value =
           property.isAssignedAsGiven
               ? holder.creator.absent[property.parameter]
-              : property.valueIn(holder.sampleWithout(property, 0));
+              : property.valueIn(holder.sampleWithout(property, model, 0));
       byte[] json = holder.binding.trace(property.shape, value, Map.of()).toBytes();
       return new Constant(value, new String(json, StandardCharsets.UTF_8));
     } catch (IOException | RuntimeException demandsItsFields) {

@@ -100,11 +100,14 @@ public final class JsonCodec<V> implements Schema<V> {
     return bytes;
   }
 
-  /** Takes out of a value's bytes whatever only this table's codec has put there. */
-  byte[] withoutGuests(byte[] bytes, Supplier<Object> decoding) {
-    return view == null
-        ? bytes
-        : writing(() -> binding.write(binding.root(), decoding.get(), null, Map.of()));
+  /**
+   * Takes the fields out of a value's bytes that are stored although its class would leave them
+   * out.
+   */
+  byte[] asRequest(byte[] bytes, Supplier<Object> decoding) {
+    return (view != null || binding.omits)
+        ? writing(() -> binding.traceRequest(decoding.get()).json.toByteArray())
+        : bytes;
   }
 
   private interface Step<T> {
@@ -191,7 +194,7 @@ public final class JsonCodec<V> implements Schema<V> {
   }
 
   Node trace(Object value) {
-    return writing(() -> binding.traceValue(value));
+    return writing(() -> binding.traceRequest(value).tree(true));
   }
 
   /** Returns a number that two builds share only if they know the same fields, or 0 if unsure. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -15,10 +16,10 @@ public final class JsonForms {
   /** Returns the same bytes for equal values. They are the given ones, if order cannot vary. */
   public static byte[] canonical(JsonCodec<?> codec, byte[] bytes, Supplier<Object> decoding) {
     if (!codec.binding.reorders && !codec.mayWriteMore()) {
-      return codec.withoutGuests(bytes, decoding);
+      return codec.asRequest(bytes, decoding);
     }
     Node tree = codec.trace(decoding.get());
-    return normalize(codec, tree) ? tree.toBytes() : codec.withoutGuests(bytes, decoding);
+    return normalize(codec, tree) ? tree.toBytes() : codec.asRequest(bytes, decoding);
   }
 
   /**
@@ -65,7 +66,9 @@ public final class JsonForms {
     for (ObjectShape part :
         shape == null ? List.<ObjectShape>of() : shape.withUnwrapped().toList()) {
       String unset =
-          part.byName.get(field.name) instanceof Property own ? own.missing.observedJson() : null;
+          part.byName.get(field.name) instanceof Property own
+              ? own.missing.observedJson(Objects.requireNonNull(object.source))
+              : null;
       if (unset != null) {
         // Most fields are not at their defaults, and may be large.
         return (field.children.isEmpty() || unset.length() > "null".length())

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
 import com.fasterxml.jackson.core.JsonToken;
+import dev.leasehold.internal.codec.Contents;
 import java.io.IOException;
 import java.lang.reflect.Member;
 import java.nio.charset.StandardCharsets;
@@ -101,7 +102,7 @@ final class MapShape extends Shape {
 
   @Override
   public String kind() {
-    return "map";
+    return Contents.keepsOrder(empty()) ? "map" : "unordered-map";
   }
 
   @Override

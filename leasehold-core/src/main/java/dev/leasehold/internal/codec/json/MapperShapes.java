@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
 import com.fasterxml.jackson.databind.jsontype.TypeIdResolver;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import com.fasterxml.jackson.databind.ser.ContainerSerializer;
 import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.util.NameTransformer;
@@ -101,7 +102,34 @@ final class MapperShapes {
     if (!type.isAbstract() && !type.isArrayType() && !Structure.isOfJdk(type.getRawClass())) {
       rules.applyToOpaque(type.getRawClass());
     }
-    return Conversions.of(binding, type, site);
+    ConvertedShape leaf = Conversions.of(binding, type, site);
+    leaf.container = outlineOf(type, site, leaf);
+    return leaf;
+  }
+
+  private @Nullable Outline outlineOf(JavaType type, Site site, Shape leaf) throws IOException {
+    boolean isMap = type.isTypeOrSubTypeOf(Map.class);
+    Object empty;
+    try {
+      if (!(isMap || type.isTypeOrSubTypeOf(Collection.class))
+          || !type.isContainerType()
+          || !(serializerOf(type, site) instanceof ContainerSerializer)) {
+        return null;
+      }
+      empty = emptyOf(leaf, isMap);
+    } catch (IOException | RuntimeException notBound) {
+      return null;
+    }
+    return empty == null
+        ? null
+        : new ContainerOutline(
+            isMap,
+            Contents.keepsOrder(empty),
+            List.of(shapeOf(type.getContentType(), site).asMember("")));
+  }
+
+  private @Nullable Object emptyOf(Shape container, boolean isMap) throws IOException {
+    return read(container, (isMap ? "{}" : "[]").getBytes(StandardCharsets.UTF_8));
   }
 
   private @Nullable Shape plainShapeOf(JavaType type, Site site) throws IOException {
@@ -206,7 +234,7 @@ final class MapperShapes {
   private @Nullable Shape container(JavaType type, Site site, Shape leaf) throws IOException {
     boolean isMap = type.isMapLikeType();
     Shape thawed = Conversions.of(binding, type, new Site(site.written, site.read, false));
-    Object empty = read(thawed, (isMap ? "{}" : "[]").getBytes(StandardCharsets.UTF_8));
+    Object empty = emptyOf(thawed, isMap);
     Supplier<Object> maker = KeptCollections.makerOf(empty);
     if (maker == null) {
       return null;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.type.WritableTypeId;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import dev.leasehold.Retired;
+import dev.leasehold.internal.codec.Immutability;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -73,6 +74,10 @@ final class ObjectShape extends Shape {
   final List<Method> lazyGetters = new ArrayList<>(0);
 
   Field[] storedFields = {};
+
+  /** Those from which a field that is not stored is worked out. It would not follow them back. */
+  final Set<Field> feedsUnstored = new HashSet<>();
+
   Map<String, Slot> byName = new HashMap<>();
   private final Set<String> retired = new HashSet<>();
   private volatile @Nullable List<Member> members;
@@ -254,16 +259,23 @@ final class ObjectShape extends Shape {
 
   @Override
   @Nullable Object sample(int depth) throws IOException {
-    return depth < MAX_SAMPLE_DEPTH ? sampleWithout(null, depth + 1) : null;
+    return depth < MAX_SAMPLE_DEPTH ? sampleWithout(null, null, depth + 1) : null;
   }
 
-  /** Makes an object for which one property is missing. Its creator gets samples of the others. */
-  Object sampleWithout(@Nullable Property missing, int depth) throws IOException {
+  /**
+   * Makes an object for which one property is missing. Its creator gets a model's others, or
+   * samples.
+   */
+  Object sampleWithout(@Nullable Property missing, @Nullable Object model, int depth)
+      throws IOException {
     @Nullable Object[] arguments = creator.absent.clone();
     BitSet given = new BitSet();
     for (Property other : properties) {
       if (other.parameter >= 0 && !other.equals(missing)) {
-        arguments[other.parameter] = other.shape.sample(depth);
+        arguments[other.parameter] =
+            (model != null && (other.shape instanceof ScalarShape || Immutability.holdsFor(model)))
+                ? other.valueIn(model)
+                : other.shape.sample(depth);
         given.set(other.parameter, arguments[other.parameter] != null);
       }
     }
@@ -300,22 +312,19 @@ final class ObjectShape extends Shape {
     List<Member> known = members;
     if (known == null) {
       known =
-          withUnwrapped()
-              .flatMap(each -> Stream.of(each.slots))
-              .flatMap(ObjectShape::memberOf)
-              .toList();
+          withUnwrapped().flatMap(each -> Stream.of(each.slots).flatMap(each::memberOf)).toList();
       members = known;
     }
     return known;
   }
 
-  private static Stream<Member> memberOf(Slot slot) {
+  private Stream<Member> memberOf(Slot slot) {
     if (slot instanceof Property own && own.placement == Property.Placement.NAMED) {
       return Stream.of(
           new Member(
               own.name,
               Set.copyOf(own.aliases),
-              own.shape.outline(),
+              ContainerOutline.of(this, own),
               own.required ? null : own.missing.json(),
               own.mayBeLeftOut(),
               false));

@@ -27,8 +27,9 @@ public interface Outline {
 
   /**
    * Returns a word that never changes between releases: number, float, text, boolean, bytes, list,
-   * set (one that does not keep an order), map, object, row (an object that is written as an
-   * array), one-of, any, converted, or the simple name of a class of times, such as Instant.
+   * set (one that does not keep an order), map, unordered-map, object, row (an object that is
+   * written as an array), one-of, any, converted, or the simple name of a class of times, such as
+   * Instant.
    */
   String kind();
 

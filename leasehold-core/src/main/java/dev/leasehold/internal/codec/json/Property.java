@@ -106,7 +106,7 @@ final class Property extends Slot {
   private boolean isLeftOut(Encoding out, Omission asked, @Nullable Object value)
       throws IOException {
     return asked.covers(out::provider, value)
-        && missing.standsFor(value)
+        && (out.isRequest ? missing.mayStandFor(value) : missing.standsFor(value))
         && (out.view == null || !out.view.alwaysStored.contains(this));
   }
 

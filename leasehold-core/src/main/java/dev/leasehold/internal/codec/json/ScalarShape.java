@@ -204,8 +204,8 @@ final class ScalarShape extends Shape {
   @Override
   @Nullable Object readNull(Decoding in) throws IOException {
     if (type.isPrimitive()) {
-      in.changed("null would read as " + sample(0));
-      return sample(0);
+      in.changed("null would read as " + Creator.zeroOf(type));
+      return Creator.zeroOf(type);
     }
     return null;
   }
@@ -223,7 +223,13 @@ final class ScalarShape extends Shape {
       case UUID -> new UUID(10, 11);
       case INSTANT -> Instant.ofEpochSecond(1, 1);
       case ENUM -> texts.isEmpty() ? null : type.getEnumConstants()[0];
-      default -> Creator.zeroOf(MethodType.methodType(type).unwrap().returnType());
+      case BOOLEAN -> (Object) false;
+      case LONG -> (Object) 1L;
+      case INT -> (Object) 1;
+      case SHORT -> (Object) (short) 1;
+      case BYTE -> (Object) (byte) 1;
+      case DOUBLE -> (Object) 1.0;
+      case FLOAT -> (Object) 1f;
     };
   }
 

@@ -4,6 +4,7 @@ import dev.leasehold.internal.codec.Snapshots.Change;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -67,10 +68,12 @@ final class Settling {
       return;
     }
     // What a class adds by the clock is no part of its make-up, as a starter item is.
-    if ((change == Change.GROWN && (!putsBack || property.missing.isSteady()))
+    if ((change == Change.GROWN && (!putsBack || !property.missing.isStampedByItsClass()))
         || (change == Change.REORDERED && (!putsBack || property.field == null))) {
       in.altered(property.place, change);
-    } else if (!putsBack && snapshots[property.index] == null && !property.missing.isSteady()) {
+    } else if (!putsBack
+        && snapshots[property.index] == null
+        && property.missing.isStampedByItsClass()) {
       // A constructor cannot tell a stored null from a missing field, and gives both a new id.
       property.backing.forEach(field -> in.missing(made, field));
     } else if (!putsBack || !putBack(made, property)) {
@@ -103,6 +106,9 @@ final class Settling {
   }
 
   private boolean putBack(Object made, Property property) throws IOException {
+    if (!Collections.disjoint(shape.feedsUnstored, property.backing)) {
+      return false;
+    }
     try {
       Object value = in.snapshots().restore(snapshots[property.index]);
       if (property.field != null) {
