@@ -55,7 +55,7 @@ final class Guests {
           && !build.retired(pair.own()).contains(known.name())
           && !EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
         String unset = known.notes().contains(Note.DEFAULTS_DIFFER) ? null : known.unset();
-        guests.put(known.name(), unset == null ? Guest.NEVER_UNSET : new Guest(unset, false));
+        guests.put(known.name(), unset == null ? Guest.NEVER_UNSET : new Guest(unset));
       }
     }
     return guests;

@@ -494,6 +494,21 @@ class StoredStateTest {
         .isEqualTo(json("{'count':5}").bytes());
   }
 
+  record Copying(Set<String> set, Map<String, Long> map, List<String> list) {
+    Copying {
+      set = Set.copyOf(set);
+      map = Map.copyOf(map);
+      list = List.copyOf(list);
+    }
+  }
+
+  @Test
+  void aConstructorsCopyMayLoseTheOrderToo() {
+    assertThat(((JsonCodec<?>) Codecs.json(Copying.class)).outline().members())
+        .extracting(field -> field.value().kind())
+        .containsExactly("set", "unordered-map", "list");
+  }
+
   static final class Decks {
     public Set<String> linked;
     public Set<String> sorted = new TreeSet<>();
@@ -529,7 +544,7 @@ class StoredStateTest {
   void aFieldThatIsLeftOutIsNotTakenForOneThatAnotherBuildIsKnownToHaveAdded() {
     JsonCodec<Sparse> codec = (JsonCodec<Sparse>) Codecs.json(Sparse.class);
     byte[] stored = json("{'gold':10,'gems':500}").bytes();
-    for (Guest gems : List.of(new Guest("0", true), Guest.NEVER_UNSET)) {
+    for (Guest gems : List.of(new Guest("0"), Guest.NEVER_UNSET)) {
       Schema.Reading<Sparse> read =
           codec.withGuests(object -> Map.of("gems", gems)).read(stored, false);
       assertThat(read.value()).isEqualTo(new Sparse(10, 0));

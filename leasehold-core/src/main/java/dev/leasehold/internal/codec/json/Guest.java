@@ -4,9 +4,8 @@ package dev.leasehold.internal.codec.json;
  * A field that only other builds have.
  *
  * @param json what it holds until one of them sets it
- * @param written this build adds it to each object that it writes
  */
-public record Guest(String json, boolean written) {
+public record Guest(String json) {
   /** One whose default is no constant. All that is known is that it is no renamed field. */
-  public static final Guest NEVER_UNSET = new Guest("", false);
+  public static final Guest NEVER_UNSET = new Guest("");
 }

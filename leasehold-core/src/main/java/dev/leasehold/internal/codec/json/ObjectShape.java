@@ -143,9 +143,7 @@ final class ObjectShape extends Shape {
         property.shape.writeOrNull(
             out, Structure.read(Objects.requireNonNull(property.field), value));
       }
-      if (out.view != null) {
-        writeGuests(json, out.view.guests.apply(this));
-      }
+
       json.writeEndObject();
     } else if (isRow) {
       out.json.writeStartArray(value);
@@ -180,21 +178,6 @@ final class ObjectShape extends Shape {
       ids.writeField(out, value);
     }
     writeFields(out, value);
-    if (out.view != null) {
-      writeGuests(out.json, out.view.guests.apply(this));
-    }
-  }
-
-  private static void writeGuests(JsonGenerator json, Map<String, Guest> guests)
-      throws IOException {
-    if (!guests.isEmpty()) {
-      for (Map.Entry<String, Guest> guest : guests.entrySet()) {
-        if (guest.getValue().written()) {
-          json.writeFieldName(guest.getKey());
-          json.writeRawValue(guest.getValue().json());
-        }
-      }
-    }
   }
 
   void writeFields(Encoding out, Object value) throws IOException {
