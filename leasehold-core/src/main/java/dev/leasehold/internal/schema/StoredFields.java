@@ -1,7 +1,6 @@
 package dev.leasehold.internal.schema;
 
 import com.fasterxml.jackson.core.JsonToken;
-import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,6 +35,7 @@ public final class StoredFields {
 
   record Lack(int place, Line line) {}
 
+  private final List<String> unclear = new ArrayList<>();
   private final SchemaEntry entry;
   private final byte[] bytes;
 
@@ -58,14 +58,21 @@ public final class StoredFields {
     }
   }
 
-  /** Returns the paths of the fields that no build has. A retired one counts unless it is unset. */
+  /** Returns the paths of the fields that no build has had, and that none drops. */
   public List<String> strangers() {
     return fields.stream()
         .filter(
-            each -> each.line == null || (each.line.notes().contains(Note.RETIRED) && isSet(each)))
+            each ->
+                each.line == null
+                    && entry.find(each.place, Step.DROPPED, each.span().name()) == null)
         .map(Field::path)
         .distinct()
         .toList();
+  }
+
+  /** Whether a path leads through an object whose subtype only a class could tell. */
+  public boolean hides(String path) {
+    return unclear.stream().anyMatch(above -> path.startsWith(above + "<"));
   }
 
   boolean isSet(Field field) {
@@ -127,6 +134,8 @@ public final class StoredFields {
         first(place, value.token() == JsonToken.START_ARRAY ? Step.ELEMENT : Step.MAP_VALUE);
     if (each != null) {
       value.parts().forEach(part -> enter(each, path, part, List.of()));
+    } else if (typeId == null && first(place, Step.SUBTYPE) != null) {
+      enterWrapper(place, path, value);
     } else if (value.token() == JsonToken.START_ARRAY) {
       for (int i = 0; i < value.parts().size(); i++) {
         enter(entry.find(place, Step.COLUMN, "" + i), path, value.parts().get(i), List.of());
@@ -138,6 +147,21 @@ public final class StoredFields {
       enter(id == null ? null : named(place, Step.SUBTYPE, id.text()), path, value, used);
     } else if (value.token() == JsonToken.START_OBJECT) {
       enterObject(place, path, value, typeIds);
+    }
+  }
+
+  /** A wrapped subtype is stored as {@code {"Sword":{...}}} or as {@code ["Sword",{...}]}. */
+  private void enterWrapper(int place, String path, Span wrapper) {
+    List<Span> parts = wrapper.parts();
+    boolean isArray = wrapper.token() == JsonToken.START_ARRAY;
+    Line subtype =
+        parts.size() == (isArray ? 2 : 1)
+            ? named(place, Step.SUBTYPE, isArray ? parts.get(0).text() : parts.get(0).name())
+            : null;
+    if (subtype != null) {
+      enter(subtype, path, parts.get(parts.size() - 1), List.of());
+    } else if (!parts.isEmpty()) {
+      unclear.add(path);
     }
   }
 

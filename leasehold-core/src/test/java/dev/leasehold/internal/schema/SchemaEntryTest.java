@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Codecs;
@@ -221,6 +223,31 @@ class SchemaEntryTest {
                 + "{'@type':'Sword','rune':2}],'@type':'Bag'}}}");
     assertThat(new StoredFields(entry, hero).strangers())
         .containsExactly("$.note", "$.slots{}<Bag>.held[]<Sword>.rune");
+  }
+
+  @Test
+  void aFieldThatWasRetiredIsNoStranger() {
+    byte[] exported = json("{'gold':1,'lives':7}");
+    openAll(Deathless.class);
+    assertThat(new StoredFields(entry, exported).strangers()).isEmpty();
+    openAll(NoLives.class, Deathless.class);
+    assertThat(new StoredFields(entry, exported).strangers()).isEmpty();
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  @JsonSubTypes(@JsonSubTypes.Type(value = Cat.class, name = "Cat"))
+  interface Pet {}
+
+  record Cat(int lives) implements Pet {}
+
+  @Test
+  void aFieldIsFoundInAWrappedSubtypeOrSaidToBeHidden() {
+    open(Pet.class);
+    assertThat(text(new StoredFields(entry, json("{'Cat':{'lives':9}}")).without("$<Cat>.lives")))
+        .isEqualTo("{'Cat':{}}");
+    assertThat(new StoredFields(entry, json("['Cat',{'x':9}]")).strangers())
+        .containsExactly("$<Cat>.x");
+    assertThat(new StoredFields(entry, json("{'lives':9}")).hides("$<Cat>.lives")).isTrue();
   }
 
   @ParameterizedTest

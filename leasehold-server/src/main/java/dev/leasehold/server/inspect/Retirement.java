@@ -130,7 +130,14 @@ final class Retirement {
   }
 
   private List<String> setIn(byte[] value) {
-    return new StoredFields(entry, value).setAt(path);
+    StoredFields fields = new StoredFields(entry, value);
+    if (fields.hides(path)) {
+      throw new IllegalArgumentException(
+          "Stored objects do not name the subtype on the way to "
+              + path
+              + ". Deploy a build that lists the field in @Retired");
+    }
+    return fields.setAt(path);
   }
 
   private static byte @Nullable [] await(CompletableFuture<byte[]> write) {
