@@ -105,6 +105,7 @@ class ClassRulesTest {
         "long v; static boolean closed; public long getV() { if (closed) throw new IllegalStateException(); return v; }",
         "long v; static final Long MAX = 9L; public long getV() { assert v >= 0; return Math.min(MAX, v); }",
         "long v; static final List<Long> BANNED = List.of(1L); public long getV() { return BANNED.contains(v) ? 0 : v; }",
+        "long v; static final List<Long> ALL = List.copyOf(List.of(1L)); public long getV() { return v * ALL.size(); }",
         "Long v; public Long getV() { if (v == null) v = 0L; return v; }",
         "final java.util.concurrent.atomic.AtomicLong n = new java.util.concurrent.atomic.AtomicLong(); public long getV() { return n.get(); } public void setV(long v) { n.set(v); }",
         "long ms = System.currentTimeMillis(); public long getV() { return ms / 1000; } public void setV(long v) { ms = v * 1000; }",

@@ -37,10 +37,12 @@ import java.time.OffsetDateTime;
 import java.time.Period;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -507,6 +509,35 @@ class StoredStateTest {
     assertThat(((JsonCodec<?>) Codecs.json(Copying.class)).outline().members())
         .extracting(field -> field.value().kind())
         .containsExactly("set", "unordered-map", "list");
+  }
+
+  static final class Viewed {
+    private Set<String> tags = new LinkedHashSet<>();
+
+    public Collection<String> getTags() {
+      return Collections.unmodifiableCollection(tags);
+    }
+  }
+
+  @Test
+  void aSetBehindAViewKeepsItsOrderInARequestAsInEarlierReleases() {
+    for (String stored : List.of("{'tags':['a','b']}", "{'tags':['b','a']}")) {
+      assertThat(Writes.text(json(stored).canonical(Codecs.json(Viewed.class)))).isEqualTo(stored);
+    }
+  }
+
+  record Owned(String name, String owner) {}
+
+  record Adopting(Owned pet) {
+    Adopting {
+      pet = pet.owner == null ? new Owned(pet.name, "me") : pet;
+    }
+  }
+
+  @Test
+  void aFieldThatItsHolderRebuildsHasNoConstantDefault() {
+    Outline pet = ((JsonCodec<?>) Codecs.json(Adopting.class)).outline().members().get(0).value();
+    assertThat(pet.members().get(1).defaultJson()).isNull();
   }
 
   static final class Decks {

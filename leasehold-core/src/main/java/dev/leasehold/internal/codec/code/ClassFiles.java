@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -70,6 +71,11 @@ public final class ClassFiles {
     return new Reach(this, find(code.getDeclaringClass(), code)).outside != null;
   }
 
+  /** Returns the fields that a method may assign after their objects have been constructed. */
+  Set<Field> assignedLaterBy(Executable code) {
+    return new Reach(this, find(code.getDeclaringClass(), code)).writes;
+  }
+
   /**
    * Returns the fields, of whichever objects, that a method may assign.
    *
@@ -78,6 +84,12 @@ public final class ClassFiles {
   public Set<Field> touchedBy(Executable code, boolean orFill) {
     Reach reach = new Reach(this, find(code.getDeclaringClass(), code));
     Set<Field> fields = new HashSet<>(reach.writes);
+    Set<Class<?>> read =
+        reach.reads.stream().map(Field::getDeclaringClass).collect(Collectors.toSet());
+    // Code that both reads and makes objects of a class may be rebuilding them.
+    reach.constructs.stream()
+        .filter(field -> read.contains(field.getDeclaringClass()))
+        .forEach(fields::add);
     if (orFill) {
       fields.addAll(reach.constructs);
       reach.reads.stream()

@@ -60,7 +60,7 @@ public final class Construction {
     boolean followed =
         calls.size() == 1
             && code.stream()
-                .flatMap(each -> files.touchedBy(each, false).stream())
+                .flatMap(each -> files.assignedLaterBy(each).stream())
                 .noneMatch(field -> field.getDeclaringClass().isAssignableFrom(type))
             && code.subList(Math.min(1, code.size() - 1), code.size() - 1).stream()
                 .noneMatch(setter -> files.flowOf(maker, setter).writes().isEmpty());
@@ -127,7 +127,7 @@ public final class Construction {
                 put(type, each, input -> input instanceof Integer ? passed : Set.of(input), false));
     for (Executable each : code) {
       Map<Field, Set<Object>> assigned = new HashMap<>();
-      files.touchedBy(each, false).forEach(field -> assigned.put(field, passed));
+      files.assignedLaterBy(each).forEach(field -> assigned.put(field, passed));
       writes.put(each, assigned);
     }
   }

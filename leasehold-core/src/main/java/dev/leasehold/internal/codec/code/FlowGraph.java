@@ -333,10 +333,14 @@ final class FlowGraph {
       } else if (own != null) {
         origins.addAll(originsIn(maker, own.returned(), depth + 1));
       } else if (!copied.isEmpty()) {
+        boolean frozen =
+            maker instanceof MethodInsnNode call && call.name.matches("copyOf|unmodifiable.*");
         // A copy of what cannot be modified may well be.
         originsOf(copied, depth + 1)
             .forEach(
-                each -> origins.add(each == Flow.Origin.UNMODIFIABLE ? Flow.Origin.OTHER : each));
+                each ->
+                    origins.add(
+                        (each == Flow.Origin.UNMODIFIABLE && !frozen) ? Flow.Origin.OTHER : each));
       } else if (maker instanceof MethodInsnNode call && KnownCalls.makesUnmodifiable(call)) {
         origins.add(Flow.Origin.UNMODIFIABLE);
       } else {

@@ -63,6 +63,7 @@ final class ClassRules {
     int index = returned == null ? -1 : readable.indexOf(returned);
     if (index >= 0 && fits(readable.get(index), getter, property)) {
       property.storeField(readable.get(index));
+      property.shownBy = Collection.class.isAssignableFrom(getter.getReturnType()) ? getter : null;
     } else {
       property.getter = getter;
       property.backing =

@@ -135,7 +135,7 @@ final class ObjectShape extends Shape {
 
   @Override
   void write(Encoding out, Object value) throws IOException {
-    if (hasOnlyFields) {
+    if (hasOnlyFields && !out.isRequest) {
       JsonGenerator json = out.json;
       json.writeStartObject(value);
       for (Property property : properties) {

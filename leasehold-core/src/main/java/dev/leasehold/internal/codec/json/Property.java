@@ -48,6 +48,9 @@ final class Property extends Slot {
 
   @Nullable Method getter;
 
+  /** The getter of a stored collection. Fingerprints sort only what it shows as a set. */
+  @Nullable Method shownBy;
+
   /** The fields that hold its state. */
   List<Field> backing = List.of();
 
@@ -91,6 +94,9 @@ final class Property extends Slot {
   @Override
   void write(Encoding out, Object holder) throws IOException {
     Object value = valueIn(holder);
+    if (out.isRequest && shownBy != null && value != null) {
+      value = Creator.call(shownBy, holder);
+    }
     if (placement == Placement.NAMED) {
       if (omission == null || !isLeftOut(out, omission, value)) {
         out.json.writeFieldName(quoted);
