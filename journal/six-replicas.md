@@ -29,7 +29,8 @@ majority, or all have voted. For three that is the same. For five it adds one sa
 
 **During a `replace`** three of the new list may be two of the old. The first plan was to fall back to the old rule then. But that looked only at the new list: it
 dropped the outgoing replica's vote, which JRaft may need, and it took "all of the new list" to vouch for the old one. So the rule is applied to each list. The poll after a
-restart has the same gap, since a report names one list. So a replica that has two lists reports that it has not caught up.
+restart had the same gap, since a report named one list. At first a replica with two lists reported that it had not caught up. That left a group of six without a leader for good, in 4 runs of 4, if it had lost a zone
+and a follower restarted during the `replace`: the follower waited for all of its peers, and the election for the follower. Now the report names both lists, and the poll's rule is applied to each.
 Both guards come from reasoning, and have only tests of their own class. They cost one case: a group of three that is between its lists, with the
 outgoing replica dead, stops if another restarts, as it would have a moment before.
 

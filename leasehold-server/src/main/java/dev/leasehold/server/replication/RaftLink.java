@@ -159,15 +159,15 @@ final class RaftLink implements Actor {
     boolean leading = raft.isLeader();
     long lastIndex = raft.getLastLogIndex();
     long term = folder.term();
-    // A report names one list. Peers that meet every majority of it may miss one of the other.
-    boolean vouches = rule.caughtUp() && ReplicaLists.of(raft).size() == 1;
+    List<List<Address>> lists = ReplicaLists.of(raft);
     return new RaftMessages.Report(
         nonce,
-        vouches,
+        rule.caughtUp(),
         leading && term == termBefore,
         term,
         lastIndex,
-        Peers.addresses(raft.getCurrentConf()));
+        lists.get(0),
+        lists.size() == 1 ? List.of() : lists.get(1));
   }
 
   private void handle(com.google.protobuf.Message request, Answerer answerer) {

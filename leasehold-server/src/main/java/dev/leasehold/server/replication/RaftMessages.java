@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.MalformedException;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.internal.wire.Wire;
@@ -19,6 +20,7 @@ final class RaftMessages {
   private static final int RESULT = 113;
   private static final int POLL = 114;
   private static final int REPORT = 115;
+  private static final int REPORT_OF_TWO_LISTS = 138;
 
   /** JRaft's messages. A position in this list is part of the wire format. */
   private static final List<com.google.protobuf.Message> BODIES =
@@ -44,14 +46,15 @@ final class RaftMessages {
             case CALL -> new RaftCall(in.readLong(), getBody(in));
             case RESULT -> new Result(in.readLong(), in.readBoolean(), getBody(in));
             case POLL -> new Poll(in.readLong());
-            case REPORT ->
+            case REPORT, REPORT_OF_TWO_LISTS ->
                 new Report(
                     in.readLong(),
                     in.readBoolean(),
                     in.readBoolean(),
                     in.readLong(),
                     in.readLong(),
-                    Wire.getList(in, Address::get));
+                    Wire.getList(in, Address::get),
+                    tag == REPORT ? List.of() : Wire.getList(in, Address::get));
             default -> null;
           };
 
@@ -109,14 +112,26 @@ final class RaftMessages {
     }
   }
 
+  /** Answers a {@link Poll}. {@code outgoing} is the old list while the replicas change. */
   record Report(
       long nonce,
       boolean caughtUp,
       boolean leading,
       long term,
       long lastIndex,
-      List<Address> replicas)
+      List<Address> replicas,
+      List<Address> outgoing)
       implements Message {
+    Report(
+        long nonce,
+        boolean caughtUp,
+        boolean leading,
+        long term,
+        long lastIndex,
+        List<Address> replicas) {
+      this(nonce, caughtUp, leading, term, lastIndex, replicas, List.of());
+    }
+
     /** A replica that is being refilled reports so too, since its copy proves nothing yet. */
     boolean isBlank() {
       return !caughtUp && term == 0 && lastIndex == 0;
@@ -128,13 +143,24 @@ final class RaftMessages {
 
     @Override
     public int tag() {
-      return REPORT;
+      return outgoing.isEmpty() ? REPORT : REPORT_OF_TWO_LISTS;
+    }
+
+    /** A peer that is told only one of two lists must not count on this replica. */
+    @Override
+    public Message at(Level level) {
+      return outgoing.isEmpty() || level.has(Level.V0_8)
+          ? this
+          : new Report(nonce, false, leading, term, lastIndex, replicas);
     }
 
     @Override
     public void write(Buffer out) {
       out.writeLong(nonce).writeBoolean(caughtUp).writeBoolean(leading);
       Wire.putList(out.writeLong(term).writeLong(lastIndex), replicas, Address::put);
+      if (!outgoing.isEmpty()) {
+        Wire.putList(out, outgoing, Address::put);
+      }
     }
   }
 

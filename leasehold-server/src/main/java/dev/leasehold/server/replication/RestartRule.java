@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,10 +165,25 @@ final class RestartRule {
         && Terms.history(disk.term()) != Terms.history(report.term());
   }
 
-  /** A peer that is catching up may have forgotten too, so it counts only if all have answered. */
+  /** Peers that meet every majority of one list may miss one of the other. */
   private boolean meetsEveryQuorum() {
-    long sound = heard().stream().filter(RaftMessages.Report::caughtUp).count();
-    return heard().size() == peers().size() || sound > (replicas.size() - 1) / 2;
+    return meetsEveryQuorumOf(replicas) && meetsEveryQuorumOf(outgoing());
+  }
+
+  /** A peer that is catching up may have forgotten too, so it counts only if all have answered. */
+  private boolean meetsEveryQuorumOf(List<Address> list) {
+    long sound = heardOf(list).stream().filter(RaftMessages.Report::caughtUp).count();
+    return list.stream().allMatch(each -> each.equals(self) || reports.containsKey(each))
+        || sound >= Quorums.meetingEveryMajority(list.size());
+  }
+
+  /** Returns the old list, if the furthest peer that has caught up is between two. */
+  private List<Address> outgoing() {
+    return reports.values().stream()
+        .filter(RaftMessages.Report::caughtUp)
+        .reduce((one, other) -> other.isAheadOf(one) ? other : one)
+        .map(RaftMessages.Report::outgoing)
+        .orElse(List.of());
   }
 
   private boolean seesLog() {
@@ -175,7 +191,7 @@ final class RestartRule {
   }
 
   private boolean isMostEmpty() {
-    long blankPeers = heard().stream().filter(RaftMessages.Report::isBlank).count();
+    long blankPeers = heardOf(replicas).stream().filter(RaftMessages.Report::isBlank).count();
     return disk.isBlank() && seesLog() && 1 + blankPeers > replicas.size() / 2;
   }
 
@@ -361,10 +377,17 @@ final class RestartRule {
   }
 
   private List<RaftMessages.Report> heard() {
-    return peers().stream().map(reports::get).filter(Objects::nonNull).toList();
+    return heardOf(peers());
+  }
+
+  private List<RaftMessages.Report> heardOf(List<Address> list) {
+    return list.stream().map(reports::get).filter(Objects::nonNull).toList();
   }
 
   private List<Address> peers() {
-    return replicas.stream().filter(replica -> !replica.equals(self)).toList();
+    return Stream.concat(replicas.stream(), outgoing().stream())
+        .distinct()
+        .filter(replica -> !replica.equals(self))
+        .toList();
   }
 }

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.wire.Buffer;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Messages;
+import dev.leasehold.internal.wire.Wire;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReportBetweenListsTest {
   @Test
   @Timeout(120)
-  void aReplicaWithTwoListsDoesNotVouchToARestartedPeer(@TempDir Path root) throws Exception {
+  void aReplicaWithTwoListsNamesBothOrDoesNotVouch(@TempDir Path root) throws Exception {
     try (TestGroup group = new TestGroup(root, 3)) {
       Address asked = group.followers().get(0);
       // With no leader, no entry can put the list back.
@@ -31,8 +35,16 @@ class ReportBetweenListsTest {
           .setOldConf(Peers.configuration(old));
 
       assertThat(ReplicaLists.of(raft)).containsExactly(group.addresses, old);
-      assertThat(reportOf(link).caughtUp()).isFalse();
-      assertThat(reportOf(link).isBlank()).isFalse();
+      RaftMessages.Report report = reportOf(link);
+      assertThat(report.caughtUp()).isTrue();
+      assertThat(report.outgoing()).isEqualTo(old);
+      byte[] sent = Wire.toBytes(out -> Messages.put(out, report));
+      assertThat(Messages.get(new Buffer(sent), RaftMessages.READER)).isEqualTo(report);
+
+      var forOlderPeer = (RaftMessages.Report) report.at(Level.V0_7_1);
+      assertThat(forOlderPeer.outgoing()).isEmpty();
+      assertThat(forOlderPeer.caughtUp()).isFalse();
+      assertThat(forOlderPeer.isBlank()).isFalse();
     }
   }
 

@@ -75,6 +75,21 @@ class RestartRuleTest {
   }
 
   @Test
+  void betweenTwoListsThreeSoundPeersOfEachAreEnoughAndAreNeeded() {
+    Address dead = new Address("dead", 1);
+    Address successor = new Address("successor", 1);
+    List<Address> old = List.of(A, B, C, D, dead, E);
+    group = List.of(A, B, C, D, dead, successor);
+    rule = restart(3);
+    var between = new RaftMessages.Report(NONCE, true, false, 3, LOG.index(), group, old);
+
+    List.of(B, C, successor).forEach(peer -> rule.reported(peer, between));
+    assertThat(rule.polled()).isFalse();
+    rule.reported(D, between);
+    assertThat(rule.polled()).isTrue();
+  }
+
+  @Test
   void anEmptyReplicaNeitherStandsNorVotesInAFirstElectionWithoutAnOrder() {
     startEmpty();
     empty(B);
