@@ -57,6 +57,8 @@ Three rules came from the programs, and not from the model:
   hit it in 2 of 100 seeds, and the cluster never began. Now a registry is founded if it is empty and the group has never had a member. A coordinator of 0.7.2 that began by itself
   fits that too, so a shard still refuses the order if any server has a mark of it.
 - An added partition was ordered with the addresses in its logged map. After a `replace` those are old, and two existing tests hung.
+- A rebuilt coordinator was taken to know which shards exist. With only the founding map, a repeated `add-shard` began a used shard again, and `trust-disk` on the lost founder let it serve an intact shard's
+  keys as absent. Now nothing is entered as unborn before the shards are fenced, and `trust-disk` refuses while the file lists a shard that the coordinator has not heard of.
 - The leader was to gather all replicas' answers before ordering any. That is needless: an order does nothing to a replica that sees a log.
 - `BeginHistory` was to carry start numbers too. It overwrites no folder that has a log of its own and was absent, and the registry is told first, so it kept its form.
 

@@ -2,12 +2,15 @@ package dev.leasehold.server;
 
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.server.config.ClusterFile;
+import dev.leasehold.server.inspect.ServerSurvey;
 import dev.leasehold.server.replication.ReplicaClient;
+import dev.leasehold.server.replication.ServerFacts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -64,6 +67,9 @@ final class TrustDiskCommand implements Callable<Integer> {
     boolean needed;
     try (ReplicaClient client = cluster.client();
         RegistryCalls registry = new RegistryCalls(cluster)) {
+      if (asListed && registry.find(cluster.groupsOf(server).get(0)).isEmpty()) {
+        requireAddedShardsKnown(cluster);
+      }
       needed =
           new LossOrder(
                   cluster,
@@ -83,5 +89,29 @@ final class TrustDiskCommand implements Callable<Integer> {
     }
     out.flush();
     return acceptLoss ? 0 : 1;
+  }
+
+  /**
+   * A rebuilt coordinator learns from the shards which keys have moved. If only added shards know,
+   * and it has not heard them, this shard would take their keys for its own.
+   */
+  private void requireAddedShardsKnown(ClusterFile cluster) throws IOException {
+    int known;
+    try (ServerSurvey survey = new ServerSurvey(cluster)) {
+      known =
+          survey.ask().values().stream()
+              .filter(ServerFacts::isCoordinator)
+              .flatMap(facts -> Stream.ofNullable(facts.shardMap()))
+              .mapToInt(map -> map.groups().size())
+              .reduce(cluster.foundingShards(), Math::max);
+    }
+    for (int shard = known; shard < cluster.shards().size(); shard++) {
+      List<Address> servers = cluster.shards().get(shard);
+      if (!servers.contains(server) && !gone.containsAll(servers)) {
+        throw new IOException(
+            "Nothing was changed. The coordinator has not heard which keys shard-%d has. Start %s on their own folders first. If that shard was never added, or its folders are lost too, name them with --gone"
+                .formatted(shard, servers));
+      }
+    }
   }
 }

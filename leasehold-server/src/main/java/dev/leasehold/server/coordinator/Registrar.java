@@ -146,7 +146,10 @@ public final class Registrar implements LeasePart {
           IntStream.range(0, context.plan(Tier.SHARDS).map().groups().size())
               .mapToObj(GroupId::shard)
               .anyMatch(call.group()::equals);
-      return everInMap ? null : Registration.unborn(call.group(), announce.replicas());
+      // A rebuilt coordinator has the shards' own map only once it has fenced them.
+      return everInMap || !context.mandate().isHeld()
+          ? null
+          : Registration.unborn(call.group(), announce.replicas());
     }
     if (call instanceof TrustHistory trust
         && Objects.equals(trust.seen(), known)

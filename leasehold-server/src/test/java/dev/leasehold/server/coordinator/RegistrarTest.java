@@ -97,6 +97,9 @@ class RegistrarTest {
     generation = 2;
     lead();
     call(new AnnounceReplicas(SHARD, FIRST));
+    assertThat(call(new AnnounceReplicas(GroupId.shard(1), SECOND)))
+        .as("may have been added")
+        .isNull();
 
     assertThat(ordersAfterAnEmptyStartOf(PARTITION)).hasSize(1);
     assertThat(ordersAfterAnEmptyStartOf(SHARD)).isEmpty();

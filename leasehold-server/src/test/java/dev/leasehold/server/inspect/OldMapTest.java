@@ -121,6 +121,19 @@ class OldMapTest {
   }
 
   @Test
+  void aLostShardIsNotTrustedBeforeARebuiltCoordinatorHasHeardTheAddedOne() throws IOException {
+    cluster.servers.values().forEach(Server::abort);
+    ClusterFile rebuilt = ClusterFile.read(folder.resolve("cluster.properties")).nextGeneration();
+    cluster.servers.put(coordinator, Server.start(rebuilt, coordinator, folder.resolve("rebuilt")));
+    restart(first, folder.resolve("empty"));
+    cluster.servers.get(coordinator).ready().join();
+
+    assertThat(cluster.run("trust-disk", "--server=" + first, "--accept-loss", "--as-listed").err())
+        .contains("has not heard which keys shard-1 has");
+    assertThat(cluster.servers.get(first).ready()).isNotDone();
+  }
+
+  @Test
   void aRebuildMendsAPartitionThatHasMissedAMove() throws IOException {
     assertThat(cluster.run("set-partitions", "3").status()).isZero();
     cluster.servers.get(coordinator).abort();
