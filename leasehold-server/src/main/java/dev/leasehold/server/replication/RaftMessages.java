@@ -54,7 +54,7 @@ final class RaftMessages {
                     in.readLong(),
                     in.readLong(),
                     Wire.getList(in, Address::get),
-                    tag == REPORT ? List.of() : Wire.getList(in, Address::get));
+                    tag == REPORT ? List.of() : getOutgoing(in));
             default -> null;
           };
 
@@ -162,6 +162,14 @@ final class RaftMessages {
         Wire.putList(out, outgoing, Address::put);
       }
     }
+  }
+
+  private static List<Address> getOutgoing(Buffer in) {
+    List<Address> outgoing = Wire.getList(in, Address::get);
+    if (outgoing.isEmpty()) {
+      throw new MalformedException("a report whose second list is empty");
+    }
+    return outgoing;
   }
 
   private static void putBody(Buffer out, com.google.protobuf.Message body) {
