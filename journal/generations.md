@@ -64,3 +64,9 @@ A claim and a commit make one more comparison; that was not measured.
 ## What is still assumed
 
 At a rebuild the old coordinators are stopped. If they keep a quorum, and are cut off from every shard together with some members, those members go on reading their heaps. They can write nothing.
+
+## Folders from before the upgrade
+
+A coordinator that had yet to fence its shards renewed leases with no confirmation, since a shard of 0.7.2 cannot be asked for a fence. So folders last run by 0.7.2, started after a rebuild while the shard
+was down, renewed a deposed owner, which gave over 200 stale reads in 30 s. Such a coordinator now needs the store's word like any other: a shard with keys that has no fence, or whose leader still runs 0.7.2.
+Demanding it only from the group's level 0.8 on would have left one renewal after each cold start.

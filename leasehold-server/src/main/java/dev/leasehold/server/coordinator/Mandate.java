@@ -1,6 +1,7 @@
 package dev.leasehold.server.coordinator;
 
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.member.Context;
 import dev.leasehold.internal.member.Invariant;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.rpc.Rpc;
@@ -77,6 +78,7 @@ public final class Mandate implements LeasePart {
   private final Consumer<RangeMap> heardMap;
   private BooleanSupplier confirmedExternally = () -> false;
   private Consumer<String> onSuperseded = reason -> {};
+  private final OlderShards olderShards;
   private State state = State.NONE;
   private @Nullable MandateLeader leader;
 
@@ -92,6 +94,7 @@ public final class Mandate implements LeasePart {
     this.hasShards = hasShards;
     this.leases = leases;
     this.heardMap = heardMap;
+    this.olderShards = new OlderShards(this);
   }
 
   /** Has a shard fenced, and so put to use, only once it passes this test. */
@@ -155,7 +158,13 @@ public final class Mandate implements LeasePart {
   }
 
   private boolean canBeConfirmed() {
-    return state.stage == Stage.GRANTED && (hasShards || confirmedExternally.getAsBoolean());
+    return isUpgrading()
+        || (state.stage == Stage.GRANTED && (hasShards || confirmedExternally.getAsBoolean()));
+  }
+
+  /** Whether it served shards before there were fences, and has yet to fence them all. */
+  boolean isUpgrading() {
+    return hasShards && isHeld() && state.stage != Stage.GRANTED;
   }
 
   @Override
@@ -174,12 +183,15 @@ public final class Mandate implements LeasePart {
 
   @Override
   public boolean receive(Address from, Message message) {
-    return assurance.receive(message);
+    return olderShards.receive(from, message) || assurance.receive(message);
   }
 
   @Override
   public long endTurn() {
     long nextNanos = leader == null ? Long.MAX_VALUE : leader.endTurn();
+    if (leader != null && isUpgrading()) {
+      nextNanos = Math.min(nextNanos, olderShards.endTurn());
+    }
     return canBeConfirmed() ? Math.min(nextNanos, assurance.endTurn(leader != null)) : nextNanos;
   }
 

@@ -8,6 +8,7 @@ import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.coordinator.Mandate.Stage;
 import dev.leasehold.server.fence.FenceMessages.AskFence;
+import dev.leasehold.server.fence.FenceMessages.Fence;
 import dev.leasehold.server.fence.FenceMessages.FenceIs;
 import dev.leasehold.server.fence.Generation;
 import java.util.List;
@@ -144,8 +145,11 @@ final class ShardFences {
         map = answer.map();
         reviewNanos = Long.MIN_VALUE;
       }
+      boolean ours =
+          answer.fence().equals(mandate.state().fence())
+              || (mandate.isUpgrading() && answer.fence().equals(Fence.NONE));
       // A successor need not fence a shard that has no keys, so the word of one proves nothing.
-      if (answer.fence().equals(mandate.state().fence())
+      if (ours
           && answer.map().share(number) > 0
           && (answer.sealed() == null || answer.sealed().next().share(number) > 0)) {
         mandate.confirmed(askedNanos);

@@ -171,7 +171,7 @@ class MandateTest {
   }
 
   @Test
-  void anUpgradedGroupServesThroughoutAndFencesWithItsOwnGeneration() {
+  void anUpgradedGroupServesOnceAShardHasAnsweredAndFencesWithItsOwnGeneration() {
     long member = new Generation(3).firstMember() + 32_000_000_000L;
     Renew renew = new Renew(new Identity("one", member, 9));
     shards.forEach(shard -> shard.down = true);
@@ -182,7 +182,11 @@ class MandateTest {
     script.role.apply(1, admitted.toBytes(), null);
     script.role.endTurn();
     assertThat(script.entries).as("nothing that 0.7.2 cannot read").isEmpty();
+    assertThat(isRenewed(renew)).as("its folder may be from before a rebuild").isFalse();
+    shards.forEach(shard -> shard.down = false);
+    script.run(2000, true);
     assertThat(isRenewed(renew)).isTrue();
+    shards.forEach(shard -> shard.down = true);
 
     script.groupLevel = Level.CURRENT;
     assertThat(isRenewed(renew)).isTrue();
