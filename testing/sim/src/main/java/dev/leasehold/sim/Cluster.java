@@ -8,7 +8,10 @@ import dev.leasehold.internal.peer.AlarmMessages;
 import dev.leasehold.internal.peer.PeerMessage;
 import dev.leasehold.internal.rpc.Envelopes;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.internal.wire.Messages;
 import dev.leasehold.server.coordinator.RosterMessages;
+import dev.leasehold.server.replication.ReplicaOrder;
+import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.store.ShardRole;
 import dev.leasehold.sim.check.Expiries;
 import dev.leasehold.sim.check.History;
@@ -35,6 +38,8 @@ final class Cluster implements AutoCloseable {
           CoordinatorMessages.READER
               .or(RosterMessages.READER)
               .or(ShardRole.READER)
+              .or(Messages.declaredIn(ReplicaOrder.class))
+              .or(Messages.declaredIn(ReplicaStatus.class))
               .or(PeerMessage.READER)
               .or(CopyMessage.READER)
               .or(AlarmMessages.READER));

@@ -11,6 +11,7 @@ import dev.leasehold.internal.shard.ScanMessages;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.server.coordinator.RosterMessages;
 import dev.leasehold.server.fence.FenceMessages;
+import dev.leasehold.server.replication.ReplicaOrder;
 import dev.leasehold.sim.world.Machine;
 import dev.leasehold.sim.world.Network;
 import dev.leasehold.sim.world.Printer;
@@ -68,7 +69,7 @@ final class Leaks {
   /** A shard's leader of 0.7.2 cannot be asked for its fence, so the coordinator keeps looking. */
   private static boolean awaitsUpgrade(Cluster cluster, Network.Packet packet) {
     List<Machine> ends = List.of(packet.from(), packet.to());
-    return !(packet.message() instanceof Request)
+    return (!(packet.message() instanceof Request) || packet.body().equals(ReplicaOrder.STATUS))
         && !Collections.disjoint(ends, cluster.servers.coordinatorMachines)
         && Collections.disjoint(ends, cluster.memberMachines())
         && cluster.servers.storeMachines.stream()

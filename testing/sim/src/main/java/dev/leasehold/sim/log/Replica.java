@@ -1,8 +1,14 @@
 package dev.leasehold.sim.log;
 
+import dev.leasehold.internal.actor.Actor;
 import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.rpc.Reply;
+import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
 import dev.leasehold.server.replication.LeaderLease;
+import dev.leasehold.server.replication.ReplicaOrder;
+import dev.leasehold.server.replication.ReplicaStatus;
 import dev.leasehold.server.replication.ReplicatedLog;
 import dev.leasehold.server.replication.Role;
 import dev.leasehold.server.replication.VotePromise;
@@ -151,7 +157,7 @@ public final class Replica<T> {
   private record Saved(int index, Path folder) {}
 
   /** The replica from one start to the next crash. */
-  private final class Life implements ReplicatedLog<T> {
+  private final class Life implements ReplicatedLog<T>, Actor {
     final Node node = new Node(world, group.network, machine, address);
     final Role<T> role = group.factory.create(node, this, group::applyingFirst);
     final VotePromise promise = new VotePromise(machine.nanos());
@@ -166,7 +172,31 @@ public final class Replica<T> {
 
     Life() {
       node.listen(false);
-      node.start(role);
+      node.start(this);
+    }
+
+    /** Like a real replica, it gives its status itself. */
+    @Override
+    public void receive(Address from, Message message) {
+      if (message instanceof Request request && request.body().equals(ReplicaOrder.STATUS)) {
+        var state = leadingTerm != 0 ? ReplicaStatus.State.LEADER : ReplicaStatus.State.FOLLOWER;
+        var status =
+            new ReplicaStatus(
+                request.group().toString(), address, state, knownTerm, applied, group.addresses);
+        node.send(from, new Reply(request.call(), status));
+      } else {
+        role.receive(from, message);
+      }
+    }
+
+    @Override
+    public void disconnected(Address peer) {
+      role.disconnected(peer);
+    }
+
+    @Override
+    public long endTurn() {
+      return role.endTurn();
     }
 
     @Override
