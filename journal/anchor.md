@@ -60,7 +60,7 @@ A prototype that asked the standby and the coordinator in turn, with one caller 
 | Claim | 4.1, 3.6, 4.8 | 4.1, 9.4, 5.3 | 5.6, 13.2, 5.1 |
 | Longest write after the lease leader is killed | 8 to 11 | 684 to 705 | 688 to 717 |
 
-The real build does both side by side. One query asks the standby about all waiting calls, and the leader logs a round's calls in one entry.
+The first real build did both side by side. One query asks the standby about all waiting calls, and the leader logs a round's calls in one entry.
 These are alternating runs through gateways, on 32 cores of a shared AMD EPYC host. They compare whole commits, c6fe5092 and d60942cc, so other changes are in them too.
 
     ./leasehold lab run tidewater --store postgres --members 16 --keys 200000 --rate 100000 --warm-up 25 --seconds 20
@@ -77,9 +77,23 @@ These are alternating runs through gateways, on 32 cores of a shared AMD EPYC ho
 
 No call failed. The host took more from each anchored run, so how much of the first two gaps is the design's is not known.
 
+### Side by side, or in turn
+
+Side by side, a call can be recorded that no standby has, if the primary did not wait. That was first accepted as needing a bad set-up. A model-run tester then showed it with `*` and a synchronous archiver, which the manual now allows:
+the promoted standby had every answered call, and was refused. The alert on a silent database missed a held standby for the same reason. So the standby is asked first. [The other form](anchor-side-by-side.patch) is kept.
+
+These are alternating runs of that change alone, with the command above for 10 s, on a quiet host. Between machines, add a round trip to the standby.
+
+| | Side by side | In turn |
+|---|---|---|
+| Write p50, ms | 8.8, 8.0, 8.4 | 9.2, 9.2, 9.9 |
+| Write p99 | 21.5, 19.8, 20.5 | 22.0, 22.5, 23.7 |
+
 ## What went wrong
 
-- **Side by side, a call can be recorded that no standby has.** That needs a primary which did not wait, as beside a namesake archiver. The call is never answered, but the standby is refused if it is promoted then, until `after_restore`. Asking the standby first would avoid that, and add its round trip to every call.
+- **Members of 0.7.2 never joined again** under a coordinator that began or was rebuilt on 0.8.0. They wait for it to have a mark, and nobody wrote one. Every first anchor now leaves one. A model-run tester found this and the next two.
+- **A copy that was renamed to the original's name had the same server's name,** and a paused member read old data from it. The name now has the database's number.
+- **A deposed primary in the URL stopped writes for 12 to 58 s** when the true one restarted. Admissions took turns, and each on the deposed one hung. They now run side by side, and writes stopped for 1.8 to 6.2 s in ten restarts. A batch whose connection lands there still waits for it.
 - **A hot standby runs no query if transactions are serializable by default.** The first build so got no answer in nine cases of `MaintenanceTest`. The question now sets its own level.
 - **Dropping the old procedures made a wrong URL destructive.** The cluster's id was checked after the migration, which would have shut out another cluster's gateways. It is checked before it now. Found by reading.
 - **After a stop of over a week, one start could delete a call that another had just read in the anchor,** which would then halt the database. Calls are now deleted only once a week of later ones is two days old. Found by reading; `WholeDatabaseTest` failed without the fix.

@@ -128,8 +128,9 @@ final class Admission implements AutoCloseable {
 
   /**
    * Admits the session's server in place of another, or throws the reason why it must not be used.
+   * Sessions do this side by side, so a server that hangs holds up no other. The anchor decides.
    */
-  synchronized Pass admit(Session session, @Nullable Pass former) throws SQLException {
+  Pass admit(Session session, @Nullable Pass former) throws SQLException {
     Pass meanwhile = admitted.get();
     if (meanwhile != null && !meanwhile.isLike(former)) {
       return meanwhile;

@@ -15,9 +15,12 @@ AS $$ SELECT coalesce(int4send(octet_length(bytes)) || bytes, int4send(-1)) $$;
 
 -- Differs between any two copies of the data, unless one is a clone of a running machine with its memory.
 -- It changes with a restart, but not when PostgreSQL recovers from the crash of one of its processes.
-CREATE OR REPLACE FUNCTION leasehold.server() RETURNS text LANGUAGE sql STABLE
-AS $$ SELECT extract(epoch FROM pg_postmaster_start_time())::text || '/'
-  || 'leasehold.store'::regclass::oid::text || '/' || hashtext(current_database())::text $$;
+CREATE OR REPLACE FUNCTION leasehold.server() RETURNS text LANGUAGE plpgsql STABLE
+AS $$
+BEGIN
+  RETURN (SELECT concat_ws('/', extract(epoch FROM pg_postmaster_start_time()), 'leasehold.store'::regclass::oid, oid)
+          FROM pg_database WHERE datname = current_database());
+END $$;
 
 -- Whether a row's writer had ended by a snapshot. A row has only the low 32 bits of that id, which is
 -- taken to be the last such below next_id. So a very old row may seem new, but no new one old.

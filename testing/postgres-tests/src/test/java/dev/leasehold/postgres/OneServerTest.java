@@ -148,6 +148,41 @@ class OneServerTest {
   }
 
   @Test
+  void aCopyThatIsGivenTheOriginalsNameIsStillAnotherServer() throws Exception {
+    try (Session paused = SERVER.session(memory, () -> "game");
+        Session other = SERVER.session(memory, () -> "game")) {
+      paused.heartbeat();
+      paused.discard();
+      copyAgain();
+      other.heartbeat();
+      SERVER.sql("drop database game with (force)");
+      SERVER.sql("alter database copy rename to game");
+
+      assertThatThrownBy(paused::heartbeat).hasMessageContaining("a copy, an old backup");
+    }
+  }
+
+  @Test
+  void anAdmissionThatHangsHoldsUpNoOtherConnection() throws Exception {
+    TestMember member = on("game");
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    CompletableFuture<Void> hangs = new CompletableFuture<>();
+    memory.beforeMove.set(
+        () -> {
+          hangs.complete(null);
+          released.join();
+        });
+    try {
+      SERVER.postgres.restart();
+      hangs.get();
+
+      assertThat(member.commit(write("ada", 1, 2, "2")).get()).isTrue();
+    } finally {
+      released.complete(null);
+    }
+  }
+
+  @Test
   void aConnectionsCallsOnACopyDoNotHideACallOfItsOwnThatIsRecordedLate() throws Exception {
     AtomicReference<String> reached = new AtomicReference<>("game");
     try (Session session = SERVER.session(memory, reached::get)) {
