@@ -87,6 +87,7 @@ only if that differs (7.0 to 9.9 µs in three runs). Code that provably only loo
 | A static `new HashMap<>(Map.of(..))` counted as a constant | A copy inherited "unmodifiable" | It does not |
 | `items.forEach(found::add)` counted as a constant | A lambda depended only on what it captured | It depends on the call that is given it |
 | A builder's changed default changed a written null | An empty field was left out without proof | It is stored unless its default is proven, and builders and factories are followed |
+| An argument's stored zero came back in a result as the caller's default | Only tables remembered that a field is stored needlessly | The process remembers it for the class, in all codecs |
 | A retry of 0.7.2's request said "reused" | Its fingerprint had the fields that are newly stored | A request's forms leave them out |
 | An initialiser's `TreeSet`, a `HashMap` and a map keyed by dates hid from a table's entry | Outlines came from declared types | They come from what a decoded object holds |
 

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.Codec;
 import dev.leasehold.Codecs;
+import dev.leasehold.Command;
 import dev.leasehold.Retired;
 import dev.leasehold.internal.codec.json.JsonCodec;
 import java.util.Map;
@@ -44,18 +45,40 @@ class StoredEmptiesTest {
 
     assertThat(updated(table, DEAD, Player::paid)).isEqualTo("{'gold':2,'lives':0}");
     assertThat(updated(table, "{'gold':1,'lives':1}", p -> new Player(1, 0))).isEqualTo(DEAD);
-    assertThat(updated(ofTable(PLAYER), "{'gold':1}", Player::paid))
-        .as("another table")
-        .isEqualTo("{'gold':2}");
   }
+
+  record Knight(long gold, @JsonInclude(NON_DEFAULT) long lives) {}
 
   @Test
   void soDoesAPutThatReplacesOneAndItsRetryIsTheSameRequest() {
-    Codec<Player> table = ofTable(PLAYER);
-    Value put = Value.encode(table, new Player(5, 0));
+    Codec<Knight> table = ofTable(Codecs.json(Knight.class));
+    Value put = Value.encode(table, new Knight(5, 0));
     assertThat(stored(Writes.put(table, json(DEAD), put))).containsExactly("{'gold':5,'lives':0}");
-    assertThat(Value.encode(table, new Player(5, 0)).canonical(table).bytes())
+    assertThat(Value.encode(table, new Knight(5, 0)).canonical(table).bytes())
         .isEqualTo(put.bytes());
+  }
+
+  record Pet(long gold, @JsonInclude(NON_DEFAULT) long lives) {}
+
+  record Kennel(Pet pet) {}
+
+  @Test
+  void anArgumentsZeroReachesTheValueAndTheResult() {
+    Codec<Kennel> kennels = Codecs.json(Kennel.class);
+    Command<Kennel, Pet, Kennel> adopt =
+        new Command<>(
+            "adopt",
+            1,
+            Codecs.json(Pet.class),
+            kennels,
+            (cell, pet) -> {
+              cell.set(new Kennel(pet));
+              return cell.get();
+            });
+    Effect done = Writes.call(adopt, json(DEAD), ofTable(kennels), Value.ABSENT);
+    assertThat(stored(done))
+        .containsExactly("{'pet':" + DEAD + "}")
+        .containsExactly(text(done.result()).strip());
   }
 
   @Test

@@ -189,8 +189,7 @@ public final class JsonCodec<V> implements Schema<V> {
 
   /** Whether another process may have encoded a value without a field that this one writes. */
   public boolean mayWriteMore() {
-    return (DerivedGetters.anyFoundStored && binding instanceof MapperBinding)
-        || (view != null && !view.alwaysStored.isEmpty());
+    return DerivedGetters.anyFoundStored && binding instanceof MapperBinding;
   }
 
   Node trace(Object value) {

@@ -8,6 +8,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,8 +76,19 @@ final class Property extends Slot {
   @SuppressWarnings("NullAway.Init")
   FieldDefault missing;
 
+  private final Class<?> holder;
+
+  /**
+   * The names that this build could leave out, and that this process has found stored all the same,
+   * in a value, an argument or a result. Their writer may read a missing one as something else, so
+   * they are written from then on.
+   */
+  private final Set<String> foundStored;
+
   Property(Class<?> holder, String name, Class<?> type) {
     super(holder, name);
+    this.holder = holder;
+    foundStored = DerivedGetters.foundStored(holder);
     this.type = type;
   }
 
@@ -112,8 +124,9 @@ final class Property extends Slot {
   private boolean isLeftOut(Encoding out, Omission asked, @Nullable Object value)
       throws IOException {
     return asked.covers(out::provider, value)
-        && (out.isRequest ? missing.mayStandFor(value) : missing.standsFor(value))
-        && (out.view == null || !out.view.alwaysStored.contains(this));
+        && (out.isRequest
+            ? missing.mayStandFor(value)
+            : missing.standsFor(value) && !foundStored.contains(name));
   }
 
   boolean mayBeLeftOut() {
@@ -131,22 +144,19 @@ final class Property extends Slot {
             && omission.covers(
                 in.binding.mapped().mapper::getSerializerProviderInstance, Creator.zeroOf(type));
     Object value = unset ? Creator.zeroOf(type) : shape.readOrNull(in, token);
-    if (omission != null
-        && in.view != null
-        && !in.checked
-        && !retired
-        && FieldDefault.isEmpty(value)) {
-      noteIfStoredNeedlessly(in, in.view, omission, value);
+    if (omission != null && !in.checked && !retired && FieldDefault.isEmpty(value)) {
+
+      noteIfStoredNeedlessly(in, omission, value);
     }
     object.give(this, value);
   }
 
-  private void noteIfStoredNeedlessly(
-      Decoding in, TableView view, Omission asked, @Nullable Object value) throws IOException {
-    if (!view.alwaysStored.contains(this)
+  private void noteIfStoredNeedlessly(Decoding in, Omission asked, @Nullable Object value)
+      throws IOException {
+    if (!foundStored.contains(name)
         && missing.standsFor(value)
         && asked.covers(in.binding.mapped().mapper::getSerializerProviderInstance, value)) {
-      view.alwaysStored.add(this);
+      DerivedGetters.keepWriting(holder, name);
     }
   }
 }
