@@ -94,6 +94,7 @@ These are alternating runs of that change alone, with the command above for 10 s
 - **Members of 0.7.2 never joined again** under a coordinator that began or was rebuilt on 0.8.0. They wait for it to have a mark, and nobody wrote one. Every first anchor now leaves one. A model-run tester found this and the next two.
 - **A copy that was renamed to the original's name had the same server's name,** and a paused member read old data from it. The name now has the database's number.
 - **A deposed primary in the URL stopped writes for 12 to 58 s** when the true one restarted. Admissions took turns, and each on the deposed one hung. They now run side by side, and writes stopped for 1.8 to 6.2 s in ten restarts. A batch whose connection lands there still waits for it.
+- **Deleting every check of the setting weakened stores whose standby is not asked.** A model-run review lost a write there under `*`. The checks of the setting and the release are back for that case; those of the connected senders are not.
 - **A hot standby runs no query if transactions are serializable by default.** The first build so got no answer in nine cases of `MaintenanceTest`. The question now sets its own level.
 - **Dropping the old procedures made a wrong URL destructive.** The cluster's id was checked after the migration, which would have shut out another cluster's gateways. It is checked before it now. Found by reading.
 - **After a stop of over a week, one start could delete a call that another had just read in the anchor,** which would then halt the database. Calls are now deleted only once a week of later ones is two days old. Found by reading; `WholeDatabaseTest` failed without the fix.

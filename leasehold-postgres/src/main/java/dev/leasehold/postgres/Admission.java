@@ -138,6 +138,8 @@ final class Admission implements AutoCloseable {
     boolean isStart = database.lineage() == null;
     install(session, isStart);
     Server server = Server.of(session);
+    // The setting may have changed since it was checked, and calls carry the present one.
+    standby.requireProof(session);
     View view;
     try {
       view = anchorAt(session, server);
@@ -179,7 +181,7 @@ final class Admission implements AutoCloseable {
           "This database is empty, but the cluster has data. Check the URL, and that the server has"
               + " its disk. If the data is lost for good, restore a backup or create a new cluster.");
     }
-    standby.requireHost(session);
+    standby.requireProof(session);
     Schema.install(session);
   }
 

@@ -38,11 +38,13 @@ public final class PostgresStore implements Store.Provider {
       Pattern.compile("0800[0136]|01...|57...|55P03|25006|53300|08P01|LH002");
 
   private static final List<String> DECLARABLE =
-      List.of("fsync", "full_page_writes", StandbyCheck.UNASKED);
-
-  /** These turned off checks that releases before 0.8.0 made, and programs may still name them. */
-  private static final List<String> IGNORED =
-      List.of("every_standby", "standby_names", "minor_release");
+      List.of(
+          "fsync",
+          "full_page_writes",
+          StandbyCheck.UNASKED,
+          UnaskedStandby.EVERY_STANDBY,
+          UnaskedStandby.STANDBY_NAMES,
+          UnaskedStandby.MINOR_RELEASE);
 
   private static final int MOST_CONNECTIONS = 32;
 
@@ -93,13 +95,15 @@ public final class PostgresStore implements Store.Provider {
    *
    * @param settings {@code fsync} or {@code full_page_writes}, which may then be off; {@code
    *     standby_fsync}, for a service whose synchronous standby cannot be reached, so that it is
-   *     not asked whether it has each call on its disk. {@code fsync} includes that.
+   *     not asked whether it has each call on its disk. {@code fsync} includes that. With such a
+   *     standby: {@code every_standby}, so that a commit may wait for only some; {@code
+   *     standby_names}, so that a wildcard may stand for them; {@code minor_release}, so that the
+   *     server may be from before May 2025
    */
   public PostgresStore durableWithout(String... settings) {
     List<String> names =
         Stream.of(settings)
             .map(name -> name.strip().toLowerCase(Locale.ROOT).replace('-', '_'))
-            .filter(name -> !IGNORED.contains(name))
             .toList();
     if (!DECLARABLE.containsAll(names)) {
       throw new IllegalArgumentException(

@@ -36,13 +36,14 @@ final class StandbyCheck implements AutoCloseable {
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 200;
 
+  private final List<String> declared;
   private final boolean isDeclaredAway;
   private final List<Asker> askers = new ArrayList<>();
   private final Map<Anchor.Call, CountDownLatch> waiting = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   StandbyCheck(Database database) {
-    List<String> declared = List.of(database.durableWithout.split(",", -1));
+    declared = List.of(database.durableWithout.split(",", -1));
     isDeclaredAway = declared.contains(UNASKED) || declared.contains("fsync");
     List<Database.Host> hosts = database.connector.hosts();
     if (!isDeclaredAway && hosts.size() > 1) {
@@ -51,11 +52,14 @@ final class StandbyCheck implements AutoCloseable {
     askers.forEach(asker -> asker.thread.start());
   }
 
-  /** Throws if the server is meant to have a standby, and there is no host to ask. */
-  void requireHost(Link primary) throws SQLException {
-    if (!isDeclaredAway
-        && askers.isEmpty()
-        && !primary.query(String.class, "SHOW synchronous_standby_names").isEmpty()) {
+  /**
+   * Throws if the server is meant to have a standby, and nothing would prove that it has a call.
+   */
+  void requireProof(Link primary) throws SQLException {
+    String names = primary.query(String.class, "SHOW synchronous_standby_names");
+    if (!names.isEmpty() && isDeclaredAway) {
+      UnaskedStandby.check(primary, names, declared);
+    } else if (!names.isEmpty() && askers.isEmpty()) {
       throw new SQLException(
           "synchronous_standby_names is set, so each answer needs the standby's own word."
               + HOW_TO_REACH);

@@ -1,8 +1,8 @@
 -- What a process needs to be admitted to one server, and to stay with it.
 
--- The server's name, and whether it is meant to have a standby.
+-- The server's name, and the standbys that it is meant to have.
 CREATE OR REPLACE FUNCTION leasehold.situation() RETURNS text LANGUAGE sql STABLE
-AS $$ SELECT leasehold.server() || ' ' || (current_setting('synchronous_standby_names') <> '')::text $$;
+AS $$ SELECT leasehold.server() || ' ' || current_setting('synchronous_standby_names') $$;
 
 -- Passes a ticket on. A new connection, or a pooler, can lead any call to another server.
 CREATE OR REPLACE FUNCTION leasehold.only_in(admitted text, ticket bigint[]) RETURNS bigint[]

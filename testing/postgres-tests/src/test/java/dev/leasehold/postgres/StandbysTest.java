@@ -87,6 +87,23 @@ class StandbysTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "*, standby_names",
+    "'ANY 1 (walreceiver, b)', every_standby",
+    "'walreceiver,b', every_standby"
+  })
+  void whereNoStandbyIsAskedAWildcardOrASpareMustBeDeclared(String names, String name)
+      throws Exception {
+    PostgresStore unasked = store().durableWithout("standby_fsync");
+    TestMember running = new TestMember(SERVER.connect(unasked));
+    configure(SERVER.postgres.primaryPort(), NAMES, names);
+
+    assertThatThrownBy(() -> SERVER.connect(unasked)).hasMessageContaining("without=" + name);
+    running.expectNoAnswer(running.claim("ada", 1));
+    new TestMember(SERVER.connect(store().durableWithout("standby_fsync", name))).create("bo", "1");
+  }
+
   @Test
   void thePrimaryUnderASecondNameIsNoStandby() {
     int port = SERVER.postgres.primaryPort();
