@@ -30,7 +30,7 @@ The last row cannot be helped: `p -> new Player(0)` is both "spend all gold" and
 A mark on a constant, such as `List.of()` or a default text, would refuse every write for good. So the value is decoded twice, and what both decodings hold is not marked.
 A value that has a marked part in another field is decoded afresh for its readers, or the mark would spread through the heap.
 
-**This gives something up.** A whole value that is rebuilt from numbers alone is a new object: `new Purse(ada.gold())` and a sign-up's `new Purse(70)` are the same write. 0.7.2 refused both, and now both are stored.
+**Alone, this gives something up.** A value that is rebuilt from numbers alone is a new object: `new Purse(ada.gold())` and a sign-up's `new Purse(70)` are the same write.
 `GeneratedModelsTest`'s copies of an earlier read are still all refused or stored as the new build would. What matters is that the original is not lost, and each way to it is guarded on its own key:
 
 - No old code replaces the value, as before.
@@ -45,10 +45,12 @@ The shop's `grant(new Item(1, 5))` is the same write, and refusing the removal w
 Once a nested object with no part to follow has been read in part, the program may store only objects of that class which it has read whole (`UntraceableTypes`). Procedures may still make them, and `--retire` lifts it.
 The library cannot see the nested messages of Protocol Buffers, so there it refuses every argument, put and lambda whose type can hold one.
 
+Whole values were first left out of this, to keep sign-ups going. A second model-run reading refused that as a loss which 0.7.2 did not have. They are covered now, except in a write that takes the place of a whole value.
+
 The canary could bear this cost instead, by being refused the field while old builds run. That needs a list of the running builds under leases, a barrier for each old member that starts, and a check of every write of the new build.
 It would still need this rule after a rollback, so it was not built.
 
-What remains: a program that moves an item in two calls, and passes its numbers in another type, loses the field, as it did on 0.7.2. So does one that rebuilds an item with a new object for each of its texts and lists, or a whole value from its numbers, which 0.7.2 refused.
+What remains: a program that moves an item in two calls, and passes its numbers in another type, loses the field, as it did on 0.7.2. So does one that rebuilds an item with a new object for each of its texts and lists (`RebuiltCopyLosesNewField`), or that copies numbers over an existing value with `update`. 0.7.2 refused those two.
 A move in one transaction is safe.
 
 ## The hand-over

@@ -1,4 +1,4 @@
-// An old build moves a purse in two calls. It rebuilds the purse from its gold under a new key, and
+// An old build moves a purse in two calls. It rebuilds the purse with a new owner and key, and
 // then has a command remove the original. The gems that a new build added are gone. With "control",
 // it puts the object that it has read, which is refused.
 
@@ -6,9 +6,9 @@ import dev.leasehold.*;
 import java.util.*;
 
 public class RebuiltCopyLosesNewField {
-  record OldPurse(long gold) {}
+  record OldPurse(String owner, long gold) {}
 
-  record NewPurse(long gold, long gems) {}
+  record NewPurse(String owner, long gold, long gems) {}
 
   static <P> Command<P, Void, Boolean> remove() {
     return new Command<>(
@@ -32,7 +32,7 @@ public class RebuiltCopyLosesNewField {
           member,
           key -> {
             OldPurse read = purses.get(key);
-            purses.put("countess", args.length > 0 ? read : new OldPurse(read.gold()));
+            purses.put("countess", args.length > 0 ? read : new OldPurse("countess", read.gold()));
             return purses.apply(key, remove, null);
           });
     }
@@ -44,7 +44,7 @@ public class RebuiltCopyLosesNewField {
           try (Leasehold member = Service.join(remove());
               Service old = new Service(OldBuild.class, args)) {
             Table<NewPurse> purses = member.table("purse", Codecs.json(NewPurse.class));
-            purses.put("ada", new NewPurse(70, 500));
+            purses.put("ada", new NewPurse("ada", 70, 500));
             System.out.println("the old build's move: " + old.ask("ada"));
             Map<String, NewPurse> left = purses.getAll(List.of("ada", "countess"));
             System.out.println("left: " + left);

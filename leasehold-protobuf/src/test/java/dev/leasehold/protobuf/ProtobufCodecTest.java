@@ -397,8 +397,8 @@ class ProtobufCodecTest {
       assertThatThrownBy(() -> older.update("ada", player -> old.player("")))
           .hasCauseInstanceOf(CodecException.class)
           .hasMessageContaining("a constant in");
-      DynamicMessage read = older.get("ada");
-      assertThatThrownBy(() -> older.put("bo", read.toBuilder().build()))
+      assertThat(older.get("ada")).isNotNull();
+      assertThatThrownBy(() -> older.put("bo", old.player(text.replace("AXE", "SWORD"))))
           .isInstanceOf(CodecException.class);
     }
     assertThat(newer.get("ada")).isEqualTo(next.player(text));
@@ -436,9 +436,8 @@ class ProtobufCodecTest {
       assertThat(raw.get("ada")).isEqualTo(stored.toByteArray());
     }
     mail(NEW.player("")).update("ada", any -> any);
-    DynamicMessage read = older.get("ada");
-    assertThatThrownBy(() -> older.put("bob", read.toBuilder().build()))
-        .isInstanceOf(CodecException.class);
+    assertThat(older.get("ada")).isNotNull();
+    assertThatThrownBy(() -> older.put("bob", plain)).isInstanceOf(CodecException.class);
   }
 
   @Test

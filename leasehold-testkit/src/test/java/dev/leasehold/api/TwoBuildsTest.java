@@ -155,7 +155,8 @@ class TwoBuildsTest {
     reader.prefer("ada");
     Reader read = reader.get("ada");
     assertThat(read).isEqualTo(new Reader(1));
-    assertThatThrownBy(() -> reader.put("bo", read)).isInstanceOf(CodecException.class);
+    assertThatThrownBy(() -> reader.put("bo", new Reader(read.gold())))
+        .isInstanceOf(CodecException.class);
     assertThatThrownBy(() -> reader.delete("ada")).hasCauseInstanceOf(CodecException.class);
     newer.apply("ada", NEW_STRIKE, null);
     assertThat(newer.getAll(List.of("ada", "bo")))

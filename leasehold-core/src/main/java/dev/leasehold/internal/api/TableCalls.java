@@ -99,9 +99,13 @@ final class TableCalls<V> {
 
   /** Encodes what a caller has given to a write. */
   <T> Value encode(Codec<T> with, @Nullable T value) {
+    return encode(with, value, null);
+  }
+
+  private <T> Value encode(Codec<T> with, @Nullable T value, @Nullable T replaced) {
     try {
       Value encoded = Value.encode(with, value);
-      UntraceableTypes.requireNoneMade(with, value, null);
+      UntraceableTypes.requireNoneMade(with, value, replaced);
       return encoded;
     } catch (CodecException e) {
       gate.calls.unwritable.add(e);
@@ -193,8 +197,8 @@ final class TableCalls<V> {
   private PreparedCall<Value, Boolean> swap(
       String call, String name, @Nullable V expected, @Nullable V value, @Nullable RequestId id) {
     Key key = key(name);
-    Value before = encode(codec, expected);
-    Value after = encode(codec, value);
+    Value before = encode(codec, expected, expected);
+    Value after = encode(codec, value, expected);
     requireRoomForExpiry(after);
     Stamp stamp = gate.stamp(id, "=compareAndSet", List.of(key), codec, before, after);
     Value pair = Puts.pair(before, Sameness.hasOrder(codec, expected), after);

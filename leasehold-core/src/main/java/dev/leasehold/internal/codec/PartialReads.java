@@ -55,17 +55,23 @@ public final class PartialReads {
     if (!unknown.ofAnotherBuild()) {
       return;
     }
+    if (marked.containsKey(value)
+        && unknown.types().contains(value.getClass())
+        && Structure.of(value.getClass()).kind == Structure.Kind.OBJECT
+        && !isTraceable(value, kept, marked)) {
+      UntraceableTypes.add(value.getClass(), origin, false);
+    }
     marked.remove(value);
     marked.forEach(
         (part, field) -> {
           if (field == null && !isTraceable(part, kept, marked)) {
-            UntraceableTypes.add(part.getClass(), origin);
+            UntraceableTypes.add(part.getClass(), origin, true);
           }
         });
     if (codec instanceof Schema<?> schema) {
       unknown.types().stream()
-          .filter(schema::isHiddenInside)
-          .forEach(type -> UntraceableTypes.add(type, origin));
+          .filter(type -> !(type instanceof Class))
+          .forEach(type -> UntraceableTypes.add(type, origin, schema.isHiddenInside(type)));
     }
   }
 

@@ -12,27 +12,31 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The types of which the program has been shown a nested, incomplete object that has no part by
- * which {@link PartialReads} could know a copy. It might store such a copy, and then have a newer
- * build remove the original. So it may store only those objects of the type that it has read whole.
+ * The types of which the program has been shown an incomplete object that has no part by which
+ * {@link PartialReads} could know a copy. It might store such a copy, and then have a newer build
+ * remove the original. So it may store only those objects of the type that it has read whole.
  *
  * <p>Procedures are free to make them, since they never see an incomplete one.
  */
 public final class UntraceableTypes {
   /** It is replaced for each change, and keeps no class loader alive. */
-  private static volatile Map<Object, Origin> origins = Map.of();
+  private static volatile Map<Object, Cause> origins = Map.of();
 
   /** Counts the types that have been added, so that a value is searched once for each. */
   private static volatile int added;
 
   private static final WeakIdentityMap<Integer> WHOLE = new WeakIdentityMap<>();
 
+  /** {@code nested} is false if only whole values of the type were incomplete. */
+  private record Cause(Origin origin, boolean nested) {}
+
   private UntraceableTypes() {}
 
-  static synchronized void add(Object type, Origin origin) {
-    if (!origins.containsKey(type) && !origin.isWholeNow.getAsBoolean()) {
-      Map<Object, Origin> more = new WeakHashMap<>(origins);
-      more.put(type, origin);
+  static synchronized void add(Object type, Origin origin, boolean nested) {
+    Cause known = origins.get(type);
+    if ((known == null || (nested && !known.nested)) && !origin.isWholeNow.getAsBoolean()) {
+      Map<Object, Cause> more = new WeakHashMap<>(origins);
+      more.put(type, new Cause(origin, nested));
       origins = Collections.synchronizedMap(more);
       added = added + 1;
     }
@@ -49,8 +53,8 @@ public final class UntraceableTypes {
   }
 
   private static synchronized void lift(Predicate<Origin> harmless) {
-    Map<Object, Origin> left = new WeakHashMap<>(origins);
-    left.values().removeIf(harmless);
+    Map<Object, Cause> left = new WeakHashMap<>(origins);
+    left.values().removeIf(cause -> harmless.test(cause.origin));
     origins = left.isEmpty() ? Map.of() : Collections.synchronizedMap(left);
   }
 
@@ -69,11 +73,11 @@ public final class UntraceableTypes {
   /**
    * Throws {@link CodecException} if the program may have made an object of such a type in a value.
    *
-   * @param given the whole value from which a lambda has made it
+   * @param given the whole value whose place it takes, which excuses a type that was not nested
    */
   public static void requireNoneMade(
       Codec<?> codec, @Nullable Object value, @Nullable Object given) {
-    Map<Object, Origin> known = origins;
+    Map<Object, Cause> known = origins;
     if (value == null || known.isEmpty()) {
       return;
     }
@@ -81,20 +85,21 @@ public final class UntraceableTypes {
     old.addAll(given == null ? List.of() : objectsIn(given));
     for (Object object : objectsIn(value)) {
       if (!old.contains(object) && WHOLE.get(object) == null) {
-        refuse(known.get(object.getClass()));
+        refuse(known.get(object.getClass()), given != null);
       }
     }
     if (codec instanceof Schema<?> schema) {
       // A type that is no class, as that of a message, cannot be found in a value.
       schema.types().stream()
           .filter(type -> !(type instanceof Class))
-          .forEach(type -> refuse(known.get(type)));
+          .forEach(type -> refuse(known.get(type), given != null));
     }
   }
 
-  private static void refuse(@Nullable Origin origin) {
-    if (origin != null) {
-      throw origin.refusal("The value has an object that cannot be told from a copy of one in ");
+  private static void refuse(@Nullable Cause cause, boolean isSuccessor) {
+    if (cause != null && (cause.nested || !isSuccessor)) {
+      throw cause.origin.refusal(
+          "The value has an object that cannot be told from a copy of one in ");
     }
   }
 

@@ -278,7 +278,8 @@ class UnknownFieldsTest {
   void aCopyIsFoundWhereItsCodecCannotNameItsType() {
     Gem gem = json("{'carats':1,'x':9}").decode(Codecs.json(Gem.class));
     Parcel parcel = json("12").decode(new ParcelCodec());
-    assertRefused(Writes.update(Codecs.json(Parcel.class), Value.ABSENT, none -> parcel));
+    assertRefused(
+        Writes.update(new ParcelCodec(), Value.ABSENT, none -> new Parcel(!parcel.hasMore())));
     assertRefused(
         Writes.update(
             new Wrapper<>(Codecs.json(Bundle.class), true),
