@@ -12,6 +12,7 @@ final class Fleet {
   final Path dir = Files.createTempDirectory("fleet"), config = dir.resolve("cluster.properties");
   final Map<Integer, Process> servers = new TreeMap<>();
   final Map<String, String> serverEnv = new HashMap<>();
+  final List<String> gatewayOptions = new ArrayList<>();
   final List<String> args;
   final boolean control;
   String coordinators;
@@ -150,6 +151,7 @@ final class Fleet {
           port == gateway
               ? command("server", "--listen", at(port))
               : command("server", "--listen", at(port), "--data", data(port).toString());
+      if (port == gateway) b.command().addAll(gatewayOptions);
       b.environment().putAll(serverEnv);
       servers.put(port, b.redirectOutput(dir.resolve(port + ".log").toFile()).start());
     }
