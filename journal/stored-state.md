@@ -99,4 +99,4 @@ only if that differs (7.0 to 9.9 µs in three runs). Code that provably only loo
 - `ExcusedState` stays, against the study's plan. An application's own codec may store a transient field, and a compare-and-set must see it.
 - A float's stored digits are no longer kept. JDK 17 and 19 print some floats differently, so `float` and `double` are different kinds in a table's entry.
 - A receipt of 0.7.2 does not match a retry whose argument has since gained a field, if another field holds a default other than zero. A fingerprint has room for two forms, and that would need a third.
-- The code did not shrink: `internal/codec` grew from 7,943 to about 12,700 lines.
+- The code did not shrink: `internal/codec` grew from 7,943 to about 13,150 lines.

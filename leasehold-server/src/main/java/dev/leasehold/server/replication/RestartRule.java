@@ -3,7 +3,6 @@ package dev.leasehold.server.replication;
 import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.server.replication.ServerFacts.BeginGroup;
-import dev.leasehold.server.reshape.PlanMessages.Report;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
