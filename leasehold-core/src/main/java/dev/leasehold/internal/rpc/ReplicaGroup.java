@@ -120,6 +120,11 @@ public final class ReplicaGroup {
     return start(Kind.PARKED, parked, body, reply);
   }
 
+  /** Returns every address at which a replica may be, which follows replacements. */
+  public List<Address> addresses() {
+    return replicas.all();
+  }
+
   /** Whether no replica is known to lead, so that calls to the leader cannot be sent. */
   boolean lacksLeader() {
     return leader == null;

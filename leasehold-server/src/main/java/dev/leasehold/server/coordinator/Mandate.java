@@ -183,14 +183,15 @@ public final class Mandate implements LeasePart {
 
   @Override
   public boolean receive(Address from, Message message) {
-    return olderShards.receive(from, message) || assurance.receive(message);
+    return (leader != null && olderShards.receive(from, message, leader.shards))
+        || assurance.receive(message);
   }
 
   @Override
   public long endTurn() {
     long nextNanos = leader == null ? Long.MAX_VALUE : leader.endTurn();
     if (leader != null && isUpgrading()) {
-      nextNanos = Math.min(nextNanos, olderShards.endTurn());
+      nextNanos = Math.min(nextNanos, olderShards.endTurn(leader.shards));
     }
     return canBeConfirmed() ? Math.min(nextNanos, assurance.endTurn(leader != null)) : nextNanos;
   }

@@ -29,7 +29,7 @@ final class MandateLeader {
 
   private final Mandate mandate;
   private final LeasePart.Context context;
-  private final ShardFences shards;
+  final ShardFences shards;
   private final Consumer<RangeMap> heardMap;
   private boolean logging;
   private long grantNanos = NEVER;

@@ -8,18 +8,23 @@ import dev.leasehold.internal.rpc.Reply;
 import dev.leasehold.internal.rpc.Request;
 import dev.leasehold.internal.wire.Level;
 import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.fence.FenceMessages.AskFence;
+import dev.leasehold.server.fence.FenceMessages.FenceIs;
 import dev.leasehold.server.replication.ReplicaOrder;
 import dev.leasehold.server.replication.ReplicaStatus;
 
 /**
- * Confirms a coordinator whose shards are still led by release 0.7.2, which cannot be asked for a
- * fence. No shard is fenced before all of its servers are upgraded, so such a leader shows that no
- * successor has been granted the store.
+ * Confirms a coordinator whose shards still have servers of release 0.7.2, and so cannot be fenced.
+ * A leader of that release shows by itself that no successor has been granted the store. An
+ * upgraded leader is asked for its fence.
  */
 final class OlderShards {
   private final Mandate mandate;
   private final Env env;
+
+  /** The number of the last question to shard 0. The other shards' follow it. */
   private long call = -1;
+
   private long askedNanos;
   private long dueNanos = Long.MIN_VALUE;
 
@@ -29,32 +34,41 @@ final class OlderShards {
   }
 
   /** Asks the shards that have keys, if that is due, and returns when to call it again. */
-  long endTurn() {
+  long endTurn(ShardFences shards) {
     long now = env.clock().nanos();
     if (now >= dueNanos) {
       dueNanos = now + ShardFences.ASK_GAP_NANOS;
       askedNanos = now;
-      call = env.random().nextLong(Long.MAX_VALUE);
+      call = env.random().nextLong(Long.MAX_VALUE / 2);
       RangeMap map = mandate.context.layout().shardMap();
       for (int shard : map.owners()) {
-        Request question = new Request(call, GroupId.shard(shard), ReplicaOrder.STATUS);
-        map.replicas(shard).stream().filter(this::isOlder).forEach(to -> env.send(to, question));
+        for (Address replica : shards.addressesOf(shard)) {
+          Message question = isOlder(replica) ? ReplicaOrder.STATUS : new AskFence();
+          env.send(replica, new Request(call + shard, GroupId.shard(shard), question));
+        }
       }
     }
     return dueNanos;
   }
 
   /** Takes a replica's answer, and returns whether the message was that. */
-  boolean receive(Address from, Message message) {
-    if (message instanceof Reply reply
-        && reply.call() == call
-        && reply.body() instanceof ReplicaStatus status) {
-      if (status.state() == ReplicaStatus.State.LEADER && isOlder(from)) {
-        mandate.confirmed(askedNanos);
-      }
-      return true;
+  boolean receive(Address from, Message message, ShardFences shards) {
+    if (!(message instanceof Reply reply)
+        || call < 0
+        || reply.call() < call
+        || reply.call() >= call + shards.map().groups().size()) {
+      return false;
     }
-    return false;
+    boolean confirms =
+        reply.body() instanceof FenceIs answer
+            ? shards.confirms((int) (reply.call() - call), answer)
+            : reply.body() instanceof ReplicaStatus status
+                && status.state() == ReplicaStatus.State.LEADER
+                && isOlder(from);
+    if (confirms) {
+      mandate.confirmed(askedNanos);
+    }
+    return true;
   }
 
   private boolean isOlder(Address replica) {

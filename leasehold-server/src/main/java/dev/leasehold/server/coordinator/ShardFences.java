@@ -1,5 +1,6 @@
 package dev.leasehold.server.coordinator;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.protocol.RangeMap;
 import dev.leasehold.internal.protocol.Timing;
 import dev.leasehold.internal.rpc.GroupId;
@@ -47,12 +48,31 @@ final class ShardFences {
     return map;
   }
 
+  /**
+   * Returns where a shard's replicas may be now. A map lists them as they were when it was made.
+   */
+  List<Address> addressesOf(int number) {
+    Shard shard = shards.get(number);
+    return shard == null ? List.of() : shard.group.addresses();
+  }
+
   /** Of a shard that was used before there were fences, only that much is known. */
   int highest() {
     return answers.values().stream()
         .mapToInt(answer -> Math.max(answer.highest(), answer.blank() ? 0 : Generation.FIRST))
         .max()
         .orElse(0);
+  }
+
+  /** Whether a shard's answer shows that no successor had been granted the store. */
+  boolean confirms(int number, FenceIs answer) {
+    boolean ours =
+        answer.fence().equals(mandate.state().fence())
+            || (mandate.isUpgrading() && answer.fence().equals(Fence.NONE));
+    // A successor need not fence a shard that has no keys, so the word of one proves nothing.
+    return ours
+        && answer.map().share(number) > 0
+        && (answer.sealed() == null || answer.sealed().next().share(number) > 0);
   }
 
   boolean anyMatch(Predicate<FenceIs> test) {
@@ -145,13 +165,7 @@ final class ShardFences {
         map = answer.map();
         reviewNanos = Long.MIN_VALUE;
       }
-      boolean ours =
-          answer.fence().equals(mandate.state().fence())
-              || (mandate.isUpgrading() && answer.fence().equals(Fence.NONE));
-      // A successor need not fence a shard that has no keys, so the word of one proves nothing.
-      if (ours
-          && answer.map().share(number) > 0
-          && (answer.sealed() == null || answer.sealed().next().share(number) > 0)) {
+      if (confirms(number, answer)) {
         mandate.confirmed(askedNanos);
       }
     }

@@ -200,7 +200,7 @@ final class Leader implements Leadership {
   }
 
   private void fence(Caller caller, Message request) {
-    if (handovers.awaitsMap() || !log.level().has(Level.V0_8)) {
+    if (handovers.awaitsMap() || (request instanceof Fence && !log.level().has(Level.V0_8))) {
       caller.busy();
     } else if (request instanceof Fence) {
       proposals.propose(request, outcome -> caller.reply(state.describeFence()));
