@@ -145,7 +145,8 @@ final class LeaseLeader {
         new Admit(lowestId, join.nonce(), join.address()),
         () -> {
           Holder holder = table.joinedWith(join.nonce());
-          if (holder != null) {
+          // The leader may have heard of a successor while this entry was on its way.
+          if (holder != null && mandate.state().stage() != Mandate.Stage.SUPERSEDED) {
             Invariant.check(mandate.isHeld(), "nobody is admitted before the store is fenced");
             count(holder).knowsRetention |= isFirstTry;
             tellNews(caller);

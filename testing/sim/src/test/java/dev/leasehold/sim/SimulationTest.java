@@ -15,7 +15,7 @@ class SimulationTest {
 
   @Test
   void everyPromiseHoldsWhileKeysExpire() throws ReflectiveOperationException {
-    assertThat(Main.run("--seeds", "1000", "--expiry")).isZero();
+    assertThat(Main.run("--seeds", "1100", "--expiry")).isZero();
   }
 
   @Test
