@@ -167,6 +167,10 @@ record CollectionRules(String order, @Nullable Comparator<?> sorting, @Nullable 
         .formatted(order, read.order);
   }
 
+  boolean isUnordered() {
+    return equals(UNORDERED);
+  }
+
   boolean keepsOrder() {
     return order.equals(INSERTION);
   }

@@ -31,6 +31,11 @@ public final class Contents {
     return CollectionRules.of(container, Structure.of(container.getClass())).keepsOrder();
   }
 
+  /** Whether a collection or a map has no order of its own, so that each JVM may choose one. */
+  public static boolean isUnordered(Object container) {
+    return CollectionRules.of(container, Structure.of(container.getClass())).isUnordered();
+  }
+
   /** Returns the value or a part of it that is wanted, or null if none is. */
   public static @Nullable Object find(
       @Nullable Object value, Function<Class<?>, Field[]> kept, Predicate<Object> wanted) {

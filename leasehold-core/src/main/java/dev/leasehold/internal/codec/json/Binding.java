@@ -53,6 +53,9 @@ abstract class Binding {
   /** Whether a class asks for some field to be left out. */
   volatile boolean omits;
 
+  /** Whether a default has been found with a set or a map whose order is up to the JVM. */
+  volatile boolean hasUnorderedDefaults;
+
   final DoubtfulFields doubtful = new DoubtfulFields();
 
   private final Map<Class<?>, BoundClass> bound = new ConcurrentHashMap<>();

@@ -1,6 +1,7 @@
 package dev.leasehold.internal.codec.json;
 
 import dev.leasehold.internal.codec.Comparison;
+import dev.leasehold.internal.codec.Contents;
 import dev.leasehold.internal.codec.Snapshots;
 import dev.leasehold.internal.codec.Structure;
 import java.io.IOException;
@@ -26,9 +27,26 @@ final class FieldDefault {
     }
   }
 
-  private record Constant(@Nullable Object value, @Nullable String json) {}
+  /**
+   * A default that has been observed.
+   *
+   * @param json has its unordered sets and maps sorted, so that it is the same in every JVM
+   * @param inAnyOrder has all its sets and maps sorted, and is null if none of them is unordered
+   */
+  record Constant(@Nullable Object value, @Nullable String json, @Nullable String inAnyOrder) {
+    /** Whether a traced field holds it. Decoding may have fixed the order that some JVM chose. */
+    boolean isHeldBy(Node field) {
+      if (inAnyOrder != null) {
+        return inAnyOrder.equals(textOf(field.sorting(any -> true)));
+      }
+      // Most fields are not at their defaults, and may be large.
+      return json != null
+          && (field.children.isEmpty() || json.length() > "null".length())
+          && field.isWrittenAs(json.getBytes(StandardCharsets.UTF_8));
+    }
+  }
 
-  private static final Constant UNKNOWN = new Constant(null, null);
+  private static final Constant UNKNOWN = new Constant(null, null, null);
 
   private final ObjectShape holder;
   private final Property property;
@@ -68,11 +86,11 @@ final class FieldDefault {
   }
 
   /**
-   * As {@link #json}, but also for what only two new objects of this process have agreed on.
+   * Returns the constant, also if only two new objects of this process have agreed on it, or null.
    *
    * @param model lends its other fields to a constructor that takes no samples
    */
-  @Nullable String observedJson(Object model) {
+  @Nullable Constant observedBeside(Object model) {
     if (proof == Proof.DERIVED) {
       return null;
     }
@@ -81,7 +99,20 @@ final class FieldDefault {
       known = findTwice(model);
       beside = known;
     }
-    return known.json;
+    return known.json == null ? null : known;
+  }
+
+  /**
+   * Returns what to store for a value that is a default with unordered parts, and otherwise null. A
+   * build that lacks the field knows the default only by the text in the table's entry.
+   */
+  @Nullable Node asInEntry(@Nullable Object value) throws IOException {
+    Constant known = constant;
+    if (known == null || known.inAnyOrder == null || !mayStandFor(value)) {
+      return null;
+    }
+    Node sorted = trace(value).sorting(Contents::isUnordered);
+    return textOf(sorted).equals(known.json) ? sorted : null;
   }
 
   /** Whether a value can be left out of what is stored. */
@@ -136,10 +167,23 @@ final class FieldDefault {
           property.isAssignedAsGiven
               ? holder.creator.absent[property.parameter]
               : property.valueIn(holder.sampleWithout(property, model, 0));
-      byte[] json = holder.binding.trace(property.shape, value, Map.of()).toBytes();
-      return new Constant(value, new String(json, StandardCharsets.UTF_8));
+      Node tree = trace(value);
+      if (tree.all().noneMatch(node -> node.isSortable(Contents::isUnordered))) {
+        return new Constant(value, textOf(tree), null);
+      }
+      holder.binding.hasUnorderedDefaults = true;
+      return new Constant(
+          value, textOf(tree.sorting(Contents::isUnordered)), textOf(tree.sorting(any -> true)));
     } catch (IOException | RuntimeException demandsItsFields) {
       return UNKNOWN;
     }
+  }
+
+  private Node trace(@Nullable Object value) throws IOException {
+    return holder.binding.trace(property.shape, value, Map.of());
+  }
+
+  private static String textOf(Node node) {
+    return new String(node.toBytes(), StandardCharsets.UTF_8);
   }
 }

@@ -176,7 +176,10 @@ public final class JsonCodec<V> implements Schema<V> {
   @SuppressWarnings("unchecked") // The binding is of this type.
   public @Nullable V readBack(V value) {
     try {
-      return binding.copies ? (V) binding.root().copyOrNull(value) : null;
+      // A copy would keep this JVM's order of a default that is stored sorted.
+      return binding.copies && !binding.hasUnorderedDefaults
+          ? (V) binding.root().copyOrNull(value)
+          : null;
     } catch (IOException | RuntimeException e) {
       throw failure("cannot be built again", e);
     }

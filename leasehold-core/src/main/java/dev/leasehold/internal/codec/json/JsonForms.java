@@ -1,6 +1,5 @@
 package dev.leasehold.internal.codec.json;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -65,14 +64,12 @@ public final class JsonForms {
     ObjectShape shape = codec.binding.objects.get(object.type());
     for (ObjectShape part :
         shape == null ? List.<ObjectShape>of() : shape.withUnwrapped().toList()) {
-      String unset =
+      FieldDefault.Constant unset =
           part.byName.get(field.name) instanceof Property own
-              ? own.missing.observedJson(Objects.requireNonNull(object.source))
+              ? own.missing.observedBeside(Objects.requireNonNull(object.source))
               : null;
       if (unset != null) {
-        // Most fields are not at their defaults, and may be large.
-        return (field.children.isEmpty() || unset.length() > "null".length())
-            && field.isWrittenAs(unset.getBytes(StandardCharsets.UTF_8));
+        return unset.isHeldBy(field);
       }
     }
     BoundClass.Property property = codec.binding.bound(object.type()).readable.get(field.name);

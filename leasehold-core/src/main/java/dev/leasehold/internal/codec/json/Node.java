@@ -12,9 +12,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -214,6 +216,26 @@ final class Node {
     return equals(one)
         ? other
         : holding(children.stream().map(c -> c.replacing(one, other)).toList());
+  }
+
+  /** Whether it is a chosen set or map, with enough parts to have an order. */
+  boolean isSortable(Predicate<Object> chosen) {
+    return children.size() > 1
+        && source != null
+        && (source instanceof Map || (source instanceof Set && kind == Kind.ARRAY))
+        && chosen.test(source);
+  }
+
+  /** Returns a copy in which the chosen sets and maps are sorted, at any depth. */
+  Node sorting(Predicate<Object> chosen) {
+    Stream<Node> parts = children.stream().map(child -> child.sorting(chosen));
+    if (isSortable(chosen)) {
+      parts =
+          source instanceof Map
+              ? parts.sorted(Comparator.comparing(entry -> entry.name))
+              : parts.sorted(Comparator.comparing(Node::toBytes, Arrays::compare));
+    }
+    return holding(parts.toList());
   }
 
   byte[] toBytes() {

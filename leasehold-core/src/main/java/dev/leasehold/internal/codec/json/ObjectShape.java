@@ -140,8 +140,7 @@ final class ObjectShape extends Shape {
       json.writeStartObject(value);
       for (Property property : properties) {
         json.writeFieldName(property.quoted);
-        property.shape.writeOrNull(
-            out, Structure.read(Objects.requireNonNull(property.field), value));
+        property.writeValue(out, Structure.read(Objects.requireNonNull(property.field), value));
       }
 
       json.writeEndObject();

@@ -112,12 +112,22 @@ final class Property extends Slot {
     if (placement == Placement.NAMED) {
       if (omission == null || !isLeftOut(out, omission, value)) {
         out.json.writeFieldName(quoted);
-        shape.writeOrNull(out, value);
+        writeValue(out, value);
       }
     } else if (value != null && shape instanceof ObjectShape inner) {
       inner.writeFields(out, value);
     } else if (value != null) {
       ((MapShape) shape).writeEntries(out, value);
+    }
+  }
+
+  void writeValue(Encoding out, @Nullable Object value) throws IOException {
+    // An object with an id is written whole where it comes first, so it cannot be moved.
+    Node unset = out.view == null || out.binding.hasObjectIds ? null : missing.asInEntry(value);
+    if (unset != null) {
+      unset.write(out.json);
+    } else {
+      shape.writeOrNull(out, value);
     }
   }
 
