@@ -132,6 +132,7 @@ replace its design. [docs/](../docs) describes the product as it is. [bugs/](bug
 - [Trying to shrink the core](core-size.md)
 - [Saying what went wrong](diagnosis.md)
 - [Checking every operation of a run](history-checker.md)
+- [What the checks of 0.8.0 found](independent-check-0.8.0.md)
 - [The independent check](independent-check.md)
 - [Looking into a running cluster](inspection.md)
 - [Measuring a fleet from the cores that it runs on](lab-measurement.md)
