@@ -22,7 +22,7 @@ Always storing every field would end them for new values. It was not done becaus
 
 ## A record of clients' calls
 
-These ran at 4685d3f2 or just after, before the last fixes, on a busy machine.
+These ran at eaa68b0d, before the last fixes, on a busy machine.
 
 | Run | Result |
 |---|---|
