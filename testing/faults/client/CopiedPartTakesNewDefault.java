@@ -1,6 +1,7 @@
-// A player's setter makes a defensive copy of the options, which leave out a volume of 5. The entry
-// then has no default for the volume, so it admits a build whose default is 8, and a confirmed 5
-// reads as 8. With "control", the setter makes no copy, and the new build is refused.
+// A player's setter makes a defensive copy of the options, which leave out a volume of 5. The
+// entry then has no default for the volume, so it admits a build whose default is 8, and
+// a confirmed 5 reads as 8. With "control", the setter makes no copy, and the new build is
+// refused.
 import com.fasterxml.jackson.annotation.*;
 import dev.leasehold.*;
 

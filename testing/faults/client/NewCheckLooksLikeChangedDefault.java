@@ -1,6 +1,7 @@
-// A table has once gained a field. A later build keeps its default, and only adds a check of another
-// field, or a holder that both checks and makes such objects. The codec can then no longer find the
-// default, and the entry refuses the build. With "control", the check accepts the codec's sample.
+// A table has once gained a field. A later build keeps its default, and only adds a check of
+// another field, or a holder that both checks and makes such objects. The codec can then no
+// longer find the default, and the entry refuses the build. With "control", the check accepts
+// the codec's sample.
 import dev.leasehold.*;
 import java.util.*;
 

@@ -1,6 +1,7 @@
-// The shard of a table's entry is down when a build starts that the entry would refuse: both builds
-// leave out the default of lives, and that has changed. It would write the same bytes, so it may
-// read, and a confirmed 3 reads as 5. With "control", the shard is up, and the build is refused.
+// The shard of a table's entry is down when a build starts that the entry would refuse: both
+// builds leave out the default of lives, and that has changed. It would write the same bytes,
+// so it may read, and a confirmed 3 reads as 5. With "control", the shard is up, and the build
+// is refused.
 import com.fasterxml.jackson.annotation.*;
 import dev.leasehold.*;
 import java.nio.file.*;
@@ -36,7 +37,8 @@ public class UncheckedBuildReadsWrongDefault {
     try {
       Rig rig = new Rig(1, 2, 240);
       Rig.sh("rm " + rig.dir + "/c.*");
-      rig.cli("init", "--coordinators", Rig.addr(0), "--shard", Rig.addr(1), "--shard", Rig.addr(2));
+      rig.cli(
+          "init", "--coordinators", Rig.addr(0), "--shard", Rig.addr(1), "--shard", Rig.addr(2));
       rig.up();
       // Among four tables, one has its entry on the second shard and a key on the first.
       try (Leasehold old = Service.join()) {
