@@ -169,6 +169,23 @@ class AddedFieldTest {
   }
 
   @Test
+  void aTransferRunsAtTheKeyThatWasHandedOverLast() {
+    var old = oldBuild();
+    var canary = canary();
+    old.players.prefer("ada");
+    old.players.prefer("bo");
+    old.member.transact(old.pay, old.players.key("ada"), old.players.key("bo"), 0L);
+    canary.players.put("ada", new New("ada", 0, List.of(), 0));
+    canary.players.put("bo", new New("bo", 0, List.of(), 7));
+    old.players.prefer("ada");
+    old.players.prefer("bo");
+
+    old.member.transact(old.pay, old.players.key("ada"), old.players.key("bo"), 5L);
+
+    assertThat(canary.players.get("bo")).isEqualTo(new New("bo", 5, List.of(), 7));
+  }
+
+  @Test
   void aReadOfOneKeyLeavesAllOthersWritable() {
     var old = oldBuild();
     var canary = canary();

@@ -128,13 +128,20 @@ public final class HandOver {
     return untilNanos != null && context.now() < untilNanos;
   }
 
-  /** Returns the key at whose owner a transaction is to run. */
+  /**
+   * Returns the key at whose owner a transaction is to run. That is the one handed over last, since
+   * an earlier one may have come back.
+   */
   Key leadOf(List<Key> keys) {
-    for (int i = 0; i < keys.size(); i++) {
-      if (isAway(keys.get(i))) {
-        return keys.get(i);
+    Key last = null;
+    long lastNanos = Long.MIN_VALUE;
+    for (int i = 0; i < keys.size() && !awayUntilNanos.isEmpty(); i++) {
+      long untilNanos = awayUntilNanos.getOrDefault(keys.get(i), Long.MIN_VALUE);
+      if (untilNanos > lastNanos) {
+        last = keys.get(i);
+        lastNanos = untilNanos;
       }
     }
-    return router.runnerChoice.choose(keys);
+    return last != null && isAway(last) ? last : router.runnerChoice.choose(keys);
   }
 }
