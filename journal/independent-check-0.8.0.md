@@ -5,8 +5,8 @@ Each tester was a model that had not written the code. The programs of the fixed
 
 | Subject | Finds | What held |
 |---|---|---|
-| Values and tables' entries | 22, and 4 more from a second tester of the fixes | About 100 Java and Kotlin classes beside a member of 0.7.2; two runs of mixed builds under faults |
-| Beginning, rebuilds and repairs | 6, of which one lost writes and one gave stale reads | 168,000 answers through upgrades, rebuilds and wrong folders |
+| Values and tables' entries | 22, and 8 more from a second tester of the fixes | About 100 Java and Kotlin classes beside a member of 0.7.2; two runs of mixed builds under faults |
+| Beginning, rebuilds and repairs | 6, of which one lost writes and one gave stale reads; 1 more from a second tester | 168,000 answers through upgrades, rebuilds and wrong folders |
 | PostgreSQL | 6, of which one gave a stale read | 700,000 answers through failovers, copies and outages of the coordinator |
 | Elections, detours and stuck functions | 2 outages | Groups of three, five and six on old and empty disks; 340 cases with one slow call |
 | [The changed tests](second-reading-0.8.0.md) | 3 that uncovered what 0.7.2 prevented | |
