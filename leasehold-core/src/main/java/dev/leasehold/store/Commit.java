@@ -1,6 +1,7 @@
 package dev.leasehold.store;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes that land together or not at all. Each is checked by itself: a key that was fenced and
@@ -29,6 +30,8 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
    * @param claims whether the store first does what {@link Store#claim} does, in the same round.
    *     The epoch may then have been raised even if the commit is rejected. False unless the write
    *     follows a {@linkplain Store.Reading#claimable claimable} reading of its key.
+   * @param attachments what to file with it; none unless the store {@linkplain Store#keepsHistory
+   *     keeps history}
    */
   public record Write(
       Key key,
@@ -37,7 +40,20 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
       List<Receipt> archive,
       Margins margins,
       boolean erases,
-      boolean claims) {
+      boolean claims,
+      List<Attachment> attachments) {
+    /** Writes a key, and attaches nothing. */
+    public Write(
+        Key key,
+        long epoch,
+        Row row,
+        List<Receipt> archive,
+        Margins margins,
+        boolean erases,
+        boolean claims) {
+      this(key, epoch, row, archive, margins, erases, claims, List.of());
+    }
+
     /** Writes a key that has been claimed. */
     public Write(
         Key key, long epoch, Row row, List<Receipt> archive, Margins margins, boolean erases) {
@@ -56,7 +72,24 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
 
     /** Returns this write, with a claim of its epoch. */
     public Write claiming() {
-      return new Write(key, epoch, row, archive, margins, erases, true);
+      return new Write(key, epoch, row, archive, margins, erases, true, attachments);
+    }
+
+    /** Returns this write, with one more attachment. */
+    public Write with(Attachment attachment) {
+      Attachment[] all = attachments.toArray(new Attachment[attachments.size() + 1]);
+      all[attachments.size()] = attachment;
+      return new Write(key, epoch, row, archive, margins, erases, claims, List.of(all));
+    }
+
+    /** Returns its records, or null if its owner keeps no history of the table. */
+    public Attachment.@Nullable Records records() {
+      for (int i = 0; i < attachments.size(); i++) {
+        if (attachments.get(i) instanceof Attachment.Records records) {
+          return records;
+        }
+      }
+      return null;
     }
 
     public boolean isPatch() {
@@ -92,8 +125,20 @@ public record Commit(long member, long sequence, int showOldMillis, List<Write> 
         byte[] result = receipt.result();
         bytes += RECEIPT_BYTES + (result == null ? 0 : result.length);
       }
+      for (int i = 0; i < write.attachments().size(); i++) {
+        bytes += write.attachments().get(i).bytes();
+      }
     }
     return bytes;
+  }
+
+  public boolean hasAttachments() {
+    for (Write write : writes) {
+      if (!write.attachments().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasPatch() {

@@ -2,6 +2,7 @@ package dev.leasehold.store;
 
 import dev.leasehold.RequestId;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,59 @@ public interface Store extends AutoCloseable {
   /** Whether it honours {@link Commit.Write#erases}. If not, {@code Table.erase} is refused. */
   default boolean canErase() {
     return false;
+  }
+
+  /**
+   * Whether it can keep tables' histories. If not, none of the four calls below is made. If so:
+   *
+   * <ul>
+   *   <li>While a table's {@link HistorySetting} is on, it rejects a commit in which a write of
+   *       that table lacks {@link Attachment.Records}. An earlier copy that has landed still
+   *       counts.
+   *   <li>It files a commit's records in the step in which that lands. Those of a table whose
+   *       setting is off are dropped, and the commit lands.
+   *   <li>A write that {@linkplain Commit.Write#erases erases} first removes all of its key's
+   *       records, of any era, and then files its own.
+   *   <li>It keeps a record for the setting's time, counted by its own clock from when it filed it,
+   *       and then drops it by itself. A key's records leave oldest first. They outlive a purged
+   *       row, whose key goes on at no lower version.
+   * </ul>
+   */
+  default boolean keepsHistory() {
+    return false;
+  }
+
+  /**
+   * Gives every part of the store a table's setting. The reply is the newest that any part has.
+   * After it, no commit lands by an older setting than the one given, unless it was sent before.
+   */
+  default Call setHistory(HistorySetting setting, Consumer<HistorySetting> reply) {
+    throw new UnsupportedOperationException("This store cannot keep history");
+  }
+
+  /**
+   * Reads the newest setting of each table that has ever had one. If a part of the store lacks one
+   * of them, since a {@link #setHistory} was cut short, it is given that before the reply.
+   */
+  default Call historySettings(Consumer<List<HistorySetting>> reply) {
+    throw new UnsupportedOperationException("This store cannot keep history");
+  }
+
+  /**
+   * Reads a page of a key's records. It sees every commit that anyone could see before this call.
+   */
+  default Call readHistory(HistoryQuery query, Consumer<HistoryQuery.Page> reply) {
+    throw new UnsupportedOperationException("This store cannot keep history");
+  }
+
+  /**
+   * Makes every record that {@linkplain HistoryRecord#hasArgumentOf has an argument of} an erased
+   * key {@link HistoryRecord#withArgumentErased}, in all tables and eras, and then replies. It
+   * covers every commit that anyone could see before this call. The erased key's own table need not
+   * keep history.
+   */
+  default Call eraseArguments(Key erased, long upToVersion, Runnable reply) {
+    throw new UnsupportedOperationException("This store cannot keep history");
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.leasehold.AsyncTable;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
 import dev.leasehold.Command;
+import dev.leasehold.History;
 import dev.leasehold.Owner;
 import dev.leasehold.Page;
 import dev.leasehold.RequestId;
@@ -172,6 +173,11 @@ final class BlockingTable<V> implements Table<V> {
   @Override
   public Page<String> keys(String prefix, @Nullable String after, int limit) {
     return gate.await(calls.keys(prefix, after, limit));
+  }
+
+  @Override
+  public History<V> history() {
+    throw new UnsupportedOperationException("History is not built yet");
   }
 
   @Override
