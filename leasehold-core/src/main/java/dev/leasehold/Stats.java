@@ -1,7 +1,7 @@
 package dev.leasehold;
 
 /**
- * One member's counters, since it started. The first three and the last are gauges.
+ * One member's counters, since it started. The first three and {@code storeStallMillis} are gauges.
  *
  * @param ownedBytes the memory that owned keys take, as counted against the cap
  * @param localReads reads answered from this process's heap, those from read copies included
@@ -21,6 +21,8 @@ package dev.leasehold;
  * @param copyReads reads answered from a read copy of another member's key
  * @param storeStallMillis for how long the store, or a shard of it, has left this member's calls
  *     unanswered; 0 unless an answer is overdue
+ * @param historyRecords records of {@link History} that this process has committed
+ * @param historyBytes about how many bytes those held
  */
 public record Stats(
     long ownedKeys,
@@ -44,4 +46,57 @@ public record Stats(
     long failed,
     long undecodable,
     long copyReads,
-    long storeStallMillis) {}
+    long storeStallMillis,
+    long historyRecords,
+    long historyBytes) {
+  /** The counters of a member that has recorded no history. */
+  public Stats(
+      long ownedKeys,
+      long ownedBytes,
+      long inFlight,
+      long localReads,
+      long directReads,
+      long writes,
+      long forwards,
+      long served,
+      long lookups,
+      long claims,
+      long commits,
+      long moves,
+      long loans,
+      long evictions,
+      long renewals,
+      long expiries,
+      long notApplied,
+      long unknown,
+      long failed,
+      long undecodable,
+      long copyReads,
+      long storeStallMillis) {
+    this(
+        ownedKeys,
+        ownedBytes,
+        inFlight,
+        localReads,
+        directReads,
+        writes,
+        forwards,
+        served,
+        lookups,
+        claims,
+        commits,
+        moves,
+        loans,
+        evictions,
+        renewals,
+        expiries,
+        notApplied,
+        unknown,
+        failed,
+        undecodable,
+        copyReads,
+        storeStallMillis,
+        0,
+        0);
+  }
+}

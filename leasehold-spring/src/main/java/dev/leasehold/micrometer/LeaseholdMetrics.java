@@ -40,6 +40,8 @@ public final class LeaseholdMetrics implements MeterBinder {
           new Figure("lookups", Stats::lookups, "Questions to the directory"),
           new Figure("claims", Stats::claims, "Keys loaded from the store"),
           new Figure("commits", Stats::commits, "Commits to the store"),
+          new Figure("history.records", Stats::historyRecords, "Records of history committed"),
+          new Figure("history.bytes", Stats::historyBytes, "About how many bytes those held"),
           new Figure("moves", Stats::moves, "Keys handed to another member"),
           new Figure("loans", Stats::loans, "Keys lent for a transaction"),
           new Figure("evictions", Stats::evictions, "Keys evicted"),

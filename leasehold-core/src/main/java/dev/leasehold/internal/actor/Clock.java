@@ -42,6 +42,11 @@ public interface Clock {
     return expiryMillis();
   }
 
+  /** Returns the time for a key's history. If clocks disagree, it is the coordinator's. */
+  default long historyMillis() {
+    return expiryMillis();
+  }
+
   /** Returns the present readings, for code that runs on another thread than its actor's. */
   default Clock stopped() {
     record Stopped(long nanos, long wallMillis, long expiryMillis, long birthMillis)

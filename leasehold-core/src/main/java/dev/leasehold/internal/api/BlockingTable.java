@@ -177,7 +177,7 @@ final class BlockingTable<V> implements Table<V> {
 
   @Override
   public History<V> history() {
-    throw new UnsupportedOperationException("History is not built yet");
+    return new TableHistory<>(gate, calls);
   }
 
   @Override

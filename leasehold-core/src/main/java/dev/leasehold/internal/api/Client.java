@@ -226,7 +226,9 @@ public final class Client implements Leasehold {
         gate.calls.updatesFailed.sum(),
         gate.calls.undecodable.sum(),
         copyReads,
-        counters.get(Counter.STORE_STALL_MILLIS));
+        counters.get(Counter.STORE_STALL_MILLIS),
+        counters.get(Counter.HISTORY_RECORDS),
+        counters.get(Counter.HISTORY_BYTES));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.leasehold.internal.api;
 import dev.leasehold.Cell;
 import dev.leasehold.Codec;
 import dev.leasehold.CodecException;
+import dev.leasehold.Codecs;
 import dev.leasehold.Limits;
 import dev.leasehold.NotAppliedException;
 import dev.leasehold.Owner;
@@ -10,6 +11,7 @@ import dev.leasehold.Page;
 import dev.leasehold.Procedure;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.call.Change;
+import dev.leasehold.internal.call.Erasure;
 import dev.leasehold.internal.call.FailFast;
 import dev.leasehold.internal.call.LocateCall;
 import dev.leasehold.internal.call.PlaceCall;
@@ -21,6 +23,8 @@ import dev.leasehold.internal.codec.PartialReads;
 import dev.leasehold.internal.codec.Schema;
 import dev.leasehold.internal.codec.UntraceableTypes;
 import dev.leasehold.internal.key.OwnedTable;
+import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Cause;
 import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
@@ -31,6 +35,7 @@ import dev.leasehold.internal.value.Value;
 import dev.leasehold.internal.wire.Text;
 import dev.leasehold.store.Key;
 import dev.leasehold.store.Scan;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -156,13 +161,23 @@ final class TableCalls<V> {
     // The program may have decided on this from the part of the value that it was shown.
     Stamp stamp = gate.stamp(id, "=set", List.of(key), codec, Value.ABSENT);
     Change change = Change.running(List.of(key), codec, stamp, null, Value.ABSENT, Puts.DELETING);
-    return write("delete", "", change.resulting(Value.ABSENT, null), unused -> null);
+    return write(
+        "delete", "", change.resulting(Value.ABSENT, null).by(Cause.DELETE), unused -> null);
   }
 
   PreparedCall<Value, Void> erase(String name, @Nullable RequestId id) {
     Key key = key(name);
     Stamp stamp = gate.stamp(id, "=erase", List.of(key), codec);
     return write("erase", "", Change.erasing(key, codec, stamp), unused -> null);
+  }
+
+  /** Puts stored bytes back. {@code state} says in the key's history which they were. */
+  PreparedCall<Value, Boolean> restore(
+      Key key, Value value, String state, long version, @Nullable RequestId id) {
+    Value named = Value.of(state.getBytes(StandardCharsets.UTF_8));
+    Stamp stamp = gate.stamp(id, "=restore", List.of(key), Codecs.bytes(), named);
+    Change change = Change.restoring(key, codec, new Ask.Restore(stamp, version, value, named));
+    return write("restore", "", change, Puts::wasSet);
   }
 
   PreparedCall<Value, Void> set(Key key, Value value, @Nullable RequestId id) {
@@ -173,7 +188,7 @@ final class TableCalls<V> {
     }
     requireRoomForExpiry(value);
     Change put = running(key, stamp, table.puts().put, value, Puts.putting(value));
-    return write(call, "", put.resulting(Value.ABSENT, null), unused -> null);
+    return write(call, "", put.resulting(Value.ABSENT, null).by(Cause.PUT), unused -> null);
   }
 
   /** Refuses a value with no room for its time now. The time itself is set when the write runs. */
@@ -203,7 +218,9 @@ final class TableCalls<V> {
     Stamp stamp = gate.stamp(id, "=compareAndSet", List.of(key), codec, before, after);
     Value pair = Puts.pair(before, Sameness.hasOrder(codec, expected), after);
     Puts puts = table.puts();
-    Change change = running(key, stamp, puts.compareAndSet, pair, puts.comparing(pair));
+    Change change =
+        running(key, stamp, puts.compareAndSet, pair, puts.comparing(pair))
+            .by(Cause.COMPARE_AND_SET);
     return write(call, "", change.resulting(Puts.YES, Puts.NO), Puts::wasSet);
   }
 
@@ -242,7 +259,8 @@ final class TableCalls<V> {
     Stamp stamp = gate.stamp(id, procedure.name(), keys, procedure.argument(), encoded);
     Signature signature = gate.hasNamesakeOf(procedure) ? null : Signature.of(procedure);
     Change change =
-        Change.running(keys, codec, stamp, signature, encoded, Logic.of(procedure, encoded));
+        Change.running(keys, codec, stamp, signature, encoded, Logic.of(procedure, encoded))
+            .by(Cause.calling(Signature.of(procedure), encoded));
     return write(
         call,
         procedure.name(),
@@ -357,7 +375,10 @@ final class TableCalls<V> {
         name,
         procedure,
         (router, done) -> {
-          WriteCall call = new WriteCall(router, change, thread, done);
+          WriteCall call =
+              change.plain() instanceof Ask.Erase
+                  ? Erasure.of(router, change, thread, done)
+                  : new WriteCall(router, change, thread, done);
           return gate.failsFast ? FailFast.guard(call) : call;
         },
         decode,

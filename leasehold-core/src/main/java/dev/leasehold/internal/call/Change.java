@@ -2,6 +2,8 @@ package dev.leasehold.internal.call;
 
 import dev.leasehold.Codec;
 import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Cause;
+import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Signature;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.value.Logic;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param ifApplied its result whenever it is applied; null if that depends on the value
  * @param ifRefused its result when it is refused; null if the caller gets an exception
  * @param livesMillis empty, or each key's time to live, of which some may be 0
+ * @param cause what the keys' histories call it if the caller runs it
  */
 public record Change(
     List<Key> keys,
@@ -33,13 +36,16 @@ public record Change(
     @Nullable Logic logic,
     @Nullable Value ifApplied,
     @Nullable Value ifRefused,
-    List<Long> livesMillis) {
+    List<Long> livesMillis,
+    Cause cause) {
 
   /** Sets or deletes a value, whatever the key holds. */
   public static Change setting(Key key, Codec<?> codec, Stamp stamp, Value value) {
-    Ask.Swap swap = new Ask.Swap(stamp, 0, false, Receipt.Outcome.APPLIED, value, Value.ABSENT);
+    Cause cause = value.bytes() == null ? Cause.DELETE : Cause.PUT;
+    Ask.Swap swap =
+        new Ask.Swap(stamp, 0, false, Receipt.Outcome.APPLIED, value, Value.ABSENT, cause);
     return new Change(
-        List.of(key), codec, stamp, swap, null, value, null, Value.ABSENT, null, List.of());
+        List.of(key), codec, stamp, swap, null, value, null, Value.ABSENT, null, List.of(), cause);
   }
 
   public static Change erasing(Key key, Codec<?> codec, Stamp stamp) {
@@ -53,10 +59,29 @@ public record Change(
         null,
         Value.ABSENT,
         null,
-        List.of());
+        List.of(),
+        Cause.ERASE);
   }
 
-  /** Runs code, at the owner if it has {@code procedure}. */
+  public static Change restoring(Key key, Codec<?> codec, Ask.Restore ask) {
+    return new Change(
+        List.of(key),
+        codec,
+        ask.stamp(),
+        ask,
+        null,
+        ask.value(),
+        null,
+        null,
+        Puts.NO,
+        List.of(),
+        ask.cause());
+  }
+
+  /**
+   * Runs code, at the owner if it has {@code procedure}. It is an update unless {@link #by}
+   * follows.
+   */
   public static Change running(
       List<Key> keys,
       Codec<?> codec,
@@ -64,13 +89,40 @@ public record Change(
       @Nullable Signature procedure,
       Value argument,
       Logic logic) {
-    return new Change(keys, codec, stamp, null, procedure, argument, logic, null, null, List.of());
+    return new Change(
+        keys, codec, stamp, null, procedure, argument, logic, null, null, List.of(), Cause.UPDATE);
+  }
+
+  /** Returns this change with another cause. */
+  public Change by(Cause call) {
+    return new Change(
+        keys,
+        codec,
+        stamp,
+        plain,
+        procedure,
+        argument,
+        logic,
+        ifApplied,
+        ifRefused,
+        livesMillis,
+        call);
   }
 
   /** Returns this change, as one whose outcome alone tells its result. */
   public Change resulting(Value applied, @Nullable Value refused) {
     return new Change(
-        keys, codec, stamp, plain, procedure, argument, logic, applied, refused, livesMillis);
+        keys,
+        codec,
+        stamp,
+        plain,
+        procedure,
+        argument,
+        logic,
+        applied,
+        refused,
+        livesMillis,
+        cause);
   }
 
   /** Returns this change, as one whose failure for an unknown field is its outcome. */
@@ -82,13 +134,23 @@ public record Change(
           return tentative.run(cells);
         };
     return new Change(
-        keys, codec, stamp, plain, procedure, argument, last, ifApplied, ifRefused, livesMillis);
+        keys,
+        codec,
+        stamp,
+        plain,
+        procedure,
+        argument,
+        last,
+        ifApplied,
+        ifRefused,
+        livesMillis,
+        cause);
   }
 
   /** Returns this change with times to live. */
   public Change living(List<Long> lives) {
     Logic living = logic == null ? null : logic.living(lives);
     return new Change(
-        keys, codec, stamp, plain, procedure, argument, living, ifApplied, ifRefused, lives);
+        keys, codec, stamp, plain, procedure, argument, living, ifApplied, ifRefused, lives, cause);
   }
 }

@@ -127,7 +127,7 @@ public final class WriteCall extends PendingCall {
 
   /** Whether it can run here, between two lambdas, though its owner could run it. */
   boolean canRunHere() {
-    return keys.size() == 1 && !(change.plain() instanceof Ask.Erase);
+    return keys.size() == 1 && (change.plain() == null || change.plain() instanceof Ask.Swap);
   }
 
   boolean borrowsAll() {
@@ -231,7 +231,7 @@ public final class WriteCall extends PendingCall {
     }
     return new Ask.Run(
         change.stamp(),
-        Objects.requireNonNullElse(change.procedure(), Signature.NONE),
+        Objects.requireNonNullElse(change.procedure(), change.cause().procedure()),
         change.argument(),
         keys,
         keys.size() > 1 && !runsHere ? lendAhead(owner) : List.of(),
@@ -374,7 +374,13 @@ public final class WriteCall extends PendingCall {
     dropSwap();
     swap =
         new Ask.Swap(
-            change.stamp(), name, endsReservation, effect.outcome(), after, effect.result());
+            change.stamp(),
+            name,
+            endsReservation,
+            effect.outcome(),
+            after,
+            effect.result(),
+            change.cause());
     cause = effect.cause();
     router.send(this, owner, false);
   }

@@ -64,7 +64,7 @@ public final class Borrowed {
     sinceNanos = nowNanos;
     stored = Value.of(loan.row().value());
     sent = stored;
-    draft = new Draft(loan.key(), stored, loan.row().ledger());
+    draft = new Draft(loan.key(), stored, loan.row().ledger(), loan.row().version());
   }
 
   /** Returns the version that the store has. */

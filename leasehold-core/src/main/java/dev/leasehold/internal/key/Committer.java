@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.key.Transition.Phase;
 import dev.leasehold.internal.key.Transition.Tenure;
 import dev.leasehold.internal.member.Budgets;
@@ -29,6 +30,7 @@ public final class Committer {
   private final Jobs jobs;
   private final Ownership ownership;
   private final Budgets budgets;
+  private final Recorder recorder;
 
   /**
    * The batches of transactions that have borrowed every key, by their lead. One is out at a time.
@@ -43,7 +45,9 @@ public final class Committer {
       Agenda agenda,
       Jobs jobs,
       Ownership ownership,
-      Budgets budgets) {
+      Budgets budgets,
+      Recorder recorder) {
+    this.recorder = recorder;
     this.context = context;
     this.keys = keys;
     this.agenda = agenda;
@@ -143,6 +147,7 @@ public final class Committer {
                     return;
                   }
                   ownership.storePace.answered(batch.jobs.get(0).shard, batch.sentNanos);
+                  recorder.answered(commit, landed);
                   if (state == null) {
                     sentOnLoans.remove(lead);
                   }
@@ -181,12 +186,14 @@ public final class Committer {
   }
 
   private Commit.Write seal(Draft draft, long epoch, long version, Value stored) {
-    return draft.ledger.seal(
-        draft.key,
-        epoch,
-        version + 1,
-        context.store().takesPatches() ? stored : null,
-        draft.value,
-        context.env.clock().wallMillis());
+    Commit.Write write =
+        draft.ledger.seal(
+            draft.key,
+            epoch,
+            version + 1,
+            context.store().takesPatches() ? stored : null,
+            draft.value,
+            context.env.clock().wallMillis());
+    return recorder.seal(draft.records, write);
   }
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.internal.key;
 
+import dev.leasehold.internal.history.OpenRecords;
 import dev.leasehold.internal.receipt.Ledger;
 import dev.leasehold.internal.value.Value;
 import dev.leasehold.store.Key;
@@ -8,12 +9,14 @@ import dev.leasehold.store.Key;
 public final class Draft {
   public final Key key;
   public final Ledger ledger;
+  public final OpenRecords records;
   public Value value;
 
   /** Names this state of an owned key, for a lambda's result that is conditional on it. */
   public long name;
 
-  Draft(Key key, Value value, byte[] ledger) {
+  Draft(Key key, Value value, byte[] ledger, long version) {
+    records = new OpenRecords(key, version);
     this.key = key;
     this.value = value;
     this.ledger = Ledger.decode(ledger, value);

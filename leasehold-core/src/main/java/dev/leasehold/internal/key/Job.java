@@ -156,7 +156,9 @@ public final class Job extends Timer {
     carriedBytes =
         run != null
             ? run.argument().size()
-            : ask instanceof Ask.Swap swap ? swap.value().size() : 0;
+            : ask instanceof Ask.Swap swap
+                ? swap.value().size()
+                : ask instanceof Ask.Restore restore ? restore.value().size() : 0;
   }
 
   Stage stage() {

@@ -313,7 +313,8 @@ public final class KeyState extends Timer {
   /** Returns the newest state of a served key. */
   public Draft draft() {
     if (draft == null) {
-      draft = new Draft(key, entry.committed(), Objects.requireNonNull(entry.ledger));
+      draft =
+          new Draft(key, entry.committed(), Objects.requireNonNull(entry.ledger), entry.version);
       // Any state that is read from the entry again has the same name, and no other state has.
       draft.name = (entry.epoch * 0x9E3779B97F4A7C15L + entry.version) | Long.MIN_VALUE;
     }
@@ -323,6 +324,11 @@ public final class KeyState extends Timer {
   /** Returns the batch that lands last, or null if the store has all that is known of the key. */
   public @Nullable Batch newest() {
     return open != null ? open : sent;
+  }
+
+  /** Whether the store has this version of the key, and no write has run since. */
+  public boolean isAt(long version) {
+    return newest() == null && entry.version == version;
   }
 
   /** Returns the batch that must land before a receipt of this key's is durable, if any must. */

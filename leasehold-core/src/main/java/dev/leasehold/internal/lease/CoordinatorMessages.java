@@ -9,6 +9,7 @@ public final class CoordinatorMessages {
           .or(LeaseMessages::read)
           .or(MarkMessages.READER)
           .or(ExpiryMessages.READER)
+          .or(HistoryPermitMessages.READER)
           .or(FleetMessages.READER)
           .or(GatewayMessages.READER);
 

@@ -1,25 +1,34 @@
 package dev.leasehold.internal.lease;
 
+import dev.leasehold.internal.actor.Address;
 import dev.leasehold.internal.lease.Directory.Placement;
 import dev.leasehold.internal.lease.DirectoryMessages.Guess;
 import dev.leasehold.internal.lease.DirectoryMessages.Locate;
 import dev.leasehold.internal.lease.DirectoryMessages.Placed;
+import dev.leasehold.internal.lease.HistoryPermitMessages.TooOldForHistory;
+import dev.leasehold.internal.lease.HistoryPermitMessages.UseHistory;
 import dev.leasehold.internal.protocol.Layout;
 import dev.leasehold.internal.protocol.Tier;
+import dev.leasehold.internal.rpc.GroupId;
 import dev.leasehold.internal.rpc.ReplicaGroup;
 import dev.leasehold.internal.rpc.Routes;
 import dev.leasehold.internal.rpc.Rpc;
 import dev.leasehold.store.Call;
 import dev.leasehold.store.Key;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the directory who owns a key. That needs no member id, so it outlives an expiry. */
+/** Asks the coordinator what needs no member id, such as who owns a key. It outlives an expiry. */
 public final class Locator {
   private final Routes partitions;
+  private final Supplier<ReplicaGroup> dial;
+  private @Nullable ReplicaGroup leases;
 
   public Locator(Rpc rpc, Layout layout) {
     partitions = new Routes(rpc, layout, Tier.PARTITIONS);
+    dial = () -> rpc.group(GroupId.LEASES, layout.coordinators());
   }
 
   /** See {@link Routes#startOver}. */
@@ -31,6 +40,13 @@ public final class Locator {
   public Call locate(Key key, Consumer<@Nullable Placement> reply) {
     return partitions.call(
         key, new Locate(key), answer -> reply.accept(((Placed) answer).placement()));
+  }
+
+  /** Sends {@link UseHistory}. The reply names the members that are too old. */
+  public Call useHistory(Consumer<List<Address>> reply) {
+    leases = leases != null ? leases : dial.get();
+    return leases.call(
+        new UseHistory(), answer -> reply.accept(((TooOldForHistory) answer).members()));
   }
 
   /** Like {@link #locate}, but any replica answers, so the hint may lack the last few grants. */

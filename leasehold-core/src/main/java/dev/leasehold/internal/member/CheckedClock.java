@@ -102,6 +102,15 @@ public final class CheckedClock implements Clock {
         + (last == null ? millis : Math.max(millis, millisBy(last) + last.disputeMillis));
   }
 
+  /** A clock that is right is more exact than what the coordinator has told, and is left alone. */
+  @Override
+  public long historyMillis() {
+    Told last = told;
+    return last == null
+        ? expiryMillis()
+        : Math.max(expiryMillis(), advancedMillis() + millisBy(last));
+  }
+
   private long millisBy(Told last) {
     return nanos() / Timing.MILLISECOND_NANOS + last.aheadMillis;
   }

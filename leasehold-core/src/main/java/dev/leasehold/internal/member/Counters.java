@@ -16,6 +16,8 @@ public final class Counters {
     LOOKUPS,
     CLAIMS,
     COMMITS,
+    HISTORY_RECORDS,
+    HISTORY_BYTES,
     MOVES,
     LOANS,
     EVICTIONS,

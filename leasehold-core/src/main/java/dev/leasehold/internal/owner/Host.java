@@ -5,6 +5,7 @@ import dev.leasehold.internal.cluster.Hints;
 import dev.leasehold.internal.cluster.Peer;
 import dev.leasehold.internal.cluster.Peers;
 import dev.leasehold.internal.copy.CopyGrants;
+import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.inspect.Departure.Reason;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Alarms;
@@ -63,6 +64,7 @@ public final class Host implements Directory.Listener {
   private final Jobs jobs;
   private final Procedures procedures;
   private final Dispatcher dispatcher;
+  private final Recorder recorder;
   private boolean leaving;
 
   public Host(
@@ -89,11 +91,21 @@ public final class Host implements Directory.Listener {
     copyGrants = new CopyGrants(context, keys, agenda, mover::gather);
     inspector = new Inspector(context, keys, agenda, ownership, this::whenUnseen);
     procedures = new Procedures(context.settings.procedures(), keys);
-    Committer committer = new Committer(context, keys, agenda, jobs, ownership, budgets);
+    recorder = new Recorder(context);
+    Committer committer = new Committer(context, keys, agenda, jobs, ownership, budgets, recorder);
     Repeats repeats = new Repeats(context, jobs, committer, ownership.storePace, mover);
     Writer writer =
         new Writer(
-            context, keys, agenda, jobs, procedures, committer, sideThread, turnGuard, repeats);
+            context,
+            keys,
+            agenda,
+            jobs,
+            procedures,
+            committer,
+            sideThread,
+            turnGuard,
+            repeats,
+            recorder);
     dispatcher =
         new Dispatcher(
             context,
@@ -182,6 +194,11 @@ public final class Host implements Directory.Listener {
 
   private void start(Job job, @Nullable Entry entry) {
     Ask ask = job.ask();
+    if (job.isTransaction()) {
+      job.neededKeys().forEach(recorder::expect);
+    } else if (entry == null || ask.writes()) {
+      recorder.expect(job.key());
+    }
     if (entry == null && !job.borrowsAll() && context.joined()) {
       if (ask.borrows() || (context.isSelf(job.from) && ask.writes())) {
         ownership.unowned.start(job.key(), job.table);

@@ -5,6 +5,8 @@ import dev.leasehold.CodecException;
 import dev.leasehold.Limits;
 import dev.leasehold.internal.actor.Clock;
 import dev.leasehold.internal.codec.FieldRefusal;
+import dev.leasehold.internal.history.OpenRecords;
+import dev.leasehold.internal.history.Recorder;
 import dev.leasehold.internal.key.Agenda;
 import dev.leasehold.internal.key.Borrowed;
 import dev.leasehold.internal.key.Committer;
@@ -18,6 +20,8 @@ import dev.leasehold.internal.member.Invocation;
 import dev.leasehold.internal.member.SideThread;
 import dev.leasehold.internal.member.TurnGuard;
 import dev.leasehold.internal.peer.Ask;
+import dev.leasehold.internal.peer.Cause;
+import dev.leasehold.internal.peer.Puts;
 import dev.leasehold.internal.peer.Result;
 import dev.leasehold.internal.peer.Stamp;
 import dev.leasehold.internal.protocol.Timing;
@@ -49,6 +53,7 @@ final class Writer {
   private final SideThread sideThread;
   private final TurnGuard turnGuard;
   private final Repeats repeats;
+  private final Recorder recorder;
 
   Writer(
       Context context,
@@ -59,7 +64,9 @@ final class Writer {
       Committer committer,
       SideThread sideThread,
       TurnGuard turnGuard,
-      Repeats repeats) {
+      Repeats repeats,
+      Recorder recorder) {
+    this.recorder = recorder;
     this.context = context;
     this.keys = keys;
     this.agenda = agenda;
@@ -147,6 +154,8 @@ final class Writer {
       invoke(job, run, drafts, state);
     } else if (write instanceof Ask.Swap swap) {
       swap(job, swap, Objects.requireNonNull(state));
+    } else if (write instanceof Ask.Restore restore) {
+      restore(job, restore, Objects.requireNonNull(state));
     } else {
       erase(job, Objects.requireNonNull(state));
     }
@@ -285,6 +294,15 @@ final class Writer {
     record(job, List.of(draft), effect, state, Result.Plain.OK);
   }
 
+  private void restore(Job job, Ask.Restore restore, KeyState state) {
+    Draft draft = state.draft();
+    boolean asShown = state.isAt(restore.version());
+    Value result = asShown ? Puts.YES : Puts.NO;
+    List<Value> values = List.of(asShown ? restore.value() : draft.value);
+    Effect effect = new Effect(Receipt.Outcome.APPLIED, values, result, null);
+    record(job, List.of(draft), effect, state, new Result.Done(effect.outcome(), result, null));
+  }
+
   private void erase(Job job, KeyState state) {
     if (!context.store().canErase()) {
       jobs.answer(job, Result.Plain.NO_PROCEDURE);
@@ -312,6 +330,7 @@ final class Writer {
     Stamp stamp = ((Ask.Write) job.ask()).stamp();
     Receipt receipt =
         new Receipt(stamp.id(), stamp.fingerprint(), effect.outcome(), effect.result().bytes());
+    long historyBytes = addToHistory(job, drafts, effect, receipt);
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       draft.value = effect.values().get(i);
@@ -327,7 +346,24 @@ final class Writer {
       state.draft().name = job.forward.call();
       state.overwritten();
     }
-    committer.add(job, result, resultBytes(effect), state);
+    committer.add(job, result, resultBytes(effect) + historyBytes, state);
+  }
+
+  /** Records a write whose values the drafts do not have yet, and returns the records' size. */
+  private long addToHistory(Job job, List<Draft> drafts, Effect effect, Receipt receipt) {
+    long bytes = 0;
+    List<OpenRecords> all = null;
+    for (int i = 0; i < drafts.size(); i++) {
+      Draft draft = drafts.get(i);
+      if (recorder.wants(draft.records)) {
+        all = all != null ? all : drafts.stream().map(each -> each.records).toList();
+        Cause cause = ((Ask.Write) job.ask()).cause();
+        bytes +=
+            recorder.record(
+                draft.records, all, cause, receipt, draft.value, effect.values().get(i));
+      }
+    }
+    return bytes;
   }
 
   /** Each key keeps the result. */

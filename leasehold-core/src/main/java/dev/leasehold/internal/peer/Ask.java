@@ -1,5 +1,6 @@
 package dev.leasehold.internal.peer;
 
+import dev.leasehold.History;
 import dev.leasehold.RequestId;
 import dev.leasehold.internal.protocol.Encodings;
 import dev.leasehold.internal.value.Logic;
@@ -42,7 +43,9 @@ public sealed interface Ask {
               Wire.getList(in, Loan::get),
               kind == Run.KIND ? List.of() : Wire.getList(in, Wire::getNumber),
               null);
-      case Swap.KIND -> Swap.get(in);
+      case Swap.KIND, Swap.CAUSED_KIND -> Swap.get(in, kind == Swap.CAUSED_KIND);
+      case Restore.KIND ->
+          new Restore(Stamp.get(in), Wire.getNumber(in), Value.get(in), Value.get(in));
       case Erase.KIND -> new Erase(Stamp.get(in));
       case Expire.KIND -> new Expire(in.readLong());
       default -> Wire.getEnum(in.readerIndex(in.readerIndex() - 1), Plain.ALL);
@@ -77,6 +80,8 @@ public sealed interface Ask {
   /** An ask that commits. */
   sealed interface Write extends Ask {
     Stamp stamp();
+
+    Cause cause();
   }
 
   /**
@@ -99,6 +104,11 @@ public sealed interface Ask {
       implements Write {
     static final int KIND = 64;
     static final int LIVING_KIND = 67;
+
+    @Override
+    public Cause cause() {
+      return Cause.calling(procedure, argument);
+    }
 
     @Override
     public void put(Buffer out) {
@@ -126,9 +136,13 @@ public sealed interface Ask {
       boolean endsReservation,
       Receipt.Outcome outcome,
       Value value,
-      Value result)
+      Value result,
+      Cause cause)
       implements Write {
     static final int KIND = 65;
+
+    /** It ends with its cause, since its values imply another. Only level 0.9 reads that. */
+    static final int CAUSED_KIND = 69;
 
     private static final Value NO_RECEIPT = Value.of(new byte[0]);
 
@@ -160,31 +174,75 @@ public sealed interface Ask {
       return value.size() > 0 ? Value.ABSENT : before;
     }
 
+    /** Returns it as a member before level 0.9 can read it. */
+    Swap withImpliedCause() {
+      return new Swap(
+          stamp, after, endsReservation, outcome, value, result, implied(value, result));
+    }
+
+    private static Cause implied(Value value, Value result) {
+      return value.bytes() == null ? Cause.DELETE : result == value ? Cause.UPDATE : Cause.PUT;
+    }
+
     @Override
     public void put(Buffer out) {
-      Stamp.put(out.writeByte(KIND), stamp);
+      boolean caused =
+          outcome == Receipt.Outcome.APPLIED && cause.kind() != implied(value, result).kind();
+      Stamp.put(out.writeByte(caused ? CAUSED_KIND : KIND), stamp);
       out.writeLong(after).writeBoolean(endsReservation).writeByte(outcome.ordinal());
       Value.put(out, value);
       out.writeBoolean(result == value);
       if (result != value) {
         Value.put(out, result);
       }
+      if (caused) {
+        Cause.put(out, cause);
+      }
     }
 
-    private static Swap get(Buffer in) {
+    private static Swap get(Buffer in, boolean caused) {
       Stamp stamp = Stamp.get(in);
       long after = in.readLong();
       boolean endsReservation = in.readBoolean();
       Receipt.Outcome outcome = Encodings.getOutcome(in);
       Value value = Value.get(in);
-      return new Swap(
-          stamp, after, endsReservation, outcome, value, in.readBoolean() ? value : Value.get(in));
+      Value result = in.readBoolean() ? value : Value.get(in);
+      Cause cause = caused ? Cause.get(in) : implied(value, result);
+      return new Swap(stamp, after, endsReservation, outcome, value, result, cause);
+    }
+  }
+
+  /**
+   * Sets stored bytes if the key is at this version, with the results of a {@code compareAndSet}.
+   * Only level 0.9 reads it.
+   *
+   * @param state says in the key's history where the bytes are from
+   */
+  record Restore(Stamp stamp, long version, Value value, Value state) implements Write {
+    static final int KIND = 70;
+
+    @Override
+    public Cause cause() {
+      return new Cause(History.Kind.RESTORE, Signature.NONE, state);
+    }
+
+    @Override
+    public void put(Buffer out) {
+      Stamp.put(out.writeByte(KIND), stamp);
+      Wire.putNumber(out, version);
+      Value.put(out, value);
+      Value.put(out, state);
     }
   }
 
   /** Deletes the value, and the results in the key's receipts. */
   record Erase(Stamp stamp) implements Write {
     static final int KIND = 66;
+
+    @Override
+    public Cause cause() {
+      return Cause.ERASE;
+    }
 
     @Override
     public void put(Buffer out) {
@@ -204,6 +262,11 @@ public sealed interface Ask {
     @Override
     public Stamp stamp() {
       return NO_REQUEST;
+    }
+
+    @Override
+    public Cause cause() {
+      return Cause.EXPIRE;
     }
 
     @Override

@@ -101,6 +101,29 @@ public sealed interface PeerMessage extends Message {
     }
 
     @Override
+    public @Nullable Message at(Level level) {
+      if (level.has(Level.V0_9)) {
+        return this;
+      } else if (ask instanceof Ask.Swap swap) {
+        return new Forward(
+            call,
+            sequence,
+            fromMember,
+            toMember,
+            key,
+            confirmed,
+            wantsKey,
+            load,
+            budgetMillis,
+            swap.withImpliedCause(),
+            after,
+            startByMillis,
+            retry);
+      }
+      return ask instanceof Ask.Restore ? null : this;
+    }
+
+    @Override
     public void write(Buffer out) {
       out.writeLong(call);
       Wire.putNumber(out, sequence);

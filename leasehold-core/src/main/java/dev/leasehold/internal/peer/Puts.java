@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * other owner lacks the procedure, and the caller then runs it.
  */
 public final class Puts {
+  /** How the name of a {@code put} starts. */
+  static final String SET = "=set ";
+
   /** The results of a {@code compareAndSet}. */
   public static final Value YES = Value.of(new byte[] {1});
 
@@ -40,8 +43,8 @@ public final class Puts {
     long model = Value.model(codec);
     put =
         model == 0 && !codec.keepsUnknownFields()
-            ? new Signature("=set bytes", 0, Signature.Kind.UNSTATED)
-            : signature("=set ", model);
+            ? new Signature(SET + "bytes", 0, Signature.Kind.UNSTATED)
+            : signature(SET, model);
     compareAndSet = signature("=compareAndSet3 ", model);
   }
 

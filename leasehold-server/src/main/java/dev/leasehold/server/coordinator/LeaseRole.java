@@ -116,6 +116,7 @@ public final class LeaseRole implements Role<Runnable> {
             this::heardShardMap);
     parts.add(mandate);
     parts.add(new AnchorPart(new PartContext()));
+    parts.add(new HistoryPermit(env, log, () -> table.holders()));
   }
 
   private void heardShardMap(RangeMap map) {

@@ -1,0 +1,71 @@
+package dev.leasehold.internal.call;
+
+import dev.leasehold.OutcomeUnknownException;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Call;
+import dev.leasehold.store.Store;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * An {@code erase}: its write, and then the removal of the key's transactions' arguments from other
+ * keys' histories. In that order no transaction can come between the two and be missed. A retry is
+ * answered from the write's receipt, and does the second step again.
+ */
+public final class Erasure implements Completion<Value> {
+  private final Router router;
+  private final Change change;
+  private final Completion<Value> caller;
+  private final WriteCall write;
+
+  private Erasure(Router router, Change change, long thread, Completion<Value> caller) {
+    this.router = router;
+    this.change = change;
+    this.caller = caller;
+    write = new WriteCall(router, change, thread, this);
+  }
+
+  /** Returns the write, of which {@code caller} hears only after the second step. */
+  public static WriteCall of(Router router, Change change, long thread, Completion<Value> caller) {
+    return new Erasure(router, change, thread, caller).write;
+  }
+
+  @Override
+  public boolean succeed(Value result) {
+    if (!router.context.store().keepsHistory()) {
+      return caller.succeed(result);
+    }
+    // The version keeps a late copy of the request from reaching the key's later transactions.
+    this.<Store.Reading>ask(
+        (store, reply) -> store.read(write.key, reply),
+        reading -> eraseArguments(reading.row().version(), result));
+    // The caller may yet have to retry, so the receipt must stay.
+    return false;
+  }
+
+  private void eraseArguments(long upToVersion, Value result) {
+    this.<Value>ask(
+        (store, reply) -> store.eraseArguments(write.key, upToVersion, () -> reply.accept(result)),
+        caller::succeed);
+  }
+
+  private <T> void ask(BiFunction<Store, Consumer<T>, Call> question, Consumer<T> then) {
+    router.start(
+        new HistoryCall<>(router, write.key, question, Completion.of(then, this::timedOut)),
+        write.deadlineNanos);
+  }
+
+  private void timedOut() {
+    caller.fail(
+        new OutcomeUnknownException(
+            write.key
+                + " is erased, but other keys' histories may still hold the arguments of its"
+                + " transactions, since a part of the store did not answer in time",
+            change.stamp().id()));
+  }
+
+  @Override
+  public boolean fail(RuntimeException failure) {
+    return caller.fail(failure);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.leasehold.internal.history;
+
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.store.HistoryQuery;
+import dev.leasehold.store.HistorySetting;
+import dev.leasehold.store.Key;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Which tables keep their history, as far as the store has told this member. */
+final class KeptTables {
+  /** No commit is rejected for having records, so only asking shows that they are not wanted. */
+  private static final long ASK_AGAIN_NANOS = 10 * Timing.SECOND_NANOS;
+
+  private static final class Told {
+    /** The revision by which it is kept, or 0 if it is not. */
+    long keptBy;
+
+    long askedNanos;
+
+    /** The shards that owe an answer. One that is down must not keep another from being asked. */
+    final BitSet asked = new BitSet();
+  }
+
+  private final Context context;
+  private final Map<String, Told> tables = new HashMap<>();
+  private boolean anyWasKept;
+
+  KeptTables(Context context) {
+    this.context = context;
+  }
+
+  boolean isKept(Key key) {
+    Told told = anyWasKept ? tables.get(key.table()) : null;
+    return told != null && told.keptBy != 0;
+  }
+
+  void askOnce(Key key) {
+    if (!tables.containsKey(key.table())) {
+      ask(key);
+    }
+  }
+
+  void askIfDue(Key key) {
+    Told told = tables.get(key.table());
+    if (told == null || context.now() - told.askedNanos > ASK_AGAIN_NANOS) {
+      ask(key);
+    }
+  }
+
+  /** Asks for the setting by which the store judges this key's commits. */
+  void ask(Key key) {
+    if (!context.hasStore()) {
+      return;
+    }
+    Told told = tables.computeIfAbsent(key.table(), unused -> new Told());
+    int shard = context.shards.of(key);
+    if (told.asked.get(shard) || !context.store().keepsHistory()) {
+      return;
+    }
+    told.asked.set(shard);
+    told.askedNanos = context.now();
+    context
+        .store()
+        .readHistory(
+            new HistoryQuery(key, null, 0),
+            page -> {
+              told.asked.clear(shard);
+              heard(told, page.setting());
+            });
+  }
+
+  /**
+   * An old "on" counts too, since a shard that lags or was restored rejects commits by it. Needless
+   * records only cost bytes.
+   */
+  private void heard(Told told, HistorySetting setting) {
+    if (setting.isOn()) {
+      told.keptBy = setting.revision();
+      anyWasKept = true;
+    } else if (setting.revision() > told.keptBy) {
+      told.keptBy = 0;
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.leasehold.internal.history;
+
+import dev.leasehold.History;
+import dev.leasehold.History.ArgumentStatus;
+import dev.leasehold.Limits;
+import dev.leasehold.RequestId;
+import dev.leasehold.internal.member.Context;
+import dev.leasehold.internal.member.Counters.Counter;
+import dev.leasehold.internal.member.Invariant;
+import dev.leasehold.internal.peer.Cause;
+import dev.leasehold.internal.value.Value;
+import dev.leasehold.store.Attachment;
+import dev.leasehold.store.Commit;
+import dev.leasehold.store.HistoryRecord;
+import dev.leasehold.store.HistoryRecord.Partner;
+import dev.leasehold.store.Key;
+import dev.leasehold.store.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the records of the writes that run in this member, and attaches them to their commits. */
+public final class Recorder {
+  /**
+   * Now and then a record holds its whole value, so that a reader need not come all the way from
+   * the present. Larger values do so less often, which keeps the cost near this much a record.
+   */
+  private static final int WHOLE_BYTES_PER_RECORD = 8;
+
+  private static final int LEAST_WHOLE_GAP = 64;
+  private static final int MOST_WHOLE_GAP = 1024;
+
+  private final Context context;
+  private final KeptTables tables;
+
+  public Recorder(Context context) {
+    this.context = context;
+    tables = new KeptTables(context);
+  }
+
+  /**
+   * Hears that a key is about to be loaded or written, which is in time to ask about a new table.
+   */
+  public void expect(Key key) {
+    tables.askOnce(key);
+  }
+
+  /** Returns whether a write that has just run must be given to {@link #record} for this key. */
+  public boolean wants(OpenRecords open) {
+    open.lacksOne |= !tables.isKept(open.key);
+    return !open.lacksOne;
+  }
+
+  /**
+   * Records what a write did to one of its keys, and returns about how many bytes that took.
+   *
+   * @param all those of all its keys, in its caller's order
+   */
+  public long record(
+      OpenRecords open,
+      List<OpenRecords> all,
+      Cause cause,
+      Receipt receipt,
+      Value before,
+      Value after) {
+    if (receipt.effect() != Receipt.Outcome.APPLIED || cause.kind() == History.Kind.EXPIRE) {
+      // A write that is refused still removes a value that is due.
+      boolean expired = before.bytes() != null && after.bytes() == null;
+      return expired ? add(open, Cause.EXPIRE, null, List.of(), before, after) : 0;
+    } else if (cause.kind() == History.Kind.ERASE) {
+      open.records = List.of();
+      return add(open, cause, receipt.id(), List.of(), Value.ABSENT, after);
+    }
+    return add(open, cause, receipt.id(), partners(open, all), before, after);
+  }
+
+  private static List<Partner> partners(OpenRecords open, List<OpenRecords> all) {
+    List<Partner> partners = new ArrayList<>(all.size() - 1);
+    for (OpenRecords other : all) {
+      if (other != open) {
+        partners.add(new Partner(other.key, other.version));
+      }
+    }
+    return partners;
+  }
+
+  private long add(
+      OpenRecords open,
+      Cause cause,
+      @Nullable RequestId request,
+      List<Partner> partners,
+      Value before,
+      Value after) {
+    History.Id id = new History.Id(open.version, open.records.size());
+    // Each key's record has the argument, and all must fit into one message.
+    boolean fits = cause.argument().size() * (partners.size() + 1L) <= Limits.MAX_VALUE_BYTES;
+    HistoryRecord record =
+        new HistoryRecord(
+            id,
+            context.env.clock().historyMillis(),
+            cause.kind(),
+            request,
+            cause.procedure().name(),
+            cause.procedure().version(),
+            fits ? ArgumentStatus.KEPT : ArgumentStatus.TOO_LARGE,
+            fits ? cause.argument().bytes() : null,
+            partners,
+            Undo.of(before.bytes(), after.bytes(), holdsWholeValue(id, before.size())));
+    open.add(record);
+    return record.bytes();
+  }
+
+  private static boolean holdsWholeValue(History.Id id, int valueBytes) {
+    int gap = Integer.highestOneBit(valueBytes / WHOLE_BYTES_PER_RECORD);
+    return (id.version() + id.index()) % Math.max(LEAST_WHOLE_GAP, Math.min(MOST_WHOLE_GAP, gap))
+        == 0;
+  }
+
+  /** Returns a key's part of a commit with its records, if it has one for each of its writes. */
+  public Commit.Write seal(OpenRecords open, Commit.Write write) {
+    Invariant.check(open.version == write.row().version(), "a record has its commit's version");
+    Commit.Write sealed = write;
+    if (wants(open)) {
+      sealed = write.with(new Attachment.Records(open.records));
+      tables.askIfDue(open.key);
+    }
+    open.advance();
+    return sealed;
+  }
+
+  /** Hears the store's verdict on a commit. It does not say whether records were what it lacked. */
+  public void answered(Commit commit, boolean landed) {
+    for (int i = 0; i < commit.writes().size(); i++) {
+      Commit.Write write = commit.writes().get(i);
+      Attachment.Records attached = write.records();
+      if (landed && attached != null) {
+        context.counters.add(Counter.HISTORY_RECORDS, attached.records().size());
+        context.counters.add(Counter.HISTORY_BYTES, attached.bytes());
+      } else if (!landed && attached == null) {
+        tables.ask(write.key());
+      }
+    }
+  }
+}

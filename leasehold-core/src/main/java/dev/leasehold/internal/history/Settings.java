@@ -1,0 +1,47 @@
+package dev.leasehold.internal.history;
+
+import dev.leasehold.Limits;
+import dev.leasehold.store.HistorySetting;
+import java.time.Duration;
+
+/** The steps by which a table's setting changes. */
+public final class Settings {
+  /**
+   * Turning history on or off raises the revision to the next multiple of this. So a change of the
+   * time that was decided before history was turned off cannot bring the era back, with its gap.
+   */
+  private static final long ERA_REVISIONS = 1 << 20;
+
+  private Settings() {}
+
+  /** Checks for how long a history is to be kept, and returns that in milliseconds. */
+  public static long keepMillis(Duration time) {
+    if (time.compareTo(Duration.ofSeconds(1)) < 0 || time.compareTo(Limits.MAX_TIME_TO_LIVE) > 0) {
+      throw new IllegalArgumentException(
+          "A history must be kept for 1 second to 100 years, not " + time);
+    }
+    return time.toMillis();
+  }
+
+  /**
+   * Returns the setting to give the store next, or the present one if nothing is left to do.
+   *
+   * @param present one that the whole store has
+   * @param keepMillis 0 to turn history off
+   */
+  public static HistorySetting next(HistorySetting present, long keepMillis, long nowMillis) {
+    String table = present.table();
+    if (present.isOn() != (keepMillis > 0)) {
+      long revision = (present.revision() / ERA_REVISIONS + 1) * ERA_REVISIONS;
+      return new HistorySetting(
+          table, revision, keepMillis > 0 ? revision : 0, keepMillis, HistorySetting.NOT_YET);
+    }
+    boolean begins = present.isOn() && present.sinceMillis() == HistorySetting.NOT_YET;
+    if (!begins && present.keepMillis() == keepMillis) {
+      return present;
+    }
+    long sinceMillis = begins ? nowMillis : present.sinceMillis();
+    return new HistorySetting(
+        table, present.revision() + 1, present.era(), keepMillis, sinceMillis);
+  }
+}

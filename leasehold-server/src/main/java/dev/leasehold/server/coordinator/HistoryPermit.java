@@ -1,0 +1,146 @@
+package dev.leasehold.server.coordinator;
+
+import dev.leasehold.internal.actor.Address;
+import dev.leasehold.internal.actor.Env;
+import dev.leasehold.internal.lease.HistoryPermitMessages.TooOldForHistory;
+import dev.leasehold.internal.lease.HistoryPermitMessages.UseHistory;
+import dev.leasehold.internal.lease.LeaseMessages.Join;
+import dev.leasehold.internal.lease.LeaseMessages.Renew;
+import dev.leasehold.internal.protocol.Timing;
+import dev.leasehold.internal.rpc.Rpc;
+import dev.leasehold.internal.wire.Level;
+import dev.leasehold.internal.wire.Message;
+import dev.leasehold.server.coordinator.LeaseTable.Holder;
+import dev.leasehold.server.disk.Blocks;
+import dev.leasehold.server.replication.ReplicatedLog;
+import dev.leasehold.server.replication.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps members that cannot record their writes out of a cluster that keeps history. The store
+ * rejects their commits in any case, but nobody could write the keys that they own.
+ */
+final class HistoryPermit implements LeasePart {
+  private static final byte MARK = 'H';
+
+  /** It has only its header, and is in the snapshots of a group that has given the permit. */
+  private static final String FILE = "history-permit";
+
+  private static final String FORMAT = "Leasehold history permit";
+  private static final long WARNING_GAP_NANOS = 10 * Timing.SECOND_NANOS;
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryPermit.class);
+
+  private final Env env;
+  private final ReplicatedLog<Runnable> log;
+  private final Supplier<Collection<Holder>> holders;
+
+  /** Whether each member that this leader has heard from is too old, by the nonce of its join. */
+  private final Map<Long, Boolean> tooOld = new HashMap<>();
+
+  private boolean given;
+  private long nextWarningNanos;
+
+  HistoryPermit(Env env, ReplicatedLog<Runnable> log, Supplier<Collection<Holder>> holders) {
+    this.env = env;
+    this.log = log;
+    this.holders = holders;
+  }
+
+  @Override
+  public boolean serve(Caller caller, Message body) {
+    if (body instanceof Renew renew) {
+      heard(renew.identity().nonce(), caller);
+    } else if (body instanceof Join join && heard(join.nonce(), caller) && given) {
+      turnAway(caller, join);
+      return true;
+    } else if (body instanceof UseHistory) {
+      answer(caller);
+      return true;
+    }
+    return false;
+  }
+
+  /** Notes whether a member is too old, and returns that. */
+  private boolean heard(long nonce, Caller caller) {
+    if (tooOld.size() > 2 * holders.get().size() + Long.SIZE) {
+      tooOld
+          .keySet()
+          .retainAll(holders.get().stream().map(each -> each.nonce).collect(Collectors.toSet()));
+    }
+    boolean old = !env.level(caller.address()).has(Level.V0_9);
+    tooOld.put(nonce, old);
+    return old;
+  }
+
+  private void turnAway(Caller caller, Join join) {
+    if (env.clock().nanos() >= nextWarningNanos) {
+      nextWarningNanos = env.clock().nanos() + WARNING_GAP_NANOS;
+      LOG.warn(
+          "Not admitting the member at {}: this cluster has kept history, which needs 0.9.0 or later",
+          join.address());
+    }
+    caller.busy(env);
+  }
+
+  private void answer(Caller caller) {
+    List<Address> old =
+        holders.get().stream()
+            .filter(holder -> tooOld.getOrDefault(holder.nonce, false))
+            .map(holder -> holder.member.address())
+            .toList();
+    if (given || !old.isEmpty()) {
+      caller.reply(env, new TooOldForHistory(old));
+    } else if (log.level().has(Level.V0_9)
+        && holders.get().stream().allMatch(holder -> tooOld.containsKey(holder.nonce))) {
+      // An old member may be admitted ahead of this entry, so all are looked at again after it.
+      log.append(new byte[] {MARK, Blocks.VERSION}, () -> answer(caller));
+    } else {
+      caller.busy(env);
+    }
+  }
+
+  @Override
+  public boolean apply(byte[] entry) {
+    if (entry[0] != MARK) {
+      return false;
+    }
+    Blocks.checkVersion("the permit for history", entry[1]);
+    given = true;
+    return true;
+  }
+
+  @Override
+  public void startedLeading(Rpc rpc) {
+    tooOld.clear();
+  }
+
+  @Override
+  public Role.Snapshot snapshot() {
+    if (!given) {
+      return directory -> {};
+    }
+    return directory -> {
+      try (Blocks file = Blocks.append(directory.resolve(FILE), FORMAT)) {
+        file.sync();
+      }
+    };
+  }
+
+  @Override
+  public void restore(Path directory) throws IOException {
+    given = Files.exists(directory.resolve(FILE));
+    if (given) {
+      Blocks.read(directory.resolve(FILE), FORMAT).close();
+    }
+  }
+}
