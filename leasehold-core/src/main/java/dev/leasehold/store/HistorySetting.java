@@ -7,9 +7,9 @@ import java.util.Comparator;
  * #newer} of the one that it has and the one that it is given, so order and repeats do not matter.
  *
  * @param revision rises with each change; 0 for a table that has never had a setting
- * @param era the revision that last turned history on, or 0 while it is off. A record is filed
- *     under the era in force, and is shown only while that one is, since a history with a gap would
- *     rebuild wrong values.
+ * @param era rises by one whenever history is turned on or off. A record is filed under the era in
+ *     force, and is shown only while that one is, since a history with a gap would rebuild wrong
+ *     values.
  * @param keepMillis how long records are kept; 0 while it is off
  * @param sinceMillis a time at which the whole store was known to have this era, or {@link
  *     #NOT_YET}. Only members read it.
@@ -19,8 +19,8 @@ public record HistorySetting(
   public static final long NOT_YET = 0;
 
   private static final Comparator<HistorySetting> ORDER =
-      Comparator.comparingLong(HistorySetting::revision)
-          .thenComparingLong(HistorySetting::era)
+      Comparator.comparingLong(HistorySetting::era)
+          .thenComparingLong(HistorySetting::revision)
           .thenComparingLong(HistorySetting::keepMillis)
           .thenComparingLong(HistorySetting::sinceMillis);
 
@@ -33,7 +33,7 @@ public record HistorySetting(
     return keepMillis > 0;
   }
 
-  /** Returns the one of two that counts: the greater, by their numbers in the order declared. */
+  /** Returns the one of two that counts: the later era's, and then the later revision's. */
   public HistorySetting newer(HistorySetting other) {
     return ORDER.compare(this, other) >= 0 ? this : other;
   }

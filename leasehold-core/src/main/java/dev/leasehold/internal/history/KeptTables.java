@@ -15,8 +15,8 @@ final class KeptTables {
   private static final long ASK_AGAIN_NANOS = 10 * Timing.SECOND_NANOS;
 
   private static final class Told {
-    /** The revision by which it is kept, or 0 if it is not. */
-    long keptBy;
+    /** The era in which it is kept, or 0 if it is not. */
+    long keptIn;
 
     long askedNanos;
 
@@ -34,7 +34,7 @@ final class KeptTables {
 
   boolean isKept(Key key) {
     Told told = anyWasKept ? tables.get(key.table()) : null;
-    return told != null && told.keptBy != 0;
+    return told != null && told.keptIn != 0;
   }
 
   void askOnce(Key key) {
@@ -78,10 +78,10 @@ final class KeptTables {
    */
   private void heard(Told told, HistorySetting setting) {
     if (setting.isOn()) {
-      told.keptBy = setting.revision();
+      told.keptIn = setting.era();
       anyWasKept = true;
-    } else if (setting.revision() > told.keptBy) {
-      told.keptBy = 0;
+    } else if (setting.era() > told.keptIn) {
+      told.keptIn = 0;
     }
   }
 }

@@ -6,12 +6,6 @@ import java.time.Duration;
 
 /** The steps by which a table's setting changes. */
 public final class Settings {
-  /**
-   * Turning history on or off raises the revision to the next multiple of this. So a change of the
-   * time that was decided before history was turned off cannot bring the era back, with its gap.
-   */
-  private static final long ERA_REVISIONS = 1 << 20;
-
   private Settings() {}
 
   /** Checks for how long a history is to be kept, and returns that in milliseconds. */
@@ -32,9 +26,8 @@ public final class Settings {
   public static HistorySetting next(HistorySetting present, long keepMillis, long nowMillis) {
     String table = present.table();
     if (present.isOn() != (keepMillis > 0)) {
-      long revision = (present.revision() / ERA_REVISIONS + 1) * ERA_REVISIONS;
       return new HistorySetting(
-          table, revision, keepMillis > 0 ? revision : 0, keepMillis, HistorySetting.NOT_YET);
+          table, present.revision() + 1, present.era() + 1, keepMillis, HistorySetting.NOT_YET);
     }
     boolean begins = present.isOn() && present.sinceMillis() == HistorySetting.NOT_YET;
     if (!begins && present.keepMillis() == keepMillis) {
