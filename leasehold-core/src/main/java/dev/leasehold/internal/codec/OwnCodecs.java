@@ -31,9 +31,7 @@ public final class OwnCodecs {
     if (found.isEmpty()) {
       return asked(codec, value);
     }
-    UnknownFields first = found.get(0);
-    List<?> types = found.stream().flatMap(each -> each.types().stream()).toList();
-    return new Schema.Reading<>(value, first.withTypes(types));
+    return new Schema.Reading<>(value, found.stream().reduce(UnknownFields::and).orElseThrow());
   }
 
   private static <V> Schema.Reading<V> asked(Codec<V> codec, V value) {

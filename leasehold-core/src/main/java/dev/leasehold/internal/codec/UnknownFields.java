@@ -2,7 +2,10 @@ package dev.leasehold.internal.codec;
 
 import dev.leasehold.CodecException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What one value's bytes hold that this build does not know.
@@ -10,12 +13,16 @@ import java.util.List;
  * @param types those of {@link Schema#types} that may have such a field
  * @param example names one object's type and fields, as in "a game.Item with the fields [rune]"
  * @param removal says how to declare that it is no longer wanted
- * @param ofAnotherBuild false if this build has the field, but its own decoding changes it
+ * @param unseen what the decoding has left out. It is empty if this build has every field, but its
+ *     own decoding changes one
  */
 public record UnknownFields(
-    Collection<?> types, String example, String removal, boolean ofAnotherBuild) {
+    Collection<?> types, String example, String removal, Set<Setting> unseen) {
+  /** More contents of one field say nothing new: they cannot all be what it holds while unset. */
+  private static final int MOST_CONTENTS = 4;
+
   public UnknownFields(Collection<?> types, String example, String removal) {
-    this(types, example, removal, true);
+    this(types, example, removal, Set.of(Setting.UNNAMED));
   }
 
   /** Describes a value of which an application's codec says only that it has some. */
@@ -26,8 +33,26 @@ public record UnknownFields(
         "have the codec's hasUnknownFields pass over them");
   }
 
-  public UnknownFields withTypes(Collection<?> all) {
-    return new UnknownFields(all, example, removal, ofAnotherBuild);
+  /** Returns these and what another part of the same value holds. */
+  public UnknownFields and(UnknownFields more) {
+    Set<Object> allTypes = new HashSet<>(types);
+    allTypes.addAll(more.types);
+    Set<Setting> all = new HashSet<>(unseen);
+    more.unseen.forEach(setting -> all.add(bounded(setting, all.stream())));
+    UnknownFields told = ofAnotherBuild() || !more.ofAnotherBuild() ? this : more;
+    return new UnknownFields(allTypes, told.example, told.removal, all);
+  }
+
+  /** Returns a setting, without its content if those kept have enough of that field's. */
+  static Setting bounded(Setting setting, Stream<Setting> kept) {
+    long others =
+        kept.filter(each -> each.field().equals(setting.field()) && !each.equals(setting)).count();
+    return others < MOST_CONTENTS ? setting : new Setting(setting.field(), "");
+  }
+
+  /** Whether the decoding has left anything out. */
+  public boolean ofAnotherBuild() {
+    return !unseen.isEmpty();
   }
 
   /** Returns the failure of a write that would use, replace or store that value. */
@@ -44,7 +69,7 @@ public record UnknownFields(
 
   String explanation() {
     return example
-        + (ofAnotherBuild
+        + (ofAnotherBuild()
             ? ", which this build does not know. Repeat the call through a newer build. If no build"
                 + " uses the fields any more, "
             : ", which a write would not keep. Mend the class, ")

@@ -29,7 +29,7 @@ final class BuildFields {
     places.add(top);
     Outline root = codec.outline();
     top.add(new Line(Step.VALUE, "", place(root), Set.of(root.kind()), Set.of(), null, Set.of()));
-    entry = new SchemaEntry(places, 0);
+    entry = new SchemaEntry(places, Rollout.NONE);
   }
 
   @Nullable Outline outline(int place) {

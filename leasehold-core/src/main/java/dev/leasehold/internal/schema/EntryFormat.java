@@ -24,9 +24,7 @@ final class EntryFormat {
     try (JsonGenerator out = JsonCodec.FACTORY.createGenerator(bytes)) {
       out.writeStartObject();
       out.writeNumberField("format", VERSION);
-      if (entry.retirements() > 0) {
-        out.writeNumberField("retirements", entry.retirements());
-      }
+      entry.rollout().write(out);
       out.writeArrayFieldStart("places");
       for (List<Line> place : entry.places()) {
         out.writeStartArray();
@@ -74,12 +72,11 @@ final class EntryFormat {
       require(format.equals(Integer.toString(VERSION)), "its format is " + format);
       List<Span> places = required(entry, "places").parts();
       require(!places.isEmpty(), "it has no places");
-      Span retirements = entry.get("retirements");
       return new SchemaEntry(
           places.stream()
               .map(place -> place.parts().stream().map(line -> line(line, places.size())).toList())
               .toList(),
-          retirements == null ? 0 : Integer.parseInt(retirements.text()));
+          Rollout.read(entry));
     } catch (IOException | IllegalArgumentException e) {
       throw new CodecException(
           "The table's entry in " + SchemaEntry.TABLE + " cannot be read: " + e.getMessage(), e);

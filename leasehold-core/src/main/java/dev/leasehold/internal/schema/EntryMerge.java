@@ -46,7 +46,7 @@ final class EntryMerge {
   static SchemaEntry of(SchemaEntry entry, BuildFields build) {
     EntryMerge merge = new EntryMerge(entry, build);
     merge.place(new Pair(SchemaEntry.TOP, SchemaEntry.TOP), "", false);
-    return merge.changed ? new SchemaEntry(merge.places, entry.retirements()) : entry;
+    return merge.changed ? new SchemaEntry(merge.places, entry.rollout()) : entry;
   }
 
   /** {@code converts} says that the nearest field above is listed in {@code Retired}. */

@@ -5,6 +5,7 @@ import dev.leasehold.internal.codec.json.Outline;
 import dev.leasehold.internal.schema.EntryMerge.Pair;
 import dev.leasehold.internal.schema.Line.Note;
 import dev.leasehold.internal.schema.Line.Step;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ final class Guests {
   private final BuildFields build;
   private final Set<Pair> visited = new HashSet<>();
   private final IdentityHashMap<Outline, Map<String, Guest>> found = new IdentityHashMap<>();
+  private final Set<Line> lacked = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private Guests(SchemaEntry entry, BuildFields build) {
     this.entry = entry;
@@ -32,6 +34,13 @@ final class Guests {
     guests.visit(new Pair(SchemaEntry.TOP, SchemaEntry.TOP));
     guests.found.values().removeIf(Map::isEmpty);
     return guests.found;
+  }
+
+  /** Returns the very lines of the entry that are fields which the build lacks. */
+  static Set<Line> lacked(SchemaEntry entry, BuildFields build) {
+    Guests guests = new Guests(entry, build);
+    guests.visit(new Pair(SchemaEntry.TOP, SchemaEntry.TOP));
+    return guests.lacked;
   }
 
   private void visit(Pair pair) {
@@ -54,6 +63,7 @@ final class Guests {
       if (known.step() == Step.FIELD
           && !build.retired(pair.own()).contains(known.name())
           && !EntryMerge.hasUnderAnyName(entry, build, pair, known)) {
+        lacked.add(known);
         String unset = known.notes().contains(Note.DEFAULTS_DIFFER) ? null : known.unset();
         guests.put(known.name(), unset == null ? Guest.NEVER_UNSET : new Guest(unset));
       }

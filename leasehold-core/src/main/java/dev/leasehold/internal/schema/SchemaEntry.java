@@ -12,15 +12,13 @@ import org.jspecify.annotations.Nullable;
  * The fields of all builds that have opened one table. It is a graph, since a class may hold
  * itself. Each place in a value has its lines, and the first place has the one line that leads to
  * the whole value.
- *
- * @param retirements how often an operator has removed a field from the table's values
  */
-public record SchemaEntry(List<List<Line>> places, int retirements) {
+public record SchemaEntry(List<List<Line>> places, Rollout rollout) {
   /** The reserved table that holds each entry under its table's name. */
   public static final String TABLE = "leasehold.schemas";
 
   /** The entry of a table that no build has opened. */
-  public static final SchemaEntry NONE = new SchemaEntry(List.of(List.of()), 0);
+  public static final SchemaEntry NONE = new SchemaEntry(List.of(List.of()), Rollout.NONE);
 
   static final int TOP = 0;
 
@@ -114,6 +112,10 @@ public record SchemaEntry(List<List<Line>> places, int retirements) {
                         .map(each -> each == ended ? each.with(Note.RETIRED) : each)
                         .toList())
             .toList(),
-        retirements + 1);
+        rollout.retiring(path).holding(ended == null ? List.of() : List.of(path)));
+  }
+
+  public SchemaEntry with(Rollout changed) {
+    return new SchemaEntry(places, changed);
   }
 }

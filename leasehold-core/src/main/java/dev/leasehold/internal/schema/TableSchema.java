@@ -62,10 +62,10 @@ public final class TableSchema {
     entriesLearnt++;
     guests = Guests.of(entry, build);
     UntraceableTypes.reconsider();
-    if (retirements != null && retirements < entry.retirements()) {
+    if (retirements != null && retirements < entry.rollout().retired().size()) {
       UntraceableTypes.retiredIn(key.name());
     }
-    retirements = entry.retirements();
+    retirements = entry.rollout().retired().size();
   }
 
   public int entriesLearnt() {

@@ -1,9 +1,12 @@
 package dev.leasehold.internal.codec.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import dev.leasehold.internal.codec.MissingFields;
+import dev.leasehold.internal.codec.Setting;
 import dev.leasehold.internal.codec.Snapshots;
 import dev.leasehold.internal.codec.Structure;
 import dev.leasehold.internal.codec.UnknownFields;
@@ -14,11 +17,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One reading of a value, and what it has found that this build could not write again. */
@@ -145,7 +148,10 @@ final class Decoding implements Snapshots.Knowledge {
         new UnknownFields(
             binding.types().containsAll(types) ? types : binding.types(),
             "a " + holder.getName() + " with the fields " + names,
-            "run `leasehold schema TABLE --retire`, or list them in the class's @Retired"));
+            "run `leasehold schema TABLE --retire`, or list them in the class's @Retired",
+            fields.stream()
+                .map(field -> new Setting(field.name, new String(field.toBytes(), UTF_8)))
+                .collect(Collectors.toSet())));
   }
 
   /** Notes that a field has all that was stored, but also more, or in another order. */
@@ -161,17 +167,11 @@ final class Decoding implements Snapshots.Knowledge {
   }
 
   void unwritable(Collection<?> types, String example, String removal) {
-    note(new UnknownFields(types, example, removal, false));
+    note(new UnknownFields(types, example, removal, Set.of()));
   }
 
   private void note(UnknownFields more) {
-    if (unknown == null) {
-      unknown = more;
-    } else if (!unknown.types().containsAll(more.types())) {
-      Set<Object> all = new HashSet<>(unknown.types());
-      all.addAll(more.types());
-      unknown = unknown.withTypes(all);
-    }
+    unknown = unknown == null ? more : unknown.and(more);
   }
 
   /** Notes what was stored for an object inside the converted leaf that is being read. */

@@ -1,0 +1,12 @@
+package dev.leasehold.internal.codec;
+
+/**
+ * What one stored object has in one field.
+ *
+ * @param field its name, which means the same to every build's codec
+ * @param content its JSON, or another text that is equal for equal contents
+ */
+public record Setting(String field, String content) {
+  /** Stands for something that a codec cannot name. */
+  public static final Setting UNNAMED = new Setting("", "");
+}
